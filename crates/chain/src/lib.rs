@@ -1,0 +1,1 @@
+//! Ledger access over bitcoind JSON-RPC.

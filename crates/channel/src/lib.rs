@@ -1,0 +1,1 @@
+//! Simple taproot channel keys, scripts, transactions and BOLT 2 messages.

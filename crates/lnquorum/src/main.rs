@@ -1,0 +1,3 @@
+//! The `lnquorum` command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Reference routing node, on-chain resolution and watchtower.

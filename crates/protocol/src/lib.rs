@@ -1,0 +1,1 @@
+//! Steps, votes, certificates, policy and the voter state machine, without I/O.

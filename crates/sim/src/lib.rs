@@ -1,0 +1,1 @@
+//! Simulated ledger, peers, links and faults, with the load generator and checkers.

@@ -1,3 +1,46 @@
 //! The `lnquorum` command.
 
-fn main() {}
+mod commands;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// A K-of-N signing cluster for a Lightning node.
+#[derive(Parser)]
+#[command(name = "lnquorum", version)]
+struct Cli {
+    /// Format of the log on standard error. LNQUORUM_LOG sets the level, as in `debug`.
+    #[arg(long, global = true, value_enum, default_value_t)]
+    log_format: logging::LogFormat,
+
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    logging::init_logging(cli.log_format);
+    raise_open_file_limit();
+    match cli.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Raises the soft `RLIMIT_NOFILE` to the hard limit: a node holds one socket per peer.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = Rlimit {
+        current: maximum,
+        maximum,
+    };
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::debug!(%error, "cannot raise RLIMIT_NOFILE");
+    }
+}

@@ -1,1 +1,3 @@
 //! Steps, votes, certificates, policy and the voter state machine, without I/O.
+
+pub mod ledger;

@@ -1,0 +1,39 @@
+//! The read-only view of the ledger that policy checks and on-chain resolution consult.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction, TxOut};
+
+/// An output of a confirmed transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConfirmedOutput {
+    /// The output's value and script.
+    pub output: TxOut,
+    /// Number of confirmations; 1 means that the output was created in the tip.
+    pub depth: u32,
+}
+
+/// A confirmed transaction that spends a given outpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConfirmedSpend {
+    /// The spending transaction, with its witnesses.
+    pub transaction: Arc<Transaction>,
+    /// Number of confirmations; 1 means that the transaction is in the tip.
+    pub depth: u32,
+}
+
+/// A process's own view of the best chain. Calls never block on I/O.
+///
+/// A view covers the watched funding outpoints, the outputs of the transactions that spend them,
+/// two further levels of descendants, and the wallet's outputs. For any other outpoint both
+/// look-ups return `None`, so `None` never proves that an outpoint is spent or unspent.
+pub trait LedgerView: Send + Sync {
+    /// Returns the height of the tip, or `None` if the view is stale.
+    fn get_height(&self) -> Option<u32>;
+
+    /// Returns the output at `outpoint` if it is confirmed and no confirmed transaction spends it.
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput>;
+
+    /// Returns the confirmed transaction that spends `outpoint`.
+    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend>;
+}

@@ -1,0 +1,232 @@
+//! The history of a channel: every secret that the peer revealed, and the HTLC data that a
+//! penalty needs.
+//!
+//! The certified state holds only a [`HistoryHead`], a running hash over the entries. A run of
+//! entries that hashes to a trusted head is authentic whoever supplied it, and so is the head
+//! before that run. A voter therefore fills a gap backward, one [`HistoryChunk`] at a time.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The largest number of entries in a [`HistoryChunk`].
+pub const MAX_CHUNK_ENTRY_COUNT: usize = 2_000;
+
+/// A chunk or HTLC page stops growing once it holds this many HTLC records.
+pub const MAX_CHUNK_HTLC_COUNT: usize = 2_000;
+
+/// The largest number of gaps in a [`HistoryResponse::Gaps`].
+pub const MAX_LISTED_GAP_COUNT: usize = 256;
+
+const RUNNING_HASH_TAG: &[u8; 32] = b"lnquorum/history/running-hash/v1";
+
+/// The data needed to rebuild the output of one untrimmed HTLC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct HtlcRecord {
+    /// Whether our node offered the HTLC.
+    pub offered_by_us: bool,
+    /// The value of the output.
+    pub amount_sat: u64,
+    /// The SHA-256 hash of the preimage.
+    pub payment_hash: [u8; 32],
+    /// The absolute expiry height.
+    pub cltv_expiry: u32,
+}
+
+/// What is kept of the peer's revoked commitment m.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryEntry {
+    /// The peer's per-commitment secret m.
+    pub secret: [u8; 32],
+    /// The untrimmed HTLCs that first appeared in any version of commitment m. A penalty scans
+    /// backward from m until all outputs match.
+    pub htlcs: Vec<HtlcRecord>,
+}
+
+impl fmt::Debug for HistoryEntry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("HistoryEntry")
+            .field("htlcs", &self.htlcs)
+            .finish_non_exhaustive()
+    }
+}
+
+/// A commitment to entries `0..count`. The default value is the empty history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct HistoryHead {
+    /// The number of entries, which is also the commitment number of the next entry.
+    pub count: u64,
+    /// The running hash.
+    pub hash: [u8; 32],
+}
+
+impl HistoryHead {
+    /// Returns the head after `entry`, which has commitment number `self.count`.
+    #[must_use]
+    pub fn append(&self, entry: &HistoryEntry) -> HistoryHead {
+        let mut hasher = blake3::Hasher::new_keyed(RUNNING_HASH_TAG);
+        hasher.update(&self.hash);
+        hasher.update(&entry.secret);
+        hasher.update(&self.count.to_le_bytes());
+        hasher.update(&(entry.htlcs.len() as u64).to_le_bytes());
+        for htlc in &entry.htlcs {
+            hasher.update(&[u8::from(htlc.offered_by_us)]);
+            hasher.update(&htlc.amount_sat.to_le_bytes());
+            hasher.update(&htlc.payment_hash);
+            hasher.update(&htlc.cltv_expiry.to_le_bytes());
+        }
+        HistoryHead {
+            count: self.count.saturating_add(1),
+            hash: hasher.finalize().into(),
+        }
+    }
+}
+
+/// The commitment numbers `start..end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryRange {
+    /// The first commitment number.
+    pub start: u64,
+    /// One past the last commitment number.
+    pub end: u64,
+}
+
+impl HistoryRange {
+    /// Returns the number of commitments in the range.
+    pub fn count_entries(&self) -> u64 {
+        self.end.saturating_sub(self.start)
+    }
+}
+
+/// Consecutive entries, and the head before the first of them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryChunk {
+    /// The head before `entries[0]`.
+    pub previous: HistoryHead,
+    /// The entries numbered from `previous.count`.
+    pub entries: Vec<HistoryEntry>,
+}
+
+impl HistoryChunk {
+    /// Returns the commitment numbers of the entries.
+    pub fn get_range(&self) -> HistoryRange {
+        let start = self.previous.count;
+        HistoryRange {
+            start,
+            end: start.saturating_add(self.entries.len() as u64),
+        }
+    }
+
+    /// Returns the head after the last entry. The chunk is authentic if that head is trusted.
+    pub fn compute_end_head(&self) -> HistoryHead {
+        self.entries
+            .iter()
+            .fold(self.previous, |head, entry| head.append(entry))
+    }
+}
+
+/// A range of one channel's history that a voter lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryGap {
+    /// The channel's key slot.
+    pub slot: u32,
+    /// The missing commitment numbers.
+    pub range: HistoryRange,
+}
+
+/// A request that a voter serves from its disk, off the voting path.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryRequest {
+    /// Reads a suffix of `range`, as long as the chunk limits allow. The range `m..m + 1` reads
+    /// secret m. The response is `Chunk` or `Missing`.
+    ReadRange {
+        /// The channel's key slot.
+        slot: u32,
+        /// The requested commitment numbers.
+        range: HistoryRange,
+    },
+    /// Reads the HTLC records of the entries below `end`, newest first. The response is `Htlcs`
+    /// or `Missing`.
+    ReadHtlcs {
+        /// The channel's key slot.
+        slot: u32,
+        /// One past the newest commitment number to read.
+        end: u64,
+    },
+    /// Lists the voter's gaps in slot order. The response is `Gaps`.
+    ListGaps {
+        /// The lowest slot to list.
+        first_slot: u32,
+    },
+    /// Delivers a chunk that ends where a gap ends. The response is `Stored` or `Rejected`.
+    DeliverChunk {
+        /// The channel's key slot.
+        slot: u32,
+        /// The entries, which the voter verifies against the head at the end of the gap.
+        chunk: HistoryChunk,
+    },
+}
+
+/// The response to a [`HistoryRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryResponse {
+    /// A non-empty suffix of the requested range.
+    Chunk(HistoryChunk),
+    /// The HTLC records of entries `start..end`, newest first. A scan continues with
+    /// `end = start`.
+    Htlcs {
+        /// The oldest commitment number that was read.
+        start: u64,
+        /// The records.
+        htlcs: Vec<HtlcRecord>,
+    },
+    /// One page of gaps.
+    Gaps {
+        /// The gaps, in slot order.
+        gaps: Vec<HistoryGap>,
+        /// The `first_slot` of the next page, if there is one.
+        next_slot: Option<u32>,
+    },
+    /// The delivered chunk is durable.
+    Stored,
+    /// The delivered chunk does not hash to a head that the voter trusts.
+    Rejected,
+    /// The voter does not have the last requested entry; ask another voter.
+    Missing,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_hash_commits_to_every_field() {
+        let entry = HistoryEntry {
+            secret: [1; 32],
+            htlcs: vec![HtlcRecord {
+                offered_by_us: true,
+                amount_sat: 1_000,
+                payment_hash: [2; 32],
+                cltv_expiry: 500,
+            }],
+        };
+        let head = HistoryHead::default();
+        let expected = head.append(&entry);
+        let mutations: [fn(&mut HistoryHead, &mut HistoryEntry); 8] = [
+            |head, _| head.count += 1,
+            |head, _| head.hash[0] ^= 1,
+            |_, entry| entry.secret[0] ^= 1,
+            |_, entry| entry.htlcs.clear(),
+            |_, entry| entry.htlcs[0].offered_by_us = false,
+            |_, entry| entry.htlcs[0].amount_sat += 1,
+            |_, entry| entry.htlcs[0].payment_hash[0] ^= 1,
+            |_, entry| entry.htlcs[0].cltv_expiry += 1,
+        ];
+        for mutate in mutations {
+            let (mut head, mut entry) = (head, entry.clone());
+            mutate(&mut head, &mut entry);
+            assert_ne!(head.append(&entry).hash, expected.hash);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! An established connection: a bounded send queue with a writer task, and a frame reader.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio_rustls::TlsStream;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::frame::{decode_frame, encode_frame};
+use crate::{Limits, MAX_FRAME_BYTES, PeerKey, ReceiveError, SendError};
+
+/// A buffer that a large frame grew beyond this size is freed once it is empty.
+const RETAINED_BUFFER_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 16 << 10;
+const HEARTBEATS_PER_IDLE_TIMEOUT: u32 = 5;
+
+/// An authenticated connection.
+pub struct Connection {
+    /// The key that the other side proved it holds.
+    pub peer_key: PeerKey,
+    /// The sending half.
+    pub sender: FrameSender,
+    /// The receiving half. Dropping it closes the connection and discards queued frames.
+    pub receiver: FrameReceiver,
+}
+
+/// Queues frames, from any thread. Frames queued during one write share the next write.
+#[derive(Clone)]
+pub struct FrameSender(Arc<SendQueue>);
+
+/// Reads frames in the order in which they were queued.
+pub struct FrameReceiver {
+    stream: ReadHalf<TlsStream<TcpStream>>,
+    buffer: BytesMut,
+    idle_timeout: Duration,
+    idle_deadline: tokio::time::Instant,
+    closed: CancellationToken,
+    _close_on_drop: DropGuard,
+}
+
+struct SendQueue {
+    buffer: Mutex<Vec<u8>>,
+    max_queued_bytes: usize,
+    filled: Notify,
+    drained: Notify,
+    closed: CancellationToken,
+}
+
+impl Connection {
+    pub(crate) fn start(
+        stream: TlsStream<TcpStream>,
+        peer_key: PeerKey,
+        closed: CancellationToken,
+        limits: Limits,
+    ) -> Self {
+        let (read_half, write_half) = tokio::io::split(stream);
+        let queue = Arc::new(SendQueue {
+            buffer: Mutex::default(),
+            max_queued_bytes: limits.max_queued_bytes,
+            filled: Notify::new(),
+            drained: Notify::new(),
+            closed: closed.clone(),
+        });
+        let heartbeat_interval = limits.idle_timeout / HEARTBEATS_PER_IDLE_TIMEOUT;
+        tokio::spawn(queue.clone().run_writer(write_half, heartbeat_interval));
+        let receiver = FrameReceiver {
+            stream: read_half,
+            buffer: BytesMut::new(),
+            idle_timeout: limits.idle_timeout,
+            idle_deadline: tokio::time::Instant::now() + limits.idle_timeout,
+            _close_on_drop: closed.clone().drop_guard(),
+            closed,
+        };
+        Self {
+            peer_key,
+            sender: FrameSender(queue),
+            receiver,
+        }
+    }
+}
+
+impl FrameSender {
+    /// Queues one frame without waiting.
+    pub fn try_send(&self, payload: &[u8]) -> Result<(), SendError> {
+        if payload.is_empty() || payload.len() > MAX_FRAME_BYTES {
+            return Err(SendError::InvalidLength(payload.len()));
+        }
+        if self.is_closed() {
+            return Err(SendError::Closed);
+        }
+        let mut buffer = self.0.buffer.lock();
+        if buffer.len() >= self.0.max_queued_bytes {
+            return Err(SendError::Full);
+        }
+        encode_frame(payload, &mut buffer);
+        drop(buffer);
+        self.0.filled.notify_one();
+        Ok(())
+    }
+
+    /// Queues one frame, waiting while the queue is full. Cancel safe.
+    pub async fn send(&self, payload: &[u8]) -> Result<(), SendError> {
+        loop {
+            let drained = self.0.drained.notified();
+            match self.try_send(payload) {
+                Err(SendError::Full) => self.0.closed.run_until_cancelled(drained).await,
+                result => return result,
+            };
+        }
+    }
+
+    /// Closes the connection and discards queued frames.
+    pub fn close(&self) {
+        self.0.closed.cancel();
+    }
+
+    /// Whether the connection has ended.
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_cancelled()
+    }
+}
+
+impl FrameReceiver {
+    /// Waits for the next frame's payload. Cancel safe. An error closes the connection.
+    pub async fn receive(&mut self) -> Result<Bytes, ReceiveError> {
+        let result = self.read_frame().await;
+        if result.is_err() {
+            self.closed.cancel();
+        }
+        result
+    }
+
+    async fn read_frame(&mut self) -> Result<Bytes, ReceiveError> {
+        while !self.closed.is_cancelled() {
+            match decode_frame(&mut self.buffer)? {
+                Some(heartbeat) if heartbeat.is_empty() => {}
+                Some(payload) => {
+                    if payload.len() > RETAINED_BUFFER_BYTES {
+                        self.buffer = BytesMut::from(&self.buffer[..]);
+                    }
+                    return Ok(payload);
+                }
+                None => self.fill_buffer().await?,
+            }
+        }
+        Err(ReceiveError::Closed)
+    }
+
+    async fn fill_buffer(&mut self) -> Result<(), ReceiveError> {
+        self.buffer.reserve(READ_BYTES);
+        let byte_count = tokio::select! {
+            // Data first: a caller that did not read for a while has not found a dead peer.
+            biased;
+            result = self.stream.read_buf(&mut self.buffer) => result?,
+            () = self.closed.cancelled() => 0,
+            () = tokio::time::sleep_until(self.idle_deadline) => return Err(ReceiveError::Timeout),
+        };
+        if byte_count == 0 {
+            return Err(ReceiveError::Closed);
+        }
+        self.idle_deadline = tokio::time::Instant::now() + self.idle_timeout;
+        Ok(())
+    }
+}
+
+impl SendQueue {
+    async fn run_writer(
+        self: Arc<Self>,
+        stream: WriteHalf<TlsStream<TcpStream>>,
+        heartbeat_interval: Duration,
+    ) {
+        let writing = self.write_frames(stream, heartbeat_interval);
+        if let Some(Err(error)) = self.closed.run_until_cancelled(writing).await {
+            tracing::debug!(%error, "write failed");
+            self.closed.cancel();
+        }
+    }
+
+    async fn write_frames(
+        &self,
+        mut stream: WriteHalf<TlsStream<TcpStream>>,
+        heartbeat_interval: Duration,
+    ) -> io::Result<()> {
+        let mut heartbeat = tokio::time::interval(heartbeat_interval);
+        heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        heartbeat.reset();
+        let mut frames = Vec::new();
+        loop {
+            tokio::select! {
+                () = self.filled.notified() => {
+                    std::mem::swap(&mut frames, &mut *self.buffer.lock());
+                    self.drained.notify_waiters();
+                }
+                _ = heartbeat.tick() => encode_frame(&[], &mut frames),
+            }
+            stream.write_all(&frames).await?;
+            stream.flush().await?;
+            frames.clear();
+            frames.shrink_to(RETAINED_BUFFER_BYTES);
+        }
+    }
+}

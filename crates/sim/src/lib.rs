@@ -1,1 +1,6 @@
 //! Simulated ledger, peers, links and faults, with the load generator and checkers.
+
+pub mod clock;
+pub mod link;
+pub mod load;
+pub mod workload;

@@ -32,6 +32,10 @@ pub(crate) struct TlsIdentity {
 }
 
 impl TlsIdentity {
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange, but neither do the keys that it protects"
+    )]
     pub(crate) fn new(seed: &[u8; 32]) -> Self {
         let pkcs8 = Zeroizing::new([PKCS8_PREFIX, seed].concat());
         let key = ring::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(pkcs8.as_slice()))

@@ -1,0 +1,40 @@
+//! Exhaustive [Stateright](stateright) model of one channel's hold, revoke, close and Restart rules.
+//!
+//! The model is a specification: it shares no code with the voter. The coordinator, the peer and the
+//! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
+//! and deliver messages in any order, so each enabled [`Action`] is a request to one honest voter.
+//! `journal/quorum-rule.md` lists the abstractions, why each is sound, and the results.
+
+mod config;
+mod properties;
+mod proposal;
+mod state;
+mod transitions;
+
+pub use config::{Config, Mutation, OutputPath, Rollback};
+pub use properties::{BROADCASTABLE_STATE, NO_SECRET_WITH_SIGNATURE, ONE_SESSION_PER_BASE_NONCE};
+pub use proposal::Proposal;
+pub use state::State;
+pub use transitions::{Action, Role};
+
+impl stateright::Model for Config {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(self)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        transitions::list_actions(self, state, actions);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let next_state = transitions::apply_action(self, state, action);
+        (next_state != *state).then_some(next_state)
+    }
+
+    fn properties(&self) -> Vec<stateright::Property<Self>> {
+        properties::list_properties()
+    }
+}

@@ -227,11 +227,12 @@ impl State {
             Proposal::Hold { number, .. } if config.has_mutation(Mutation::MergedHoldAndRevoke) => {
                 self.certified |= Proposal::Revoke { number: number - 1 }.to_set();
             }
-            // Over-approximation: secret n counts as released once n+2 is held.
+            // Over-approximation: secret n counts as released once n+2 is held. Mutations
+            // omit it, so that their counterexamples contain the actual outputs.
             Proposal::Hold {
                 number: number @ 2..,
                 ..
-            } => {
+            } if config.mutation.is_none() => {
                 self.assembled |= Proposal::Revoke { number: number - 2 }.to_set();
             }
             Proposal::Revoke { .. } if config.output_path == OutputPath::VoteLocked => {

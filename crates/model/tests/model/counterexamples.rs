@@ -93,6 +93,7 @@ fn threshold_byzantine_voters_exceed_the_fault_bound() {
     let config = Config {
         byzantine_device_count: 1,
         byzantine_witness_count: 1,
+        last_commitment: 1,
         ..Config::new(2, 3, 1)
     };
     find_counterexample(config, NO_SECRET_WITH_SIGNATURE);

@@ -1,0 +1,157 @@
+//! Recognition of a channel's outputs and preimages on chain.
+
+use std::{cmp::Reverse, collections::HashMap};
+
+use bitcoin::{ScriptBuf, Transaction, Witness};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::Point;
+
+use crate::{
+    ChannelContext, ChannelError, CommitmentKeys, DerivedKey, Htlc, HtlcKeys, Side,
+    commitment::map_htlcs,
+    compute_payment_hash,
+    scripts::{build_anchor_tree, build_htlc_tree, build_second_level_tree, build_to_local_tree},
+};
+
+/// The role of a commitment output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OutputKind {
+    /// The delayed, revocable balance of the commitment's **owner**.
+    ToLocal,
+    /// The balance of the owner's **counterparty**.
+    ToRemote,
+    /// The anchor that this side can spend.
+    Anchor(Side),
+    Htlc(Htlc),
+    /// No known script matches.
+    Unknown,
+}
+
+/// Returns the preimage of `payment_hash` if `witness` reveals it.
+pub fn extract_preimage(witness: &Witness, payment_hash: &[u8; 32]) -> Option<[u8; 32]> {
+    witness
+        .iter()
+        .filter_map(|element| <[u8; 32]>::try_from(element).ok())
+        .find(|candidate| compute_payment_hash(candidate) == *payment_hash)
+}
+
+impl ChannelContext {
+    /// Returns the `to_local` script on the commitment of `owner` with `point`.
+    pub fn build_to_local_script(
+        &self,
+        owner: Side,
+        point: &Point,
+    ) -> Result<ScriptBuf, ChannelError> {
+        let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
+        build_to_local_tree(&keys, self.parameters().get_contest_delay(owner)).build_script_pubkey()
+    }
+
+    /// Returns the script of the owner's anchor on the commitment of `owner` with `point`.
+    pub fn build_owner_anchor_script(
+        &self,
+        owner: Side,
+        point: &Point,
+    ) -> Result<ScriptBuf, ChannelError> {
+        let delayed_key = DerivedKey::derive(
+            &self.parameters().get_keys(owner).delayed_payment_basepoint,
+            point,
+        )?;
+        build_anchor_tree(&delayed_key.key).build_script_pubkey()
+    }
+
+    /// Returns the script of `htlc` on the commitment of `owner` with `point`.
+    pub fn build_htlc_script(
+        &self,
+        owner: Side,
+        point: &Point,
+        htlc: &Htlc,
+    ) -> Result<ScriptBuf, ChannelError> {
+        let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
+        let htlc_keys = HtlcKeys::derive(self.parameters(), point)?;
+        build_htlc_tree(owner, &keys, &htlc_keys, &htlc.as_terms()).build_script_pubkey()
+    }
+
+    /// Returns the output script of every second-level transaction of the commitment of `owner`
+    /// with `point`.
+    pub fn build_second_level_script(
+        &self,
+        owner: Side,
+        point: &Point,
+    ) -> Result<ScriptBuf, ChannelError> {
+        let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
+        build_second_level_tree(&keys, self.parameters().get_contest_delay(owner))
+            .build_script_pubkey()
+    }
+
+    /// Returns the kind of each output of `transaction`, taken as a commitment of `owner`.
+    ///
+    /// Without a per-commitment point, only the counterparty's balance and anchor are recognized.
+    /// `candidate_htlcs` may be a superset of the commitment's HTLCs, and each matches at most one
+    /// output. Candidates with equal scripts and amounts match in order of expiry, then id.
+    pub fn classify_outputs(
+        &self,
+        transaction: &Transaction,
+        owner: Side,
+        per_commitment_point: impl Into<Option<Point>>,
+        candidate_htlcs: &[Htlc],
+    ) -> Result<Vec<OutputKind>, ChannelError> {
+        let mut known_scripts = vec![
+            (self.build_to_remote_script(owner), OutputKind::ToRemote),
+            (
+                self.build_counterparty_anchor_script(owner),
+                OutputKind::Anchor(owner.opposite()),
+            ),
+        ];
+        let mut unmatched_htlcs: HashMap<(u64, ScriptBuf), Vec<Htlc>> = HashMap::new();
+        if let Some(point) = per_commitment_point.into() {
+            let keys = CommitmentKeys::derive(self.parameters(), owner, &point)?;
+            let htlc_keys = HtlcKeys::derive(self.parameters(), &point)?;
+            let to_local_tree =
+                build_to_local_tree(&keys, self.parameters().get_contest_delay(owner));
+            known_scripts.push((to_local_tree.build_script_pubkey()?, OutputKind::ToLocal));
+            known_scripts.push((
+                build_anchor_tree(&keys.delayed_key.key).build_script_pubkey()?,
+                OutputKind::Anchor(owner),
+            ));
+
+            // Filtering by amount first saves a curve operation for most absent candidates.
+            let mut amounts_sat: Vec<u64> = transaction
+                .output
+                .iter()
+                .map(|output| output.value.to_sat())
+                .collect();
+            amounts_sat.sort_unstable();
+            let mut candidates: Vec<&Htlc> = candidate_htlcs
+                .iter()
+                .filter(|htlc| {
+                    amounts_sat
+                        .binary_search(&(htlc.amount_msat / 1000))
+                        .is_ok()
+                })
+                .collect();
+            candidates.sort_by_key(|htlc| Reverse((htlc.cltv_expiry, htlc.id)));
+            let scripts = map_htlcs(&candidates, |htlc| {
+                build_htlc_tree(owner, &keys, &htlc_keys, &htlc.as_terms()).build_script_pubkey()
+            });
+            for (htlc, script) in candidates.into_iter().zip(scripts) {
+                unmatched_htlcs
+                    .entry((htlc.amount_msat / 1000, script?))
+                    .or_default()
+                    .push(*htlc);
+            }
+        }
+        let kinds = transaction.output.iter().map(|output| {
+            if let Some((_, kind)) = known_scripts
+                .iter()
+                .find(|(script, _)| *script == output.script_pubkey)
+            {
+                return *kind;
+            }
+            unmatched_htlcs
+                .get_mut(&(output.value.to_sat(), output.script_pubkey.clone()))
+                .and_then(Vec::pop)
+                .map_or(OutputKind::Unknown, OutputKind::Htlc)
+        });
+        Ok(kinds.collect())
+    }
+}

@@ -1,0 +1,415 @@
+//! Commitment transactions and their second-level HTLC transactions.
+
+use bitcoin::{
+    Amount, OutPoint, ScriptBuf, Sequence, TapLeafHash, TapSighashType, Transaction, TxIn, TxOut,
+    Txid,
+    absolute::LockTime,
+    hashes::{Hash, sha256},
+    sighash::{Prevouts, SighashCache},
+    transaction::Version,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::Point;
+use rayon::prelude::*;
+
+use crate::{
+    ANCHOR_SAT, ChannelContext, ChannelError, CommitmentKeys, HtlcKeys, OutputKind, Side,
+    compute_funder_cost_sat, is_htlc_trimmed,
+    scripts::{
+        HtlcTerms, build_anchor_tree, build_htlc_tree, build_second_level_tree, build_to_local_tree,
+    },
+    taproot::hash_leaf,
+};
+
+/// The most HTLCs that one party can have offered on a commitment.
+pub const MAX_HTLC_COUNT: usize = 483;
+/// Commitment numbers have 48 bits.
+pub const MAX_COMMITMENT_NUMBER: u64 = (1 << 48) - 1;
+
+/// Above this many HTLCs, their outputs are built on the rayon thread pool.
+const PARALLEL_HTLC_THRESHOLD: usize = 32;
+const SEQUENCE_PREFIX: u32 = 0x80;
+const LOCK_TIME_PREFIX: u32 = 0x20;
+const LOW_24_BITS: u32 = 0xff_ffff;
+
+/// An HTLC. `offerer` and `id` identify it within its channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Htlc {
+    pub offerer: Side,
+    pub id: u64,
+    pub amount_msat: u64,
+    pub payment_hash: [u8; 32],
+    /// An offerer must not use 0, for which its timeout leaf evaluates to false.
+    pub cltv_expiry: u32,
+}
+
+/// Everything that determines one commitment transaction of a channel.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitmentContent {
+    /// The party that can broadcast the commitment.
+    pub owner: Side,
+    /// Counts up from 0.
+    pub number: u64,
+    pub per_commitment_point: Point,
+    pub feerate_per_kw: u32,
+    /// The balance of [`Side::Local`], without pending HTLCs and before the fee and the anchors.
+    pub local_balance_msat: u64,
+    /// The balance of [`Side::Remote`], likewise.
+    pub remote_balance_msat: u64,
+    /// All pending HTLCs, trimmed ones included, in any order.
+    pub htlcs: Vec<Htlc>,
+}
+
+/// An unsigned commitment transaction, with everything that its signatures cover.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Commitment {
+    pub transaction: Transaction,
+    pub txid: Txid,
+    /// The message of the MuSig2 signature.
+    pub funding_sighash: [u8; 32],
+    /// The kind of each output of `transaction`.
+    pub output_kinds: Vec<OutputKind>,
+    /// The untrimmed HTLCs in output order, which is the order of `commitment_signed`.
+    pub htlcs: Vec<CommitmentHtlc>,
+    pub keys: CommitmentKeys,
+    /// `None` if and only if `htlcs` is empty.
+    pub htlc_keys: Option<HtlcKeys>,
+}
+
+/// An untrimmed HTLC of a commitment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitmentHtlc {
+    pub htlc: Htlc,
+    pub output_index: u32,
+    /// The unsigned HTLC-timeout transaction if the owner offered the HTLC, else HTLC-success.
+    pub transaction: Transaction,
+    /// The `SINGLE|ANYONECANPAY` sighash that the owner's counterparty signs with its HTLC key.
+    pub sighash: [u8; 32],
+}
+
+/// Returns the payment hash of `preimage`.
+pub fn compute_payment_hash(preimage: &[u8; 32]) -> [u8; 32] {
+    sha256::Hash::hash(preimage).to_byte_array()
+}
+
+impl Htlc {
+    pub(crate) fn as_terms(&self) -> HtlcTerms<'_> {
+        HtlcTerms {
+            offerer: self.offerer,
+            payment_hash: &self.payment_hash,
+            cltv_expiry: self.cltv_expiry,
+        }
+    }
+}
+
+impl CommitmentContent {
+    /// Returns the balance of `side` before the fee and the anchors.
+    pub fn get_balance_msat(&self, side: Side) -> u64 {
+        side.select(self.local_balance_msat, self.remote_balance_msat)
+    }
+
+    /// Returns the same commitment from the remote party's perspective.
+    pub fn swap_sides(&self) -> Self {
+        Self {
+            owner: self.owner.opposite(),
+            local_balance_msat: self.remote_balance_msat,
+            remote_balance_msat: self.local_balance_msat,
+            htlcs: self
+                .htlcs
+                .iter()
+                .map(|htlc| Htlc {
+                    offerer: htlc.offerer.opposite(),
+                    ..*htlc
+                })
+                .collect(),
+            ..*self
+        }
+    }
+}
+
+/// A commitment output before sorting.
+struct PlannedOutput {
+    output: TxOut,
+    kind: OutputKind,
+    /// For an HTLC, the leaf that its second-level transaction spends.
+    second_level_leaf: Option<TapLeafHash>,
+}
+
+impl PlannedOutput {
+    fn new(kind: OutputKind, amount_sat: u64, script_pubkey: ScriptBuf) -> Self {
+        Self {
+            output: TxOut {
+                value: Amount::from_sat(amount_sat),
+                script_pubkey,
+            },
+            kind,
+            second_level_leaf: None,
+        }
+    }
+
+    /// BIP 69 order, then the expiry. The id only makes the order of identical HTLCs deterministic.
+    fn get_sort_key(&self) -> (Amount, &[u8], Option<(u32, u64)>) {
+        let htlc_key = match &self.kind {
+            OutputKind::Htlc(htlc) => Some((htlc.cltv_expiry, htlc.id)),
+            _ => None,
+        };
+        (
+            self.output.value,
+            self.output.script_pubkey.as_bytes(),
+            htlc_key,
+        )
+    }
+}
+
+impl ChannelContext {
+    /// Builds the commitment with `content`.
+    ///
+    /// A funder that cannot pay the fee gets no output. The call fails only where no valid
+    /// transaction exists; reserves and negotiated HTLC limits are the caller's to check.
+    pub fn build_commitment(
+        &self,
+        content: &CommitmentContent,
+    ) -> Result<Commitment, ChannelError> {
+        self.check_content(content)?;
+        let (parameters, owner) = (self.parameters(), content.owner);
+        let dust_limit_sat = parameters.get_config(owner).dust_limit_sat;
+        let untrimmed: Vec<&Htlc> = content
+            .htlcs
+            .iter()
+            .filter(|htlc| !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat))
+            .collect();
+        let keys = CommitmentKeys::derive(parameters, owner, &content.per_commitment_point)?;
+        let htlc_keys = (!untrimmed.is_empty())
+            .then(|| HtlcKeys::derive(parameters, &content.per_commitment_point))
+            .transpose()?;
+
+        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len())?;
+        if let Some(htlc_keys) = &htlc_keys {
+            for output in map_htlcs(&untrimmed, |htlc| {
+                plan_htlc_output(owner, &keys, htlc_keys, htlc)
+            }) {
+                planned.push(output?);
+            }
+        }
+        // The anchors exceed the funding amount if the funder's balance does not cover them.
+        self.check_total_msat(
+            planned
+                .iter()
+                .map(|planned| planned.output.value.to_sat() * 1000),
+        )?;
+        planned.sort_by(|left, right| left.get_sort_key().cmp(&right.get_sort_key()));
+
+        let obscured_number = content.number ^ self.obscuring_factor();
+        let (transaction, funding_sighash) = self.build_funding_spend(
+            Sequence(SEQUENCE_PREFIX << 24 | (obscured_number >> 24) as u32),
+            LockTime::from_consensus(LOCK_TIME_PREFIX << 24 | obscured_number as u32 & LOW_24_BITS),
+            planned
+                .iter()
+                .map(|planned| planned.output.clone())
+                .collect(),
+        )?;
+        let txid = transaction.compute_txid();
+        let htlcs = match htlc_keys {
+            Some(_) => self.build_htlc_transactions(owner, &keys, txid, &planned)?,
+            None => Vec::new(),
+        };
+        let output_kinds = planned.iter().map(|planned| planned.kind).collect();
+        Ok(Commitment {
+            transaction,
+            txid,
+            funding_sighash,
+            output_kinds,
+            htlcs,
+            keys,
+            htlc_keys,
+        })
+    }
+
+    /// Returns the commitment number of `transaction`, or `None` if it is not a commitment of this
+    /// channel (a mutual close, for example). Both parties' commitments use the same encoding.
+    pub fn extract_commitment_number(&self, transaction: &Transaction) -> Option<u64> {
+        let [input] = transaction.input.as_slice() else {
+            return None;
+        };
+        let (sequence, lock_time) = (input.sequence.0, transaction.lock_time.to_consensus_u32());
+        let is_commitment = input.previous_output == self.parameters().funding_outpoint
+            && sequence >> 24 == SEQUENCE_PREFIX
+            && lock_time >> 24 == LOCK_TIME_PREFIX;
+        let obscured_number =
+            u64::from(sequence & LOW_24_BITS) << 24 | u64::from(lock_time & LOW_24_BITS);
+        is_commitment.then_some(obscured_number ^ self.obscuring_factor())
+    }
+
+    fn check_content(&self, content: &CommitmentContent) -> Result<(), ChannelError> {
+        if content.number > MAX_COMMITMENT_NUMBER {
+            return Err(ChannelError::CommitmentNumberTooLarge {
+                number: content.number,
+            });
+        }
+        for offerer in [Side::Local, Side::Remote] {
+            let htlc_count = content
+                .htlcs
+                .iter()
+                .filter(|htlc| htlc.offerer == offerer)
+                .count();
+            if htlc_count > MAX_HTLC_COUNT {
+                return Err(ChannelError::TooManyHtlcs {
+                    offerer,
+                    htlc_count,
+                });
+            }
+        }
+        let htlc_amounts_msat = content.htlcs.iter().map(|htlc| htlc.amount_msat);
+        self.check_total_msat(
+            htlc_amounts_msat.chain([content.local_balance_msat, content.remote_balance_msat]),
+        )
+    }
+
+    /// Returns the balance outputs that are not dust, and the anchors.
+    fn plan_balance_outputs(
+        &self,
+        content: &CommitmentContent,
+        keys: &CommitmentKeys,
+        untrimmed_htlc_count: usize,
+    ) -> Result<Vec<PlannedOutput>, ChannelError> {
+        let (parameters, owner) = (self.parameters(), content.owner);
+        let funder_cost_sat = compute_funder_cost_sat(content.feerate_per_kw, untrimmed_htlc_count);
+        let compute_output_sat = |side: Side| {
+            let cost_sat = if side == parameters.funder {
+                funder_cost_sat
+            } else {
+                0
+            };
+            (content.get_balance_msat(side) / 1000)
+                .checked_sub(cost_sat)
+                .filter(|&amount_sat| amount_sat >= parameters.get_config(owner).dust_limit_sat)
+        };
+        let (to_local_sat, to_remote_sat) = (
+            compute_output_sat(owner),
+            compute_output_sat(owner.opposite()),
+        );
+
+        let mut planned = Vec::with_capacity(4 + untrimmed_htlc_count);
+        if let Some(amount_sat) = to_local_sat {
+            let script = build_to_local_tree(keys, parameters.get_contest_delay(owner))
+                .build_script_pubkey()?;
+            planned.push(PlannedOutput::new(OutputKind::ToLocal, amount_sat, script));
+        }
+        if let Some(amount_sat) = to_remote_sat {
+            planned.push(PlannedOutput::new(
+                OutputKind::ToRemote,
+                amount_sat,
+                self.build_to_remote_script(owner),
+            ));
+        }
+        if to_local_sat.is_some() || untrimmed_htlc_count > 0 {
+            let script = build_anchor_tree(&keys.delayed_key.key).build_script_pubkey()?;
+            planned.push(PlannedOutput::new(
+                OutputKind::Anchor(owner),
+                ANCHOR_SAT,
+                script,
+            ));
+        }
+        if to_remote_sat.is_some() || untrimmed_htlc_count > 0 {
+            let script = self.build_counterparty_anchor_script(owner);
+            planned.push(PlannedOutput::new(
+                OutputKind::Anchor(owner.opposite()),
+                ANCHOR_SAT,
+                script,
+            ));
+        }
+        Ok(planned)
+    }
+
+    fn build_htlc_transactions(
+        &self,
+        owner: Side,
+        keys: &CommitmentKeys,
+        txid: Txid,
+        sorted_outputs: &[PlannedOutput],
+    ) -> Result<Vec<CommitmentHtlc>, ChannelError> {
+        let script_pubkey =
+            build_second_level_tree(keys, self.parameters().get_contest_delay(owner))
+                .build_script_pubkey()?;
+        let htlc_outputs: Vec<_> = (0u32..)
+            .zip(sorted_outputs)
+            .filter_map(
+                |(output_index, planned)| match (planned.kind, planned.second_level_leaf) {
+                    (OutputKind::Htlc(htlc), Some(leaf)) => {
+                        Some((output_index, &planned.output, htlc, leaf))
+                    }
+                    _ => None,
+                },
+            )
+            .collect();
+        Ok(map_htlcs(
+            &htlc_outputs,
+            |&(output_index, prevout, htlc, leaf)| {
+                let transaction = Transaction {
+                    version: Version::TWO,
+                    lock_time: LockTime::from_consensus(if htlc.offerer == owner {
+                        htlc.cltv_expiry
+                    } else {
+                        0
+                    }),
+                    input: vec![TxIn {
+                        previous_output: OutPoint::new(txid, output_index),
+                        sequence: Sequence(1),
+                        ..TxIn::default()
+                    }],
+                    output: vec![TxOut {
+                        value: prevout.value,
+                        script_pubkey: script_pubkey.clone(),
+                    }],
+                };
+                let sighash = SighashCache::new(&transaction)
+                    .taproot_script_spend_signature_hash(
+                        0,
+                        &Prevouts::One(0, prevout),
+                        leaf,
+                        TapSighashType::SinglePlusAnyoneCanPay,
+                    )
+                    .expect("the transaction has one input, one prevout and one output");
+                CommitmentHtlc {
+                    htlc,
+                    output_index,
+                    transaction,
+                    sighash: sighash.to_byte_array(),
+                }
+            },
+        ))
+    }
+}
+
+fn plan_htlc_output(
+    owner: Side,
+    keys: &CommitmentKeys,
+    htlc_keys: &HtlcKeys,
+    htlc: &Htlc,
+) -> Result<PlannedOutput, ChannelError> {
+    let tree = build_htlc_tree(owner, keys, htlc_keys, &htlc.as_terms());
+    Ok(PlannedOutput {
+        second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
+        ..PlannedOutput::new(
+            OutputKind::Htlc(*htlc),
+            htlc.amount_msat / 1000,
+            tree.build_script_pubkey()?,
+        )
+    })
+}
+
+/// Maps one item per HTLC in order, in parallel if there are many.
+pub(crate) fn map_htlcs<T: Sync, U: Send>(
+    items: &[T],
+    function: impl Fn(&T) -> U + Send + Sync,
+) -> Vec<U> {
+    if items.len() > PARALLEL_HTLC_THRESHOLD {
+        items
+            .par_iter()
+            .with_min_len(PARALLEL_HTLC_THRESHOLD / 2)
+            .map(function)
+            .collect()
+    } else {
+        items.iter().map(function).collect()
+    }
+}

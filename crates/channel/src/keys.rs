@@ -1,0 +1,215 @@
+//! BOLT 3 key derivation. Scalars are 32 big-endian bytes, and all of them are public.
+
+use bitcoin::hashes::{Hash, HashEngine, sha256};
+use lnquorum_crypto::Point;
+use secp256k1::{Keypair, Scalar, SecretKey};
+
+use crate::{
+    ChannelError, ChannelParameters, PartyKeys, Side,
+    taproot::{has_odd_y, parse_scalar},
+};
+
+/// One of a party's four basepoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Basepoint {
+    Revocation,
+    Payment,
+    DelayedPayment,
+    Htlc,
+}
+
+/// How a key follows from a basepoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyDerivation {
+    /// `key = basepoint`.
+    Identity,
+    /// `key = basepoint + tweak * G`: a plain tweak, not an x-only one.
+    Additive { tweak: [u8; 32] },
+    /// `key = basepoint_factor * basepoint + point_factor * per_commitment_point`.
+    Revocation {
+        basepoint_factor: [u8; 32],
+        point_factor: [u8; 32],
+    },
+}
+
+/// The BIP 341 x-only tweak of a key path spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyPathTweak {
+    pub merkle_root: [u8; 32],
+    /// `TapTweak(x(derived_key) || merkle_root)`.
+    pub tweak: [u8; 32],
+}
+
+/// The key that makes a BIP 340 signature: a local basepoint, then `derivation`, then
+/// `key_path_tweak`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SigningKey {
+    pub basepoint: Basepoint,
+    pub derivation: KeyDerivation,
+    /// The result of `derivation`.
+    pub derived_key: Point,
+    /// `None` for a script path spend.
+    pub key_path_tweak: Option<KeyPathTweak>,
+    /// The signature verifies under this key's x coordinate.
+    pub verification_key: Point,
+}
+
+/// A key `basepoint + tweak * G`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DerivedKey {
+    pub key: Point,
+    pub tweak: [u8; 32],
+}
+
+/// The keys of a commitment's delayed outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitmentKeys {
+    /// The key with which the owner's counterparty spends a revoked output.
+    pub revocation_key: Point,
+    /// The owner's delayed payment key.
+    pub delayed_key: DerivedKey,
+}
+
+/// Both parties' HTLC keys for one commitment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HtlcKeys {
+    pub local: DerivedKey,
+    pub remote: DerivedKey,
+}
+
+impl SigningKey {
+    /// Derives the keypair for a signer that holds the whole `basepoint_secret`. Only a revocation
+    /// key uses `per_commitment_secret`.
+    pub fn derive_keypair(
+        &self,
+        basepoint_secret: &SecretKey,
+        per_commitment_secret: Option<&SecretKey>,
+    ) -> Result<Keypair, ChannelError> {
+        let mut secret = match &self.derivation {
+            KeyDerivation::Identity => *basepoint_secret,
+            KeyDerivation::Additive { tweak } => {
+                basepoint_secret.add_tweak(&parse_scalar(tweak)?)?
+            }
+            KeyDerivation::Revocation {
+                basepoint_factor,
+                point_factor,
+            } => {
+                let point_term = per_commitment_secret
+                    .ok_or(ChannelError::MissingPerCommitmentSecret)?
+                    .mul_tweak(&parse_scalar(point_factor)?)?;
+                basepoint_secret
+                    .mul_tweak(&parse_scalar(basepoint_factor)?)?
+                    .add_tweak(&Scalar::from(point_term))?
+            }
+        };
+        if let Some(KeyPathTweak { tweak, .. }) = &self.key_path_tweak {
+            if has_odd_y(&self.derived_key) {
+                secret = secret.negate();
+            }
+            secret = secret.add_tweak(&parse_scalar(tweak)?)?;
+        }
+        let keypair = Keypair::from_secret_key(&secret);
+        secret.non_secure_erase();
+        if keypair.public_key() != self.verification_key.0 {
+            return Err(ChannelError::SecretMismatch);
+        }
+        Ok(keypair)
+    }
+
+    pub(crate) fn new(basepoint: Basepoint, derivation: KeyDerivation, derived_key: Point) -> Self {
+        Self {
+            basepoint,
+            derivation,
+            derived_key,
+            key_path_tweak: None,
+            verification_key: derived_key,
+        }
+    }
+}
+
+impl DerivedKey {
+    /// Derives the key of `basepoint` for `per_commitment_point`.
+    pub fn derive(basepoint: &Point, per_commitment_point: &Point) -> Result<Self, ChannelError> {
+        let tweak = hash_points(per_commitment_point, basepoint);
+        Ok(Self {
+            key: Point(basepoint.0.add_exp_tweak(&parse_scalar(&tweak)?)?),
+            tweak,
+        })
+    }
+
+    /// Describes this key, which was derived from `basepoint`, as the signer of a script path.
+    pub fn to_signing_key(&self, basepoint: Basepoint) -> SigningKey {
+        SigningKey::new(
+            basepoint,
+            KeyDerivation::Additive { tweak: self.tweak },
+            self.key,
+        )
+    }
+}
+
+impl CommitmentKeys {
+    /// Derives the keys of the commitment of `owner` that uses `per_commitment_point`.
+    pub fn derive(
+        parameters: &ChannelParameters,
+        owner: Side,
+        per_commitment_point: &Point,
+    ) -> Result<Self, ChannelError> {
+        let counterparty_keys = parameters.get_keys(owner.opposite());
+        let (basepoint_factor, point_factor) =
+            compute_revocation_factors(counterparty_keys, per_commitment_point);
+        let basepoint_term = counterparty_keys
+            .revocation_basepoint
+            .0
+            .mul_tweak(&parse_scalar(&basepoint_factor)?)?;
+        let point_term = per_commitment_point
+            .0
+            .mul_tweak(&parse_scalar(&point_factor)?)?;
+        Ok(Self {
+            revocation_key: Point(basepoint_term.combine(&point_term)?),
+            delayed_key: DerivedKey::derive(
+                &parameters.get_keys(owner).delayed_payment_basepoint,
+                per_commitment_point,
+            )?,
+        })
+    }
+}
+
+impl HtlcKeys {
+    /// Derives the HTLC keys of the commitment that uses `per_commitment_point`.
+    pub fn derive(
+        parameters: &ChannelParameters,
+        per_commitment_point: &Point,
+    ) -> Result<Self, ChannelError> {
+        Ok(Self {
+            local: DerivedKey::derive(&parameters.local_keys.htlc_basepoint, per_commitment_point)?,
+            remote: DerivedKey::derive(
+                &parameters.remote_keys.htlc_basepoint,
+                per_commitment_point,
+            )?,
+        })
+    }
+
+    /// Returns the HTLC key of `side`.
+    pub fn get_key(&self, side: Side) -> &DerivedKey {
+        side.select(&self.local, &self.remote)
+    }
+}
+
+/// Returns the factors of the revocation basepoint and of the per-commitment point.
+pub(crate) fn compute_revocation_factors(
+    keys: &PartyKeys,
+    per_commitment_point: &Point,
+) -> ([u8; 32], [u8; 32]) {
+    let basepoint = &keys.revocation_basepoint;
+    (
+        hash_points(basepoint, per_commitment_point),
+        hash_points(per_commitment_point, basepoint),
+    )
+}
+
+pub(crate) fn hash_points(first: &Point, second: &Point) -> [u8; 32] {
+    let mut engine = sha256::Hash::engine();
+    engine.input(&first.0.serialize());
+    engine.input(&second.0.serialize());
+    sha256::Hash::from_engine(engine).to_byte_array()
+}

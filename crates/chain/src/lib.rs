@@ -1,1 +1,16 @@
 //! Ledger access over bitcoind JSON-RPC.
+//!
+//! [`RpcClient`] makes the calls. [`Follower`] tracks the best chain through reorganizations and
+//! implements [`LedgerView`] for the outpoints that it is told to watch. bitcoind must run with
+//! `txindex=1`.
+
+mod follower;
+mod index;
+mod methods;
+mod rpc;
+mod synchronizer;
+
+pub use follower::{Follower, FollowerConfig};
+pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+pub use methods::{ChainTip, UnspentOutput};
+pub use rpc::{RpcClient, RpcConfig, RpcError, error_code};

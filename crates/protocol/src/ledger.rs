@@ -25,8 +25,8 @@ pub struct ConfirmedSpend {
 /// A process's own view of the best chain. Calls never block on I/O.
 ///
 /// A view covers the watched funding outpoints, the outputs of the transactions that spend them,
-/// two further levels of descendants, and the wallet's outputs. For any other outpoint both
-/// look-ups return `None`, so `None` never proves that an outpoint is spent or unspent.
+/// the outputs of those transactions' children, and the wallet's unspent outputs. For any other
+/// outpoint both look-ups return `None`, so `None` never proves that it is spent or unspent.
 pub trait LedgerView: Send + Sync {
     /// Returns the height of the tip, or `None` if the view is stale.
     fn get_height(&self) -> Option<u32>;

@@ -1,0 +1,185 @@
+//! The in-memory index of watched outpoints, their descendants and the wallet's outputs.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut, Txid};
+
+/// Level 0 is a funding outpoint, 1 a commitment's output, 2 a second-level transaction's output.
+const MAX_LEVEL: u8 = 2;
+
+/// A block's transactions with their ids, computed outside the index's lock.
+pub(crate) type BlockTransactions = Vec<(Txid, Arc<Transaction>)>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Entry {
+    level: u8,
+    /// The output and the height of its block.
+    pub output: Option<(TxOut, u32)>,
+    /// The spending transaction and the height of its block.
+    pub spend: Option<(Arc<Transaction>, u32)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WalletEntry {
+    pub value: Amount,
+    pub height: u32,
+    pub spend_height: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Index {
+    pub entries: HashMap<OutPoint, Entry>,
+    /// The level 0 entries that have a spend.
+    pub spent_roots: HashSet<OutPoint>,
+    pub wallet: HashMap<OutPoint, WalletEntry>,
+    has_unreachable_entries: bool,
+}
+
+impl Index {
+    /// Watches `outpoint` at level 0. Returns false if it was already watched.
+    pub fn insert_root(&mut self, outpoint: OutPoint) -> bool {
+        if self.is_root(&outpoint) {
+            return false;
+        }
+        self.entries.entry(outpoint).or_default().level = 0;
+        true
+    }
+
+    pub fn is_root(&self, outpoint: &OutPoint) -> bool {
+        self.entries
+            .get(outpoint)
+            .is_some_and(|entry| entry.level == 0)
+    }
+
+    pub fn list_roots(&self) -> Vec<OutPoint> {
+        let roots = self.entries.iter().filter(|(_, entry)| entry.level == 0);
+        roots.map(|(outpoint, _)| *outpoint).collect()
+    }
+
+    /// Stops watching `outpoint`. [`Self::prune`] frees its descendants.
+    pub fn remove_root(&mut self, outpoint: &OutPoint) {
+        if self.is_root(outpoint) {
+            self.entries.remove(outpoint);
+            self.has_unreachable_entries |= self.spent_roots.remove(outpoint);
+        }
+    }
+
+    /// Records the outputs and spends of the block at `height`.
+    pub fn connect_block(
+        &mut self,
+        block: &BlockTransactions,
+        height: u32,
+        wallet_script: Option<&Script>,
+    ) {
+        for (txid, transaction) in block {
+            let mut child_level = MAX_LEVEL + 1;
+            for input in &transaction.input {
+                if let Some(entry) = self.entries.get_mut(&input.previous_output) {
+                    entry.spend = Some((transaction.clone(), height));
+                    child_level = child_level.min(entry.level + 1);
+                    if entry.level == 0 {
+                        self.spent_roots.insert(input.previous_output);
+                    }
+                }
+                if let Some(entry) = self.wallet.get_mut(&input.previous_output) {
+                    entry.spend_height = Some(height);
+                }
+            }
+            for (vout, output) in (0..).zip(&transaction.output) {
+                let outpoint = OutPoint::new(*txid, vout);
+                if child_level <= MAX_LEVEL {
+                    let entry = Entry {
+                        level: child_level,
+                        ..Entry::default()
+                    };
+                    self.entries.entry(outpoint).or_insert(entry);
+                }
+                if let Some(entry) = self.entries.get_mut(&outpoint) {
+                    entry.output = Some((output.clone(), height));
+                }
+                if wallet_script == Some(&output.script_pubkey) {
+                    let entry = WalletEntry {
+                        value: output.value,
+                        height,
+                        spend_height: None,
+                    };
+                    self.wallet.insert(outpoint, entry);
+                }
+            }
+        }
+    }
+
+    /// Removes everything that blocks above `height` recorded.
+    pub fn disconnect_blocks_above(&mut self, height: u32) {
+        self.entries.retain(|outpoint, entry| {
+            entry
+                .output
+                .take_if(|(_, output_height)| *output_height > height);
+            if entry
+                .spend
+                .take_if(|(_, spend_height)| *spend_height > height)
+                .is_some()
+            {
+                self.spent_roots.remove(outpoint);
+            }
+            entry.level == 0 || entry.output.is_some()
+        });
+        self.wallet.retain(|_, entry| {
+            entry
+                .spend_height
+                .take_if(|spend_height| *spend_height > height);
+            entry.height <= height
+        });
+    }
+
+    /// Adds the result of a rescan that ended at the same block as this index.
+    pub fn merge(&mut self, rescanned: Index) {
+        for (outpoint, mut entry) in rescanned.entries {
+            let current_level = self.entries.get(&outpoint).map(|current| current.level);
+            if entry.level == 0 && current_level != Some(0) {
+                // The root was removed during the rescan.
+                self.has_unreachable_entries = true;
+                continue;
+            }
+            entry.level = entry.level.min(current_level.unwrap_or(MAX_LEVEL));
+            if entry.level == 0 && entry.spend.is_some() {
+                self.spent_roots.insert(outpoint);
+            }
+            self.entries.insert(outpoint, entry);
+        }
+    }
+
+    /// Frees wallet outputs spent at or below `final_height`, and descendants of removed roots.
+    pub fn prune(&mut self, final_height: u32) {
+        self.wallet.retain(|_, entry| {
+            entry
+                .spend_height
+                .is_none_or(|height| height > final_height)
+        });
+        if !std::mem::take(&mut self.has_unreachable_entries) {
+            return;
+        }
+        let mut reachable = HashSet::new();
+        let mut parents: Vec<OutPoint> = self.spent_roots.iter().copied().collect();
+        for _ in 0..MAX_LEVEL {
+            let mut children = Vec::new();
+            for (spend, _) in parents
+                .iter()
+                .filter_map(|parent| self.entries.get(parent)?.spend.as_ref())
+            {
+                let txid = spend.compute_txid();
+                if reachable.insert(txid) {
+                    children.extend(
+                        (0..spend.output.len() as u32).map(|vout| OutPoint::new(txid, vout)),
+                    );
+                }
+            }
+            parents = children;
+        }
+        self.entries
+            .retain(|outpoint, entry| entry.level == 0 || reachable.contains(&outpoint.txid));
+    }
+}

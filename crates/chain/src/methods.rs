@@ -1,0 +1,295 @@
+//! The bitcoind calls that the product makes, with typed parameters and results.
+
+use std::{collections::HashMap, time::Duration};
+
+use bitcoin::{
+    Amount, Block, BlockHash, FeeRate, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid,
+    amount::serde::as_btc,
+    consensus::encode::{deserialize, serialize_hex},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::{RpcClient, RpcError, error_code};
+
+/// `scantxoutset` reads the whole UTXO set, which takes minutes on mainnet.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// The server's best block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct ChainTip {
+    /// The block's height.
+    #[serde(rename = "blocks")]
+    pub height: u32,
+    /// The block's hash.
+    #[serde(rename = "bestblockhash")]
+    pub hash: BlockHash,
+    /// Whether the server knows that it is far behind the network.
+    #[serde(rename = "initialblockdownload")]
+    pub is_initial_download: bool,
+}
+
+/// An entry of the server's UTXO set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnspentOutput {
+    /// The output's value and script.
+    pub output: TxOut,
+    /// Number of confirmations at `tip_hash`.
+    pub depth: u32,
+    /// The server's best block when it answered.
+    pub tip_hash: BlockHash,
+}
+
+/// The unspent outputs of one script, each with its block height, as of the block `tip_hash`.
+pub(crate) struct ScriptScan {
+    pub tip_height: u32,
+    pub tip_hash: BlockHash,
+    pub outputs: Vec<(OutPoint, Amount, u32)>,
+}
+
+impl RpcClient {
+    /// Returns the best block (`getblockchaininfo`).
+    pub async fn get_tip(&self) -> Result<ChainTip, RpcError> {
+        self.call("getblockchaininfo", json!([])).await
+    }
+
+    /// Returns the hash of the best chain's block at `height` (`getblockhash`).
+    pub async fn get_block_hash(&self, height: u32) -> Result<BlockHash, RpcError> {
+        self.call("getblockhash", json!([height])).await
+    }
+
+    /// Returns the block with `hash` (`getblock`), after checking its hash and Merkle root.
+    pub async fn get_block(&self, hash: BlockHash) -> Result<Block, RpcError> {
+        let encoded: String = self.call("getblock", json!([hash, 0])).await?;
+        let decode = move || {
+            let bytes = hex::decode(encoded).map_err(RpcError::from_malformed)?;
+            let block: Block = deserialize(&bytes).map_err(RpcError::from_malformed)?;
+            if block.block_hash() != hash || !block.check_merkle_root() {
+                return Err(RpcError::Malformed(format!(
+                    "block does not match hash {hash}"
+                )));
+            }
+            Ok(block)
+        };
+        tokio::task::spawn_blocking(decode)
+            .await
+            .map_err(RpcError::from_malformed)?
+    }
+
+    /// Waits until the chain reaches `height` or `timeout` passes, and returns the tip's height
+    /// (`waitforblockheight`).
+    pub async fn wait_for_height(&self, height: u32, timeout: Duration) -> Result<u32, RpcError> {
+        #[derive(Deserialize)]
+        struct Tip {
+            height: u32,
+        }
+        let params = json!([height, timeout.as_millis().max(1) as u64]);
+        Ok(self.call::<Tip>("waitforblockheight", params).await?.height)
+    }
+
+    /// Returns, for each outpoint, its output if it is confirmed and unspent (`gettxout`).
+    pub async fn get_unspent_outputs(
+        &self,
+        outpoints: &[OutPoint],
+    ) -> Result<Vec<Option<UnspentOutput>>, RpcError> {
+        #[derive(Deserialize)]
+        struct Entry {
+            bestblock: BlockHash,
+            confirmations: u32,
+            #[serde(with = "as_btc")]
+            value: Amount,
+            #[serde(rename = "scriptPubKey")]
+            script: EncodedScript,
+        }
+        #[derive(Deserialize)]
+        struct EncodedScript {
+            hex: ScriptBuf,
+        }
+        let params: Vec<_> = outpoints
+            .iter()
+            .map(|outpoint| json!([outpoint.txid, outpoint.vout, false]))
+            .collect();
+        let convert = |entry: Entry| UnspentOutput {
+            output: TxOut {
+                value: entry.value,
+                script_pubkey: entry.script.hex,
+            },
+            depth: entry.confirmations,
+            tip_hash: entry.bestblock,
+        };
+        let results = self
+            .call_batch::<Option<Entry>>("gettxout", &params)
+            .await?;
+        results
+            .into_iter()
+            .map(|result| Ok(result?.map(convert)))
+            .collect()
+    }
+
+    /// Returns the block height of each of `txids` that is confirmed (`getrawtransaction` and
+    /// `getblockheader`). Fails if the server has no complete transaction index.
+    pub async fn get_confirmation_heights(
+        &self,
+        txids: &[Txid],
+    ) -> Result<HashMap<Txid, u32>, RpcError> {
+        #[derive(Deserialize)]
+        struct Location {
+            blockhash: Option<BlockHash>,
+        }
+        #[derive(Deserialize)]
+        struct Header {
+            height: u32,
+        }
+        let params: Vec<_> = txids.iter().map(|txid| json!([txid, true])).collect();
+        let locations = self
+            .call_batch::<Location>("getrawtransaction", &params)
+            .await?;
+        let (mut confirmed_txids, mut params) = (Vec::new(), Vec::new());
+        for (txid, location) in txids.iter().zip(locations) {
+            match location {
+                Ok(Location {
+                    blockhash: Some(hash),
+                }) => {
+                    confirmed_txids.push(*txid);
+                    params.push(json!([hash]));
+                }
+                Ok(_) => {}
+                // With a disabled or incomplete index the code is the same but the message differs.
+                Err(RpcError::Rejected {
+                    code: error_code::NOT_FOUND,
+                    message,
+                }) if message.starts_with("No such mempool or blockchain transaction") => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let headers = self.call_batch::<Header>("getblockheader", &params).await?;
+        (confirmed_txids.into_iter().zip(headers))
+            .map(|(txid, header)| Ok((txid, header?.height)))
+            .collect()
+    }
+
+    /// Returns, for each outpoint, the mempool transaction that spends it
+    /// (`gettxspendingprevout`).
+    pub async fn get_mempool_spenders(
+        &self,
+        outpoints: &[OutPoint],
+    ) -> Result<Vec<Option<Txid>>, RpcError> {
+        #[derive(Deserialize)]
+        struct Entry {
+            spendingtxid: Option<Txid>,
+        }
+        if outpoints.is_empty() {
+            return Ok(Vec::new());
+        }
+        let outpoints: Vec<_> = (outpoints.iter())
+            .map(|outpoint| json!({"txid": outpoint.txid, "vout": outpoint.vout}))
+            .collect();
+        let entries: Vec<Entry> = self
+            .call("gettxspendingprevout", json!([outpoints]))
+            .await?;
+        Ok(entries
+            .into_iter()
+            .map(|entry| entry.spendingtxid)
+            .collect())
+    }
+
+    /// Broadcasts `transaction` (`sendrawtransaction`). Succeeds too if it is already in the
+    /// mempool or confirmed.
+    pub async fn send_transaction(&self, transaction: &Transaction) -> Result<(), RpcError> {
+        // The 0 disables bitcoind's maximum feerate; the devices enforce the fee caps.
+        let params = json!([serialize_hex(transaction), 0]);
+        match self.call::<Txid>("sendrawtransaction", params).await {
+            Err(error) if error.get_code() != Some(error_code::ALREADY_CONFIRMED) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Broadcasts parents followed by one child that pays for them (`submitpackage`).
+    pub async fn submit_package(&self, transactions: &[&Transaction]) -> Result<(), RpcError> {
+        #[derive(Deserialize)]
+        struct Outcome {
+            package_msg: String,
+            #[serde(rename = "tx-results", default)]
+            results: HashMap<String, Value>,
+        }
+        let encoded: Vec<_> = transactions.iter().map(serialize_hex).collect();
+        let outcome: Outcome = self.call("submitpackage", json!([encoded, 0])).await?;
+        if outcome.package_msg == "success" {
+            return Ok(());
+        }
+        let reasons: Vec<_> = outcome
+            .results
+            .values()
+            .filter_map(|result| result["error"].as_str())
+            .collect();
+        Err(RpcError::Rejected {
+            code: error_code::REJECTED,
+            message: format!("{} {reasons:?}", outcome.package_msg),
+        })
+    }
+
+    /// Returns the feerate for confirmation within `block_count` blocks, and at least the
+    /// mempool's minimum (`estimatesmartfee` and `getmempoolinfo`).
+    pub async fn estimate_feerate(&self, block_count: u32) -> Result<FeeRate, RpcError> {
+        #[derive(Deserialize)]
+        struct Estimate {
+            #[serde(default, with = "as_btc::opt")]
+            feerate: Option<Amount>,
+        }
+        #[derive(Deserialize)]
+        struct Mempool {
+            #[serde(with = "as_btc")]
+            mempoolminfee: Amount,
+        }
+        let (estimate, mempool) = tokio::try_join!(
+            self.call::<Estimate>("estimatesmartfee", json!([block_count.clamp(1, 1008)])),
+            self.call::<Mempool>("getmempoolinfo", json!([])),
+        )?;
+        let per_kvb = estimate
+            .feerate
+            .unwrap_or_default()
+            .max(mempool.mempoolminfee);
+        Ok(FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)))
+    }
+
+    /// Returns the unspent outputs that pay `script` (`scantxoutset`).
+    pub(crate) async fn scan_script(&self, script: &Script) -> Result<ScriptScan, RpcError> {
+        #[derive(Deserialize)]
+        struct Scan {
+            success: bool,
+            height: u32,
+            bestblock: BlockHash,
+            unspents: Vec<Entry>,
+        }
+        #[derive(Deserialize)]
+        struct Entry {
+            txid: Txid,
+            vout: u32,
+            #[serde(with = "as_btc")]
+            amount: Amount,
+            height: u32,
+        }
+        let params = json!(["start", [format!("raw({})", script.to_hex_string())]]);
+        let scan: Scan = self
+            .with_timeout(SCAN_TIMEOUT)
+            .call("scantxoutset", params)
+            .await?;
+        if !scan.success {
+            return Err(RpcError::Unreachable("scantxoutset was aborted".into()));
+        }
+        let outputs = (scan.unspents.into_iter())
+            .map(|entry| {
+                (
+                    OutPoint::new(entry.txid, entry.vout),
+                    entry.amount,
+                    entry.height,
+                )
+            })
+            .collect();
+        Ok(ScriptScan {
+            tip_height: scan.height,
+            tip_hash: scan.bestblock,
+            outputs,
+        })
+    }
+}

@@ -1,5 +1,53 @@
 //! Threshold cryptography: group keys, key slots, weighted terms, FROST and nested MuSig2.
+//!
+//! Everything here is a pure function: no I/O, no clock, and randomness is an argument. The rules
+//! on *when* a share may leave a device belong to the protocol crate.
+//!
+//! | Task | Start at |
+//! |---|---|
+//! | authenticate votes | [`IdentityKey`], [`Attestation`] |
+//! | set up a cluster | [`Threshold`], [`KeyGeneration`], [`GroupKeys`] |
+//! | channel and wallet keys | [`SlotKeys`], [`SharedKey`] |
+//! | revocation secrets | [`TermList`] |
+//! | sign a new message | [`SigningJob`], [`GroupKeys::sign_share`], [`ShareCombiner`] |
+//! | sign our own commitment | [`CommitmentSession`] |
+//! | release outputs with votes | [`VoteLockKeys`], [`LockedOutput`] |
 
+mod attestation;
+mod commitment;
+mod error;
+mod group_keys;
+mod hash;
+mod identity;
+mod key_generation;
+mod musig;
+mod nonce;
 mod point;
+mod scalar;
+mod schnorr;
+mod shamir;
+mod signing;
+mod signing_key;
+mod slot;
+mod terms;
+mod threshold;
+mod vote_lock;
 
+pub use attestation::{Attestation, AttestationVerifier};
+pub use commitment::CommitmentSession;
+pub use error::CryptoError;
+pub use group_keys::{GroupCommitments, GroupKeys};
+pub use hash::{Digest, hash_tagged};
+pub use identity::{IdentityKey, PublicIdentity, Signature};
+pub use key_generation::{GroupContribution, KeyGeneration, generate_local_group_keys};
+pub use musig::{MusigContext, PartialSignature};
+pub use nonce::{AggregateNonce, PublicNonce, SecretNonce};
 pub use point::Point;
+pub use schnorr::{SchnorrSignature, SignatureShare};
+pub use shamir::SharedKey;
+pub use signing::{JobSignature, ShareCombiner, SignerResponse, SigningJob, SigningMode};
+pub use signing_key::{Derivation, SigningKey, TaprootTweak};
+pub use slot::{KeyKind, KeyLabel, SlotKeys, SlotPublicKeys, SlotSharePoints};
+pub use terms::{AssembledSecret, TermEntry, TermList, TermPoints, Terms};
+pub use threshold::{DeviceSet, Threshold, ThresholdError};
+pub use vote_lock::{LockedOutput, MaskedShare, OpenedOutput, VoteLockKeys, VoteMasks};

@@ -3,13 +3,133 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use k256::elliptic_curve::ops::LinearCombination;
+use k256::elliptic_curve::point::{AffineCoordinates, BatchNormalize};
+use k256::{AffinePoint, ProjectivePoint, Scalar};
 use secp256k1::PublicKey;
+use zeroize::Zeroizing;
+
+use crate::CryptoError;
+use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 
 /// A secp256k1 point other than infinity.
 ///
 /// The Borsh encoding is the 64-byte pair of affine coordinates, which parses without a square root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Point(pub PublicKey);
+
+impl Point {
+    /// Parses the 33-byte compressed encoding.
+    pub fn from_compressed(bytes: &[u8; 33]) -> Result<Self, CryptoError> {
+        PublicKey::from_slice(bytes)
+            .map(Self)
+            .map_err(|_| CryptoError::InvalidPoint)
+    }
+
+    /// Returns `secret * G`, in constant time.
+    pub fn from_secret(secret: &[u8; 32]) -> Result<Self, CryptoError> {
+        multiply_generator(&Zeroizing::new(parse_scalar(secret)?))
+    }
+
+    /// Returns whether `secret * G` equals this point.
+    pub fn matches_secret(&self, secret: &[u8; 32]) -> bool {
+        Self::from_secret(secret) == Ok(*self)
+    }
+
+    /// Returns the 33-byte compressed encoding.
+    pub fn to_compressed(&self) -> [u8; 33] {
+        self.0.serialize()
+    }
+
+    /// Returns the x coordinate, which is BIP 340's encoding.
+    pub fn to_x_only(&self) -> [u8; 32] {
+        let [_, x @ ..] = self.to_compressed();
+        x
+    }
+
+    /// Returns whether the y coordinate is even.
+    pub fn has_even_y(&self) -> bool {
+        self.to_compressed()[0] == 2
+    }
+
+    /// Returns `self + tweak * G`. Variable time: `tweak` must be public.
+    pub fn add_tweak(&self, tweak: &[u8; 32]) -> Result<Self, CryptoError> {
+        self.add_generator_multiple(&parse_scalar(tweak)?)
+    }
+
+    /// Returns `a * p + b * q`, with `a` and `b` reduced modulo the group order. Variable time: all
+    /// arguments must be public.
+    pub fn combine_linear(
+        a: &[u8; 32],
+        p: &Self,
+        b: &[u8; 32],
+        q: &Self,
+    ) -> Result<Self, CryptoError> {
+        Self::from_projective(&ProjectivePoint::lincomb_vartime(&[
+            (p.to_projective(), reduce_scalar(a)),
+            (q.to_projective(), reduce_scalar(b)),
+        ]))
+    }
+
+    pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
+        let sum = self.0.add_exp_tweak(&convert_scalar(factor));
+        sum.map(Self).map_err(|_| CryptoError::PointAtInfinity)
+    }
+
+    /// Returns `factor * self` in variable time, or `None` for infinity.
+    pub(crate) fn multiply(&self, factor: &Scalar) -> Option<Self> {
+        self.0.mul_tweak(&convert_scalar(factor)).ok().map(Self)
+    }
+
+    pub(crate) fn to_projective(self) -> ProjectivePoint {
+        let encoded = self.0.serialize_uncompressed();
+        let (coordinates, _) = encoded[1..].as_chunks::<32>();
+        AffinePoint::from_coordinates(&coordinates[0].into(), &coordinates[1].into())
+            .expect("a PublicKey is on the curve")
+            .into()
+    }
+
+    pub(crate) fn from_projective(point: &ProjectivePoint) -> Result<Self, CryptoError> {
+        Self::from_affine(&point.to_affine())
+    }
+
+    fn from_affine(point: &AffinePoint) -> Result<Self, CryptoError> {
+        let mut encoded = [4; 65];
+        encoded[1..33].copy_from_slice(&point.x());
+        encoded[33..].copy_from_slice(&point.y());
+        PublicKey::from_slice(&encoded)
+            .map(Self)
+            .map_err(|_| CryptoError::PointAtInfinity)
+    }
+}
+
+/// Returns the sum of `points`, or `None` for infinity.
+pub(crate) fn sum_points<'a>(points: impl IntoIterator<Item = &'a Point>) -> Option<Point> {
+    let keys: Vec<&PublicKey> = points.into_iter().map(|point| &point.0).collect();
+    PublicKey::combine_keys(&keys).ok().map(Point)
+}
+
+/// Returns `secret * G`, in constant time.
+pub(crate) fn multiply_generator(secret: &Scalar) -> Result<Point, CryptoError> {
+    Point::from_projective(&ProjectivePoint::mul_by_generator(secret))
+}
+
+/// Returns the point of each hash-derived secret, in constant time.
+pub(crate) fn derive_points(secrets: &[Scalar]) -> Vec<Point> {
+    let points: Vec<_> = secrets
+        .iter()
+        .map(ProjectivePoint::mul_by_generator)
+        .collect();
+    ProjectivePoint::batch_normalize(points.as_slice())
+        .iter()
+        .map(|point| Point::from_affine(point).expect("a hash-derived scalar is not zero"))
+        .collect()
+}
+
+fn convert_scalar(scalar: &Scalar) -> secp256k1::Scalar {
+    secp256k1::Scalar::from_be_bytes(encode_scalar(scalar))
+        .expect("a Scalar is below the group order")
+}
 
 impl BorshSerialize for Point {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {

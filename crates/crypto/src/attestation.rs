@@ -1,0 +1,185 @@
+//! One Ed25519 signature for a batch of digests, through a Merkle tree.
+
+use std::collections::HashSet;
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+
+use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
+
+const MAX_PATH_LENGTH: usize = 8;
+// Fixed keys separate leaves from inner nodes, and keep each hash to one BLAKE3 compression.
+const LEAF_KEY: &[u8; 32] = b"lnquorum attestation merkle leaf";
+const NODE_KEY: &[u8; 32] = b"lnquorum attestation merkle node";
+
+/// A signature over a batch's Merkle root, and one digest's path to that root.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    /// The signature over the root.
+    pub signature: Signature,
+    /// The digest's index in the batch.
+    pub leaf_index: u8,
+    /// Sibling hashes from the leaf upward; at most 8.
+    pub path: Vec<Digest>,
+}
+
+/// Verifies attestations, checking each batch's signature once. Thread-safe.
+#[derive(Debug)]
+pub struct AttestationVerifier {
+    generation_capacity: usize,
+    /// The current and the previous generation of verified (key, root, signature) hashes.
+    generations: RwLock<[HashSet<Digest>; 2]>,
+}
+
+impl IdentityKey {
+    /// Attests each of `digests`, in order, with one signature per 256 digests.
+    pub fn attest_batch(&self, digests: &[Digest]) -> Vec<Attestation> {
+        digests
+            .chunks(1 << MAX_PATH_LENGTH)
+            .flat_map(|batch| self.attest_tree(batch))
+            .collect()
+    }
+
+    /// Attests a single digest.
+    pub fn attest(&self, digest: &Digest) -> Attestation {
+        Attestation {
+            signature: self.sign(&hash_root(&hash_leaf(digest))),
+            leaf_index: 0,
+            path: Vec::new(),
+        }
+    }
+
+    fn attest_tree(&self, digests: &[Digest]) -> Vec<Attestation> {
+        let mut levels = Vec::new();
+        let mut level: Vec<Digest> = digests.iter().map(hash_leaf).collect();
+        while level.len() > 1 {
+            level.resize(level.len().next_multiple_of(2), [0; 32]);
+            let parents = level
+                .chunks(2)
+                .map(|pair| hash_node(pair[0], pair[1]))
+                .collect();
+            levels.push(mem::replace(&mut level, parents));
+        }
+        let signature = self.sign(&hash_root(&level[0]));
+        (0..=u8::MAX)
+            .take(digests.len())
+            .map(|leaf_index| {
+                let path = levels
+                    .iter()
+                    .enumerate()
+                    .map(|(height, level)| level[(usize::from(leaf_index) >> height) ^ 1])
+                    .collect();
+                Attestation {
+                    signature,
+                    leaf_index,
+                    path,
+                }
+            })
+            .collect()
+    }
+}
+
+impl Attestation {
+    /// Verifies without a cache.
+    pub fn verify(&self, signer: &PublicIdentity, digest: &Digest) -> bool {
+        self.compute_root(digest)
+            .is_some_and(|root| signer.verify(&hash_root(&root), &self.signature))
+    }
+
+    fn compute_root(&self, digest: &Digest) -> Option<Digest> {
+        let mut index = usize::from(self.leaf_index);
+        if self.path.len() > MAX_PATH_LENGTH || index >> self.path.len() != 0 {
+            return None;
+        }
+        let mut node = hash_leaf(digest);
+        for &sibling in &self.path {
+            node = if index & 1 == 0 {
+                hash_node(node, sibling)
+            } else {
+                hash_node(sibling, node)
+            };
+            index >>= 1;
+        }
+        Some(node)
+    }
+
+    fn compute_cache_key(&self, signer: &PublicIdentity, digest: &Digest) -> Option<Digest> {
+        let root = self.compute_root(digest)?;
+        Some(hash_tagged(
+            "attestation/cache",
+            &(signer.signing_key, root, self.signature),
+        ))
+    }
+}
+
+impl AttestationVerifier {
+    /// Creates a verifier that caches at most `capacity` batch signatures (at least 2).
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            generation_capacity: (capacity / 2).max(1),
+            generations: RwLock::default(),
+        }
+    }
+
+    /// Returns whether `signer` attested `digest`. The result does not depend on the cache.
+    pub fn verify(
+        &self,
+        signer: &PublicIdentity,
+        digest: &Digest,
+        attestation: &Attestation,
+    ) -> bool {
+        let Some(cache_key) = attestation.compute_cache_key(signer, digest) else {
+            return false;
+        };
+        if self
+            .generations
+            .read()
+            .iter()
+            .any(|generation| generation.contains(&cache_key))
+        {
+            return true;
+        }
+        let is_valid = attestation.verify(signer, digest);
+        if is_valid {
+            self.insert_cache_key(cache_key);
+        }
+        is_valid
+    }
+
+    /// Caches, without verifying, the batch of an `attestation` that `key` has just produced. One
+    /// call covers every digest under the same signature.
+    pub fn insert_own(&self, key: &IdentityKey, digest: &Digest, attestation: &Attestation) {
+        if let Some(cache_key) = attestation.compute_cache_key(&key.public_identity(), digest) {
+            self.insert_cache_key(cache_key);
+        }
+    }
+
+    fn insert_cache_key(&self, cache_key: Digest) {
+        let mut generations = self.generations.write();
+        if generations[0].len() >= self.generation_capacity {
+            generations.swap(0, 1);
+            generations[0].clear();
+        }
+        generations[0].insert(cache_key);
+    }
+}
+
+impl Default for AttestationVerifier {
+    /// A cache of 28,672 signatures, which fills two 16,384-bucket tables: about 1 MiB.
+    fn default() -> Self {
+        Self::new(28_672)
+    }
+}
+
+fn hash_leaf(digest: &Digest) -> Digest {
+    blake3::keyed_hash(LEAF_KEY, digest).into()
+}
+
+fn hash_node(left: Digest, right: Digest) -> Digest {
+    blake3::keyed_hash(NODE_KEY, [left, right].as_flattened()).into()
+}
+
+fn hash_root(root: &Digest) -> Digest {
+    hash_tagged("attestation/root", root)
+}

@@ -1,0 +1,209 @@
+//! BIP 340 signatures, and the two-nonce signing equation that FROST and MuSig2 have in common.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use k256::elliptic_curve::ops::LinearCombination;
+use k256::{ProjectivePoint, Scalar};
+
+use crate::hash::hash_bip340;
+use crate::point::sum_points;
+use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
+use crate::{AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce};
+
+/// A BIP 340 signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SchnorrSignature(pub [u8; 64]);
+
+/// One device's share of a signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SignatureShare(pub [u8; 32]);
+
+impl SchnorrSignature {
+    /// Verifies the signature on `message` under the x coordinate of `key`.
+    pub fn verify(&self, key: &Point, message: &[u8]) -> bool {
+        let signature = secp256k1::schnorr::Signature::from_byte_array(self.0);
+        secp256k1::schnorr::verify(&signature, message, &key.0.x_only_public_key().0).is_ok()
+    }
+}
+
+/// A public key after tweaks: `point = sign * untweaked + tweak * G`.
+#[derive(Clone, Copy)]
+pub(crate) struct TweakedKey {
+    pub point: Point,
+    sign: Scalar,
+    tweak: Scalar,
+}
+
+impl TweakedKey {
+    pub fn new(point: Point) -> Self {
+        Self {
+            point,
+            sign: Scalar::ONE,
+            tweak: Scalar::ZERO,
+        }
+    }
+
+    /// `ApplyTweak` of BIP 445 and BIP 327.
+    pub fn apply_tweak(mut self, tweak: &[u8; 32], is_x_only: bool) -> Result<Self, CryptoError> {
+        let tweak = parse_scalar(tweak)?;
+        if is_x_only && !self.point.has_even_y() {
+            self = Self {
+                point: Point(self.point.0.negate()),
+                sign: -self.sign,
+                tweak: -self.tweak,
+            };
+        }
+        Ok(Self {
+            point: self.point.add_generator_multiple(&tweak)?,
+            sign: self.sign,
+            tweak: self.tweak + tweak,
+        })
+    }
+
+    /// Applies BIP 341's output key tweak.
+    pub fn apply_taproot_tweak(self, merkle_root: Option<&[u8; 32]>) -> Result<Self, CryptoError> {
+        let merkle_root = merkle_root.map_or(&[][..], |root| root);
+        self.apply_tweak(
+            &hash_bip340("TapTweak", &[&self.point.to_x_only(), merkle_root]),
+            true,
+        )
+    }
+
+    /// The factor, 1 or -1, of the untweaked secret in the BIP 340 secret key.
+    pub fn get_secret_sign(&self) -> Scalar {
+        get_parity_sign(&self.point) * self.sign
+    }
+
+    /// The public summand of the BIP 340 secret key.
+    pub fn get_secret_offset(&self) -> Scalar {
+        get_parity_sign(&self.point) * self.tweak
+    }
+}
+
+/// The values that all signers of one message have in common.
+pub(crate) struct Session {
+    final_nonce: Point,
+    nonce_coefficient: Scalar,
+    challenge: Scalar,
+}
+
+impl Session {
+    /// A BIP 445 session.
+    pub fn new_frost(
+        key: &TweakedKey,
+        signers: DeviceSet,
+        nonce: &AggregateNonce,
+        message: &[u8],
+    ) -> Self {
+        let signer_count = signers.len() as u32;
+        let encoded_signers: Vec<u8> = [signer_count]
+            .into_iter()
+            .chain(signers.iter().map(u32::from))
+            .flat_map(u32::to_be_bytes)
+            .collect();
+        let is_negated = u8::from(key.get_secret_sign() != Scalar::ONE);
+        let coefficient = hash_bip340(
+            "BIP0445/noncecoef",
+            &[
+                &encoded_signers,
+                &nonce.to_bytes(),
+                &key.point.to_x_only(),
+                &[is_negated],
+                message,
+            ],
+        );
+        Self::new(&key.point, nonce, reduce_scalar(&coefficient), message)
+    }
+
+    /// A BIP 327 session.
+    pub fn new_musig(key: &Point, nonce: &AggregateNonce, message: &[u8]) -> Self {
+        let coefficient = hash_bip340(
+            "MuSig/noncecoef",
+            &[&nonce.to_bytes(), &key.to_x_only(), message],
+        );
+        Self::new(key, nonce, reduce_scalar(&coefficient), message)
+    }
+
+    fn new(key: &Point, nonce: &AggregateNonce, nonce_coefficient: Scalar, message: &[u8]) -> Self {
+        let [first, second] = nonce.0;
+        let second = second.and_then(|point| point.multiply(&nonce_coefficient));
+        let final_nonce = sum_points(first.iter().chain(&second)).unwrap_or_else(|| {
+            Point::from_projective(&ProjectivePoint::GENERATOR).expect("G is not infinity")
+        });
+        let challenge = hash_bip340(
+            "BIP0340/challenge",
+            &[&final_nonce.to_x_only(), &key.to_x_only(), message],
+        );
+        Self {
+            final_nonce,
+            nonce_coefficient,
+            challenge: reduce_scalar(&challenge),
+        }
+    }
+
+    /// The equation of a signer whose secret enters the BIP 340 secret key times `key_factor`.
+    pub fn build_equation(&self, key_factor: Scalar) -> SigningEquation {
+        let sign = get_parity_sign(&self.final_nonce);
+        SigningEquation {
+            nonce_factors: [sign, sign * self.nonce_coefficient],
+            key_factor: self.challenge * key_factor,
+        }
+    }
+
+    /// Completes the signature from the sum of all signers' scalars and the key's public summand.
+    pub fn build_signature(&self, sum: Scalar, secret_offset: Scalar) -> SchnorrSignature {
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(&self.final_nonce.to_x_only());
+        bytes[32..].copy_from_slice(&encode_scalar(&(sum + self.challenge * secret_offset)));
+        SchnorrSignature(bytes)
+    }
+}
+
+/// `s = nonce_factors[0] * k_0 + nonce_factors[1] * k_1 + key_factor * secret`, with public factors.
+#[derive(Clone, Copy)]
+pub(crate) struct SigningEquation {
+    /// The first is 1 or -1.
+    nonce_factors: [Scalar; 2],
+    key_factor: Scalar,
+}
+
+impl SigningEquation {
+    pub fn scale_key(mut self, factor: Scalar) -> Self {
+        self.key_factor *= factor;
+        self
+    }
+
+    pub fn scale_second_nonce(mut self, factor: Scalar) -> Self {
+        self.nonce_factors[1] *= factor;
+        self
+    }
+
+    pub fn sign(&self, nonce: &[Scalar; 2], secret: &Scalar) -> SignatureShare {
+        let [first, second] = self.nonce_factors;
+        SignatureShare(encode_scalar(
+            &(first * nonce[0] + second * nonce[1] + self.key_factor * secret),
+        ))
+    }
+
+    /// Checks the equation on points.
+    pub fn verify(&self, scalar: &[u8; 32], nonce: &PublicNonce, key: &Point) -> bool {
+        let Ok(scalar) = parse_scalar(scalar) else {
+            return false;
+        };
+        // The first factor is its own inverse; multiplying by it isolates the first nonce point.
+        let [sign, second] = self.nonce_factors;
+        let expected_first = ProjectivePoint::lincomb_vartime(&[
+            (ProjectivePoint::GENERATOR, sign * scalar),
+            (nonce.0[1].to_projective(), -sign * second),
+            (key.to_projective(), -sign * self.key_factor),
+        ]);
+        expected_first == nonce.0[0].to_projective()
+    }
+}
+
+fn get_parity_sign(point: &Point) -> Scalar {
+    if point.has_even_y() {
+        Scalar::ONE
+    } else {
+        -Scalar::ONE
+    }
+}

@@ -1,0 +1,136 @@
+//! Shamir sharings, of scalars and of their points. Index `i` has the x coordinate `i + 1`.
+
+use std::sync::LazyLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use k256::{ProjectivePoint, Scalar};
+
+use crate::error::check_length;
+use crate::{CryptoError, DeviceSet, Point, Threshold};
+
+/// The public side of a shared secret: K points, which determine every device's share point.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SharedKey {
+    threshold: Threshold,
+    public_key: Point,
+    /// The share points of devices 0 to K-2.
+    share_points: Vec<Point>,
+}
+
+impl SharedKey {
+    /// Checks that the `share_points` of all N devices, in device order, lie on one polynomial of
+    /// degree K-1.
+    pub fn from_share_points(
+        threshold: Threshold,
+        share_points: &[Point],
+    ) -> Result<Self, CryptoError> {
+        check_length("share_points", threshold.n().into(), share_points.len())?;
+        let k = usize::from(threshold.k());
+        // Descending order, so that extrapolating past device 0 gives the value at x = 0.
+        let descending: Vec<_> = share_points
+            .iter()
+            .rev()
+            .map(|point| point.to_projective())
+            .collect();
+        let mut differences = DifferenceTable::new(&descending[..k]);
+        if descending[k..]
+            .iter()
+            .any(|point| differences.extrapolate_next() != *point)
+        {
+            return Err(CryptoError::InconsistentSharePoints);
+        }
+        Ok(Self {
+            threshold,
+            public_key: Point::from_projective(&differences.extrapolate_next())?,
+            share_points: share_points[..k - 1].to_vec(),
+        })
+    }
+
+    /// The K-of-N parameters of the sharing.
+    pub fn threshold(&self) -> Threshold {
+        self.threshold
+    }
+
+    /// The point of the shared secret.
+    pub fn public_key(&self) -> Point {
+        self.public_key
+    }
+
+    /// Returns the point of the share of `device`.
+    pub fn compute_share_point(&self, device: u8) -> Result<Point, CryptoError> {
+        self.threshold.collect_devices([device])?;
+        if let Some(point) = self.share_points.get(usize::from(device)) {
+            return Ok(*point);
+        }
+        let known: Vec<_> = [&self.public_key]
+            .into_iter()
+            .chain(&self.share_points)
+            .map(|point| point.to_projective())
+            .collect();
+        let mut differences = DifferenceTable::new(&known);
+        for _ in self.share_points.len()..device.into() {
+            differences.extrapolate_next();
+        }
+        Point::from_projective(&differences.extrapolate_next())
+    }
+}
+
+/// The backward differences of a polynomial at its latest x coordinate, highest order first.
+struct DifferenceTable(Vec<ProjectivePoint>);
+
+impl DifferenceTable {
+    /// `values` are a polynomial's values at consecutive x coordinates, one more than its degree.
+    fn new(values: &[ProjectivePoint]) -> Self {
+        let mut table = values.to_vec();
+        for end in (1..table.len()).rev() {
+            for index in 0..end {
+                table[index] = table[index + 1] - table[index];
+            }
+        }
+        Self(table)
+    }
+
+    fn extrapolate_next(&mut self) -> ProjectivePoint {
+        let mut value = self.0[0];
+        for difference in &mut self.0[1..] {
+            value += *difference;
+            *difference = value;
+        }
+        value
+    }
+}
+
+/// The weight of the share of `index` when `indexes` interpolate the value at zero.
+pub(crate) fn compute_lagrange_coefficient(indexes: DeviceSet, index: u8) -> Scalar {
+    indexes
+        .iter()
+        .filter(|&other| other != index)
+        .map(|other| divide_small(i64::from(other) + 1, i64::from(other) - i64::from(index)))
+        .product()
+}
+
+/// Evaluates, for `device`, the polynomial that is 1 at zero and 0 at each of `roots`.
+pub(crate) fn evaluate_group_polynomial(roots: DeviceSet, device: u8) -> Scalar {
+    roots
+        .iter()
+        .map(|root| divide_small(i64::from(root) - i64::from(device), i64::from(root) + 1))
+        .product()
+}
+
+/// Returns `numerator / denominator`, where 0 < |`denominator`| <= 16.
+fn divide_small(numerator: i64, denominator: i64) -> Scalar {
+    static INVERSES: LazyLock<[Scalar; DeviceSet::CAPACITY as usize]> = LazyLock::new(|| {
+        std::array::from_fn(|index| {
+            Scalar::from(index as u64 + 1)
+                .invert()
+                .expect("the operand is not zero")
+        })
+    });
+    let magnitude =
+        Scalar::from(numerator.unsigned_abs()) * INVERSES[denominator.unsigned_abs() as usize - 1];
+    if (numerator < 0) == (denominator < 0) {
+        magnitude
+    } else {
+        -magnitude
+    }
+}

@@ -1,0 +1,171 @@
+//! Key slots: the nine long-lived shared secrets of a channel. Also the wallet key.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use k256::Scalar;
+use zeroize::Zeroizing;
+
+use crate::point::derive_points;
+use crate::{CryptoError, GroupKeys, Point, PublicNonce, SharedKey, Threshold};
+
+const KEY_COUNT: usize = 5;
+const SECRET_COUNT: usize = KEY_COUNT + 4;
+
+/// One of a slot's five signing keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum KeyKind {
+    /// `funding_pubkey`.
+    Funding,
+    /// `revocation_basepoint`.
+    Revocation,
+    /// `payment_basepoint`.
+    Payment,
+    /// `delayed_payment_basepoint`.
+    DelayedPayment,
+    /// `htlc_basepoint`.
+    Htlc,
+}
+
+/// Names a shared signing key. Base nonces have no label, so no job can sign with one as a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum KeyLabel {
+    /// The on-chain wallet key.
+    Wallet,
+    /// A key of the slot with this number.
+    Slot(u32, KeyKind),
+}
+
+/// One device's share points for a slot: the keys in [`KeyKind`] order, then both base nonce pairs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotSharePoints(pub [Point; SECRET_COUNT]);
+
+/// A slot's verified sharings, which give its public keys and every device's share points.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotKeys {
+    slot: u32,
+    sharings: Box<[SharedKey; SECRET_COUNT]>,
+}
+
+/// A slot's public keys without the share points: all that is needed to validate and to sign.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotPublicKeys {
+    /// The slot number.
+    pub slot: u32,
+    /// `funding_pubkey`.
+    pub funding_key: Point,
+    /// `revocation_basepoint`.
+    pub revocation_basepoint: Point,
+    /// `payment_basepoint`.
+    pub payment_basepoint: Point,
+    /// `delayed_payment_basepoint`.
+    pub delayed_payment_basepoint: Point,
+    /// `htlc_basepoint`.
+    pub htlc_basepoint: Point,
+    /// The base nonce pairs for even and for odd commitment numbers.
+    pub base_nonces: [PublicNonce; 2],
+}
+
+impl GroupKeys {
+    /// Returns this device's share point for `label`.
+    pub fn compute_share_point(&self, label: KeyLabel) -> Point {
+        derive_points(std::slice::from_ref(&self.derive_key_share(label)))[0]
+    }
+
+    /// Returns this device's share points for `slot`.
+    pub fn compute_slot_share_points(&self, slot: u32) -> SlotSharePoints {
+        use KeyKind::{DelayedPayment, Funding, Htlc, Payment, Revocation};
+        let keys = [Funding, Revocation, Payment, DelayedPayment, Htlc]
+            .map(|kind| self.derive_key_share(KeyLabel::Slot(slot, kind)));
+        let nonces = [0, 1].map(|pair_index| self.derive_base_nonce_shares(slot, pair_index));
+        let shares: Zeroizing<[Scalar; SECRET_COUNT]> =
+            Zeroizing::new(std::array::from_fn(|index| {
+                match index.checked_sub(KEY_COUNT) {
+                    None => *keys[index],
+                    Some(nonce_index) => nonces[nonce_index / 2][nonce_index % 2],
+                }
+            }));
+        let points = derive_points(shares.as_slice());
+        SlotSharePoints(std::array::from_fn(|index| points[index]))
+    }
+
+    pub(crate) fn derive_key_share(&self, label: KeyLabel) -> Zeroizing<Scalar> {
+        self.derive_share("share/key", &label)
+    }
+
+    pub(crate) fn derive_base_nonce_shares(
+        &self,
+        slot: u32,
+        pair_index: u8,
+    ) -> Zeroizing<[Scalar; 2]> {
+        Zeroizing::new(
+            [0u8, 1]
+                .map(|index| *self.derive_share("share/base-nonce", &(slot, pair_index, index))),
+        )
+    }
+}
+
+impl SlotKeys {
+    /// Checks that the `share_points` of all N devices, in device order, lie on one polynomial per secret.
+    pub fn from_share_points(
+        threshold: Threshold,
+        slot: u32,
+        share_points: &[SlotSharePoints],
+    ) -> Result<Self, CryptoError> {
+        let sharings = (0..SECRET_COUNT)
+            .map(|index| {
+                let points: Vec<_> = share_points
+                    .iter()
+                    .map(|device_points| device_points.0[index])
+                    .collect();
+                SharedKey::from_share_points(threshold, &points)
+            })
+            .collect::<Result<Vec<_>, _>>()?;
+        Ok(Self {
+            slot,
+            sharings: sharings
+                .try_into()
+                .expect("there is one sharing per secret"),
+        })
+    }
+
+    /// The slot number.
+    pub fn slot(&self) -> u32 {
+        self.slot
+    }
+
+    /// Returns the sharing of one signing key.
+    pub fn get_key(&self, kind: KeyKind) -> &SharedKey {
+        &self.sharings[kind as usize]
+    }
+
+    /// Returns the public keys and base nonces.
+    pub fn to_public_keys(&self) -> SlotPublicKeys {
+        SlotPublicKeys {
+            slot: self.slot,
+            funding_key: self.get_key(KeyKind::Funding).public_key(),
+            revocation_basepoint: self.get_key(KeyKind::Revocation).public_key(),
+            payment_basepoint: self.get_key(KeyKind::Payment).public_key(),
+            delayed_payment_basepoint: self.get_key(KeyKind::DelayedPayment).public_key(),
+            htlc_basepoint: self.get_key(KeyKind::Htlc).public_key(),
+            base_nonces: [0, 1].map(|pair_index| {
+                PublicNonce(self.get_base_nonces(pair_index).map(SharedKey::public_key))
+            }),
+        }
+    }
+
+    pub(crate) fn get_base_nonces(&self, pair_index: u8) -> [&SharedKey; 2] {
+        [0, 1].map(|index| &self.sharings[KEY_COUNT + 2 * usize::from(pair_index) + index])
+    }
+}
+
+impl SlotPublicKeys {
+    /// Returns the public key of `kind`.
+    pub fn get_key(&self, kind: KeyKind) -> Point {
+        match kind {
+            KeyKind::Funding => self.funding_key,
+            KeyKind::Revocation => self.revocation_basepoint,
+            KeyKind::Payment => self.payment_basepoint,
+            KeyKind::DelayedPayment => self.delayed_payment_basepoint,
+            KeyKind::Htlc => self.htlc_basepoint,
+        }
+    }
+}

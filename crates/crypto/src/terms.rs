@@ -1,0 +1,312 @@
+//! Per-commitment secrets as weighted sums of one term per group.
+//!
+//! Group A's term is v_A = PRF(k_A, slot, number), and its point is T_A = v_A * G. The secret is
+//! the sum of w_A * v_A, where each weight w_A hashes the whole list of points, so that the only
+//! reporter of a group cannot choose a point that cancels the others.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use k256::elliptic_curve::ops::LinearCombination;
+use k256::{ProjectivePoint, Scalar};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::error::check_length;
+use crate::hash::evaluate_prf;
+use crate::point::{derive_points, multiply_generator};
+use crate::scalar::{encode_scalar, reduce_scalar};
+use crate::{CryptoError, DeviceSet, GroupKeys, Point, Threshold, hash_tagged};
+
+/// One device's term points for a state, in the order of its groups.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TermPoints(pub Vec<Point>);
+
+/// One device's secret terms for a state, in the order of its groups.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct Terms(pub Vec<[u8; 32]>);
+
+/// A group's entry in a [`TermList`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TermEntry {
+    /// The group's term point.
+    Point(Point),
+    /// Two members reported different points, so the term is left out. The caller checks the evidence.
+    Disputed,
+}
+
+/// One entry per group, in canonical order. Call [`Self::validate`] on a deserialized list.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TermList(Vec<TermEntry>);
+
+/// A per-commitment secret that matches its point.
+#[derive(Clone, PartialEq, Eq)]
+pub struct AssembledSecret {
+    /// The secret.
+    pub secret: [u8; 32],
+    /// Devices found to have sent terms that do not match the list. Single terms are checked only
+    /// if the optimistic sum fails.
+    pub culprits: DeviceSet,
+}
+
+impl GroupKeys {
+    /// Returns this device's term points for state `number` of `slot`.
+    pub fn compute_term_points(&self, slot: u32, number: u64) -> TermPoints {
+        TermPoints(derive_points(&self.derive_term_scalars(slot, number)))
+    }
+
+    /// Returns this device's secret terms for state `number` of `slot`. Releasing them revokes it.
+    pub fn derive_terms(&self, slot: u32, number: u64) -> Terms {
+        Terms(
+            self.derive_term_scalars(slot, number)
+                .iter()
+                .map(encode_scalar)
+                .collect(),
+        )
+    }
+
+    fn derive_term_scalars(&self, slot: u32, number: u64) -> Zeroizing<Vec<Scalar>> {
+        self.derive_group_scalars("term/value", &(slot, number))
+    }
+}
+
+impl TermPoints {
+    /// Returns the point that `device` reports for `group_index`, or `None` if it is not a member
+    /// or the report is too short.
+    pub fn get_point(&self, threshold: Threshold, device: u8, group_index: usize) -> Option<Point> {
+        self.iter_points(threshold, device)
+            .find_map(|(index, point)| (index == group_index).then_some(point))
+    }
+
+    /// The group index and reported point of each group of `device`.
+    pub fn iter_points(
+        &self,
+        threshold: Threshold,
+        device: u8,
+    ) -> impl Iterator<Item = (usize, Point)> {
+        threshold
+            .iter_device_groups(device)
+            .map(|(group_index, _)| group_index)
+            .zip(self.0.iter().copied())
+    }
+
+    /// Checks that there is one point per group of a device.
+    pub fn validate(&self, threshold: Threshold) -> Result<(), CryptoError> {
+        check_length("term points", threshold.device_group_count(), self.0.len())
+    }
+}
+
+impl TermList {
+    /// Builds a list from one entry per group, in canonical order.
+    pub fn from_entries(
+        threshold: Threshold,
+        entries: Vec<TermEntry>,
+    ) -> Result<Self, CryptoError> {
+        let list = Self(entries);
+        list.validate(threshold)?;
+        Ok(list)
+    }
+
+    /// Builds a list from `(device, points)` reports, disputing each group whose members disagree.
+    pub fn from_reports<'a>(
+        threshold: Threshold,
+        reports: impl IntoIterator<Item = (u8, &'a TermPoints)>,
+    ) -> Result<Self, CryptoError> {
+        let mut entries = vec![None; threshold.group_count()];
+        for (device, points) in reports {
+            threshold.collect_devices([device])?;
+            points.validate(threshold)?;
+            for (group_index, point) in points.iter_points(threshold, device) {
+                let entry = entries[group_index].get_or_insert(TermEntry::Point(point));
+                if *entry != TermEntry::Point(point) {
+                    *entry = TermEntry::Disputed;
+                }
+            }
+        }
+        let entries =
+            entries
+                .into_iter()
+                .collect::<Option<_>>()
+                .ok_or(CryptoError::MissingTerms {
+                    culprits: DeviceSet::EMPTY,
+                })?;
+        Self::from_entries(threshold, entries)
+    }
+
+    /// Checks that there is one entry per group, and that not all are disputed.
+    pub fn validate(&self, threshold: Threshold) -> Result<(), CryptoError> {
+        check_length("term list", threshold.group_count(), self.0.len())?;
+        self.check_undisputed_entry()
+    }
+
+    /// The entries, by group index.
+    pub fn entries(&self) -> &[TermEntry] {
+        &self.0
+    }
+
+    /// Checks that the list is valid, and that its entry for each group of `device` is disputed or
+    /// equals the point in `points`.
+    pub fn check_device_entries(
+        &self,
+        threshold: Threshold,
+        device: u8,
+        points: &TermPoints,
+    ) -> Result<(), CryptoError> {
+        self.validate(threshold)?;
+        threshold.collect_devices([device])?;
+        points.validate(threshold)?;
+        for (group_index, point) in points.iter_points(threshold, device) {
+            if matches!(self.0[group_index], TermEntry::Point(listed) if listed != point) {
+                return Err(CryptoError::TermMismatch { group_index });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the per-commitment point of state `number` of `slot`.
+    pub fn compute_point(&self, slot: u32, number: u64) -> Result<Point, CryptoError> {
+        self.check_undisputed_entry()?;
+        let summands: Vec<_> = self
+            .iter_weighted(slot, number)
+            .map(|(_, point, weight)| (point.to_projective(), weight))
+            .collect();
+        Point::from_projective(&ProjectivePoint::lincomb_vartime(summands.as_slice()))
+    }
+
+    /// [`Self::check_device_entries`], then [`Self::compute_point`] at a lower cost: the device's own
+    /// terms are summed as scalars. `own_points` must be `keys.compute_term_points(slot, number)`.
+    pub fn check_and_compute_point(
+        &self,
+        keys: &GroupKeys,
+        own_points: &TermPoints,
+        slot: u32,
+        number: u64,
+    ) -> Result<Point, CryptoError> {
+        self.check_device_entries(keys.threshold(), keys.device(), own_points)?;
+        let scalars = keys.derive_term_scalars(slot, number);
+        let mut own_terms = vec![None; self.0.len()];
+        for ((group_index, _), term) in keys
+            .threshold()
+            .iter_device_groups(keys.device())
+            .zip(scalars.iter())
+        {
+            own_terms[group_index] = Some(term);
+        }
+        let mut own_sum = Zeroizing::new(Scalar::ZERO);
+        let mut summands = Vec::new();
+        for (group_index, point, weight) in self.iter_weighted(slot, number) {
+            match own_terms[group_index] {
+                Some(term) => *own_sum += weight * term,
+                None => summands.push((point.to_projective(), weight)),
+            }
+        }
+        // `own_sum` is zero, and its point infinity, if all of this device's groups are disputed.
+        let own_point =
+            multiply_generator(&own_sum).map_or(ProjectivePoint::IDENTITY, Point::to_projective);
+        Point::from_projective(&(own_point + ProjectivePoint::lincomb_vartime(summands.as_slice())))
+    }
+
+    /// Assembles the secret of `point`, which is [`Self::compute_point`], from `(device, terms)` pairs.
+    ///
+    /// Any K devices with valid terms suffice. Otherwise the error may be
+    /// [`CryptoError::MissingTerms`], which names the devices whose terms do not match the list.
+    pub fn assemble_secret<'a>(
+        &self,
+        threshold: Threshold,
+        slot: u32,
+        number: u64,
+        point: &Point,
+        terms: impl IntoIterator<Item = (u8, &'a Terms)>,
+    ) -> Result<AssembledSecret, CryptoError> {
+        self.validate(threshold)?;
+        let mut culprits = DeviceSet::EMPTY;
+        let mut candidates = vec![Vec::new(); self.0.len()];
+        for (device, Terms(values)) in terms {
+            threshold.collect_devices([device])?;
+            if values.len() != threshold.device_group_count() {
+                culprits.insert(device);
+                continue;
+            }
+            for ((group_index, _), value) in threshold.iter_device_groups(device).zip(values) {
+                candidates[group_index].push((device, value));
+            }
+        }
+        let sum_first_candidates = |candidates: &[Vec<(u8, &[u8; 32])>], culprits| {
+            self.iter_weighted(slot, number)
+                .map(|(group_index, _, weight)| {
+                    Some(weight * reduce_scalar(candidates[group_index].first()?.1))
+                })
+                .sum::<Option<Scalar>>()
+                .map(|sum| AssembledSecret {
+                    secret: encode_scalar(&sum),
+                    culprits,
+                })
+                .ok_or(CryptoError::MissingTerms { culprits })
+        };
+        let optimistic = sum_first_candidates(&candidates, culprits)?;
+        if point.matches_secret(&optimistic.secret) {
+            return Ok(optimistic);
+        }
+        for (entry, group_candidates) in self.0.iter().zip(&mut candidates) {
+            let TermEntry::Point(term_point) = entry else {
+                continue;
+            };
+            let valid_value = group_candidates
+                .iter()
+                .map(|(_, value)| *value)
+                .find(|value| term_point.matches_secret(value));
+            for (device, _) in
+                group_candidates.extract_if(.., |(_, value)| Some(*value) != valid_value)
+            {
+                culprits.insert(device);
+            }
+        }
+        let verified = sum_first_candidates(&candidates, culprits)?;
+        if !point.matches_secret(&verified.secret) {
+            return Err(CryptoError::KeyMismatch(
+                "point is not the term list's point for this slot and number",
+            ));
+        }
+        Ok(verified)
+    }
+
+    /// The group index, point and weight of each undisputed entry.
+    fn iter_weighted(
+        &self,
+        slot: u32,
+        number: u64,
+    ) -> impl Iterator<Item = (usize, Point, Scalar)> {
+        let list_digest = hash_tagged("term/list", &(slot, number, self));
+        self.0
+            .iter()
+            .enumerate()
+            .filter_map(move |(group_index, entry)| {
+                let TermEntry::Point(point) = entry else {
+                    return None;
+                };
+                let weight = evaluate_prf(&list_digest, "term/weight", &(group_index as u64));
+                Some((group_index, *point, reduce_scalar(&weight)))
+            })
+    }
+
+    fn check_undisputed_entry(&self) -> Result<(), CryptoError> {
+        if self.0.iter().all(|entry| *entry == TermEntry::Disputed) {
+            return Err(CryptoError::AllTermsDisputed);
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Terms {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Terms").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for AssembledSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("AssembledSecret")
+            .field("culprits", &self.culprits)
+            .finish_non_exhaustive()
+    }
+}

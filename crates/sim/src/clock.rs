@@ -8,7 +8,18 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// A reading of `CLOCK_MONOTONIC`. Unlike `Instant`, it can be sent to another process.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 pub struct Timestamp {
     time_ns: u64,

@@ -1,6 +1,8 @@
 //! The subcommands, one file each. Each file exports `Args` and `run`.
 
 mod completions;
+#[cfg(feature = "sim")]
+mod sim_ledger;
 
 use std::future::Future;
 
@@ -11,6 +13,9 @@ use anyhow::Context;
 pub enum Command {
     /// Print a completion script for a shell.
     Completions(completions::Args),
+    /// Run the simulated regtest ledger.
+    #[cfg(feature = "sim")]
+    SimLedger(sim_ledger::Args),
 }
 
 impl Command {
@@ -18,6 +23,8 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Completions(args) => completions::run(args),
+            #[cfg(feature = "sim")]
+            Self::SimLedger(args) => sim_ledger::run(args),
         }
     }
 }

@@ -1,0 +1,161 @@
+//! A simulated regtest ledger that speaks bitcoind's JSON-RPC.
+//!
+//! [`Ledger`] is the ledger itself, usable in-process. [`LedgerServer`] serves it, and
+//! [`LedgerClient`] makes the test-only calls, whose method names start with `sim`.
+
+mod blocks;
+mod client;
+mod consensus;
+mod faucet;
+mod mempool;
+mod methods;
+mod server;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
+pub use client::LedgerClient;
+pub use consensus::{Rejection, verify_scripts};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+pub use server::{LedgerServer, ServerOptions};
+use state::State;
+use tokio::sync::watch;
+
+use crate::clock::Timestamp;
+
+/// A transaction in the mempool or the best chain, with its history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionReport {
+    /// The transaction's id.
+    pub txid: Txid,
+    /// The transaction.
+    #[serde(with = "bitcoin::consensus::serde::With::<bitcoin::consensus::serde::Hex>")]
+    pub transaction: Transaction,
+    /// The fee that it pays.
+    pub fee: Amount,
+    /// When the ledger first accepted it.
+    pub accepted_at: Timestamp,
+    /// The height of its block; `None` in the mempool.
+    pub height: Option<u32>,
+    /// When its block was mined.
+    pub mined_at: Option<Timestamp>,
+}
+
+/// The simulated ledger. Clones share one chain. Calls block while scripts are verified.
+#[derive(Clone)]
+pub struct Ledger {
+    state: Arc<RwLock<State>>,
+    height: watch::Sender<u32>,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Ledger {
+    /// Creates a chain whose first blocks fund the faucet, with a minimum feerate of 1 sat/vB.
+    pub fn new() -> Self {
+        let state = State::new();
+        Self {
+            height: watch::Sender::new(state.chain.get_height()),
+            state: Arc::new(state.into()),
+        }
+    }
+
+    /// Returns the height of the tip.
+    pub fn get_height(&self) -> u32 {
+        self.state.read().chain.get_height()
+    }
+
+    /// Adds one transaction, or parents followed by their child, to the mempool. All are accepted
+    /// or none. Transactions that the ledger already has are skipped.
+    pub fn submit(&self, package: &[Transaction]) -> Result<(), Rejection> {
+        let candidates = self.state.read().resolve_package(package)?;
+        // An outpoint determines its output, so the result stays valid after the lock is released.
+        consensus::verify_candidates(&candidates)?;
+        self.state.write().accept_package(candidates)
+    }
+
+    /// Mines `block_count` blocks from the mempool and returns the new height.
+    pub fn mine(&self, block_count: u32) -> u32 {
+        self.update_chain(|state| {
+            (0..block_count).for_each(|_| state.mine_from_mempool());
+            state.chain.get_height()
+        })
+    }
+
+    /// Mines one block with exactly `transactions`, as a miner who ignores the mempool and its fee
+    /// rules would, and returns the new height.
+    pub fn mine_transactions(&self, transactions: &[Transaction]) -> Result<u32, Rejection> {
+        self.update_chain(|state| {
+            state.mine_transactions(transactions)?;
+            Ok(state.chain.get_height())
+        })
+    }
+
+    /// Disconnects the block `hash` and its descendants, and returns their transactions to the
+    /// mempool. Returns false if it is not on the best chain, or is one of the faucet's blocks.
+    pub fn invalidate_block(&self, hash: BlockHash) -> bool {
+        self.update_chain(|state| state.invalidate_block(hash))
+    }
+
+    /// Removes `txid` and its descendants from the mempool.
+    pub fn evict_transaction(&self, txid: Txid) {
+        self.state.write().mempool.evict(txid);
+    }
+
+    /// Sets the lowest package feerate that is accepted and mined. Mempool transactions below it
+    /// stay unconfirmed until they are replaced or a child pays for them.
+    pub fn set_min_feerate(&self, feerate: FeeRate) {
+        self.state.write().min_feerate = feerate;
+    }
+
+    /// Creates `outputs` in mempool transactions paid by the faucet, and returns their outpoints.
+    pub fn fund(&self, outputs: &[TxOut]) -> Result<Vec<OutPoint>, Rejection> {
+        faucet::fund_outputs(&mut self.state.write(), outputs)
+    }
+
+    /// Returns the mempool or confirmed transaction `txid`.
+    pub fn get_transaction(&self, txid: Txid) -> Option<TransactionReport> {
+        self.state.read().get_report(txid)
+    }
+
+    /// Returns the mempool or confirmed transaction that spends `outpoint`.
+    pub fn get_spend(&self, outpoint: &OutPoint) -> Option<TransactionReport> {
+        let state = self.state.read();
+        state.get_report(
+            state
+                .chain
+                .get_spender(outpoint)
+                .or(state.mempool.get_spender(outpoint))?,
+        )
+    }
+
+    /// Returns the total of the confirmed unspent outputs that pay `script`.
+    pub fn get_balance(&self, script: &Script) -> Amount {
+        self.state
+            .read()
+            .chain
+            .list_coins(script)
+            .map(|(_, coin)| coin.output.value)
+            .sum()
+    }
+
+    /// Returns the number of transactions in the mempool.
+    pub fn get_mempool_size(&self) -> usize {
+        self.state.read().mempool.get_size()
+    }
+
+    fn update_chain<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.write();
+        let result = update(&mut state);
+        self.height.send_replace(state.chain.get_height());
+        result
+    }
+}

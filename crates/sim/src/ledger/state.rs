@@ -1,0 +1,192 @@
+//! The chain and the mempool together: admission, mining and reorganization.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use bitcoin::{BlockHash, FeeRate, OutPoint, Transaction, TxOut, Txid};
+
+use super::{
+    TransactionReport,
+    blocks::{Chain, MAX_TRANSACTIONS_WEIGHT},
+    consensus::{self, Candidate, Rejection},
+    faucet,
+    mempool::{Mempool, compute_fee, sum_package},
+};
+
+use crate::clock::Timestamp;
+
+const MAX_MEMPOOL_SIZE: usize = 1_000_000;
+
+pub(super) struct State {
+    pub chain: Chain,
+    pub mempool: Mempool,
+    pub min_feerate: FeeRate,
+    pub faucet_outpoint: OutPoint,
+    acceptance_times: HashMap<Txid, Timestamp>,
+}
+
+impl State {
+    pub fn new() -> Self {
+        let mut chain = Chain::new();
+        Self {
+            faucet_outpoint: faucet::mine_initial_blocks(&mut chain),
+            chain,
+            mempool: Mempool::default(),
+            min_feerate: FeeRate::from_sat_per_kwu(250),
+            acceptance_times: HashMap::new(),
+        }
+    }
+
+    /// Returns the output at `outpoint` if it is a coin or belongs to a mempool transaction.
+    pub fn get_output(&self, outpoint: &OutPoint) -> Option<&TxOut> {
+        match self.chain.get_coin(outpoint) {
+            Some(coin) => Some(&coin.output),
+            None => self
+                .mempool
+                .get_candidate(&outpoint.txid)?
+                .transaction
+                .output
+                .get(outpoint.vout as usize),
+        }
+    }
+
+    /// Finds the spent outputs of each unconfirmed transaction in `package`.
+    pub fn resolve_package(&self, package: &[Transaction]) -> Result<Vec<Candidate>, Rejection> {
+        let mut candidates = Vec::new();
+        let mut parents: HashMap<Txid, &Transaction> = HashMap::new();
+        let mut spent = HashSet::new();
+        for transaction in package {
+            let txid = transaction.compute_txid();
+            if self.chain.get_location(txid).is_some() {
+                continue;
+            }
+            let mut spent_outputs = Vec::new();
+            for outpoint in transaction.input.iter().map(|input| input.previous_output) {
+                if !spent.insert(outpoint) {
+                    return Err(Rejection::Malformed("bad-txns-inputs-duplicate"));
+                }
+                let output = match parents.get(&outpoint.txid) {
+                    Some(parent) => parent.output.get(outpoint.vout as usize),
+                    None => self.get_output(&outpoint),
+                };
+                spent_outputs.push(output.ok_or(Rejection::MissingInput(outpoint))?.clone());
+            }
+            candidates.push(Candidate::new(
+                Arc::new(transaction.clone()),
+                spent_outputs,
+            )?);
+            parents.insert(txid, transaction);
+        }
+        Ok(candidates)
+    }
+
+    /// Adds `package`, whose scripts are verified, to the mempool.
+    pub fn accept_package(&mut self, mut package: Vec<Candidate>) -> Result<(), Rejection> {
+        package.retain(|candidate| {
+            self.mempool.get_candidate(&candidate.txid).is_none()
+                && self.chain.get_location(candidate.txid).is_none()
+        });
+        if self.mempool.get_size() >= MAX_MEMPOOL_SIZE {
+            return Err(Rejection::Malformed("mempool full"));
+        }
+        for candidate in &package {
+            candidate.check_standardness()?;
+            candidate.check_for_next_block(&self.chain, |txid| {
+                self.mempool.get_candidate(txid).is_some()
+                    || package.iter().any(|parent| parent.txid == *txid)
+            })?;
+        }
+        // A child may pay for its parents, but a parent does not pay for its child.
+        for (fee, weight) in [sum_package(&package), sum_package(package.last())] {
+            let required = compute_fee(self.min_feerate, weight);
+            if fee < required {
+                return Err(Rejection::FeeTooLow { fee, required });
+            }
+        }
+        self.mempool.replace_conflicts(&package)?;
+        for candidate in package {
+            self.record_acceptance(candidate.txid);
+            self.mempool.insert(candidate);
+        }
+        Ok(())
+    }
+
+    pub fn mine_from_mempool(&mut self) {
+        self.chain
+            .mine_block(self.mempool.take_block_transactions(self.min_feerate));
+    }
+
+    pub fn mine_transactions(&mut self, transactions: &[Transaction]) -> Result<(), Rejection> {
+        let candidates = self.resolve_package(transactions)?;
+        if sum_package(&candidates).1 > MAX_TRANSACTIONS_WEIGHT {
+            return Err(Rejection::Malformed("bad-blk-weight"));
+        }
+        let mut parents = HashSet::new();
+        for candidate in &candidates {
+            candidate.check_for_next_block(&self.chain, |txid| parents.contains(txid))?;
+            parents.insert(candidate.txid);
+        }
+        consensus::verify_candidates(&candidates)?;
+        candidates
+            .iter()
+            .for_each(|candidate| self.record_acceptance(candidate.txid));
+        self.chain.mine_block(candidates);
+        self.rebuild_mempool(Vec::new());
+        Ok(())
+    }
+
+    pub fn invalidate_block(&mut self, hash: BlockHash) -> bool {
+        match self.chain.get_block_height(hash) {
+            Some(height) if height > faucet::INITIAL_HEIGHT => {
+                let disconnected = self.chain.disconnect_blocks(height);
+                self.rebuild_mempool(disconnected);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn get_report(&self, txid: Txid) -> Option<TransactionReport> {
+        let (candidate, height, mined_at) = match self.chain.get_location(txid) {
+            Some((height, index)) => {
+                let stored = self.chain.get_block(height)?;
+                (
+                    stored.candidates.get(index.checked_sub(1)?)?,
+                    Some(height),
+                    Some(stored.mined_at),
+                )
+            }
+            None => (self.mempool.get_candidate(&txid)?, None, None),
+        };
+        Some(TransactionReport {
+            txid,
+            transaction: Transaction::clone(&candidate.transaction),
+            fee: candidate.fee,
+            accepted_at: self.acceptance_times.get(&txid).copied().or(mined_at)?,
+            height,
+            mined_at,
+        })
+    }
+
+    fn record_acceptance(&mut self, txid: Txid) {
+        self.acceptance_times
+            .entry(txid)
+            .or_insert_with(Timestamp::now);
+    }
+
+    /// Keeps those of `disconnected` and of the mempool that are valid in the next block.
+    fn rebuild_mempool(&mut self, disconnected: Vec<Candidate>) {
+        let previous = std::mem::take(&mut self.mempool);
+        for candidate in disconnected.into_iter().chain(previous.into_candidates()) {
+            let is_unconfirmed = |txid: &Txid| self.mempool.get_candidate(txid).is_some();
+            if candidate
+                .check_for_next_block(&self.chain, is_unconfirmed)
+                .is_ok()
+            {
+                self.mempool.insert(candidate);
+            }
+        }
+    }
+}

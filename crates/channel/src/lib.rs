@@ -20,6 +20,7 @@ mod parameters;
 mod scripts;
 mod spend;
 mod taproot;
+pub mod wire;
 
 pub use claim::Claim;
 pub use classify::{OutputKind, extract_preimage};

@@ -79,7 +79,8 @@ pub struct HtlcKeys {
 
 impl SigningKey {
     /// Derives the keypair for a signer that holds the whole `basepoint_secret`. Only a revocation
-    /// key uses `per_commitment_secret`.
+    /// key uses `per_commitment_secret`. This is the crate's only operation on a secret, and the
+    /// only one after which `secp256k1` re-randomizes its thread-local context.
     pub fn derive_keypair(
         &self,
         basepoint_secret: &SecretKey,

@@ -103,3 +103,71 @@ pub(crate) fn has_odd_y(point: &Point) -> bool {
 pub(crate) fn parse_scalar(bytes: &[u8; 32]) -> Result<Scalar, ChannelError> {
     Scalar::from_be_bytes(*bytes).map_err(|_| ChannelError::InvalidDerivedKey)
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    /// Returns the leaves of a BIP 341 vector's tree, if a [`TaprootTree`] can represent it.
+    fn parse_leaves(tree: &Value) -> Option<Vec<ScriptBuf>> {
+        let parse_leaf = |leaf: &Value| {
+            (leaf["leafVersion"] == 192)
+                .then(|| ScriptBuf::from_hex(leaf["script"].as_str().unwrap()).unwrap())
+        };
+        match tree {
+            Value::Null => Some(Vec::new()),
+            Value::Array(children) => children.iter().map(parse_leaf).collect(),
+            leaf => parse_leaf(leaf).map(|script| vec![script]),
+        }
+    }
+
+    #[test]
+    #[ignore = "reads the external test vectors"]
+    fn bip341_script_pubkey_vectors_match() {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../../shared/vectors/bip341/wallet-test-vectors.json"
+        );
+        let vectors: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let mut checked_count = 0;
+        for case in vectors["scriptPubKey"].as_array().unwrap() {
+            let Some(leaves) = parse_leaves(&case["given"]["scriptTree"]) else {
+                continue;
+            };
+            // The odd lift of the x-only key exercises the negation.
+            let internal_key = Point(
+                format!("03{}", case["given"]["internalPubkey"].as_str().unwrap())
+                    .parse()
+                    .unwrap(),
+            );
+            let tree = leaves.first().map(|first_leaf| TaprootTree {
+                internal_key,
+                first_leaf: first_leaf.clone(),
+                second_leaf: leaves.get(1).cloned(),
+            });
+            let tweak = compute_tap_tweak(
+                &internal_key,
+                tree.as_ref().map(TaprootTree::compute_merkle_root).as_ref(),
+            );
+            let output_key = apply_tap_tweak(&internal_key, &tweak).unwrap();
+            assert_eq!(
+                build_p2tr_script(&serialize_x_only(&output_key)).to_hex_string(),
+                case["expected"]["scriptPubKey"]
+            );
+            for (leaf_index, leaf) in leaves.iter().enumerate() {
+                let control_block = tree
+                    .as_ref()
+                    .unwrap()
+                    .build_control_block(leaf, &output_key);
+                assert_eq!(
+                    hex::encode(control_block),
+                    case["expected"]["scriptPathControlBlocks"][leaf_index]
+                );
+            }
+            checked_count += 1;
+        }
+        assert_eq!(checked_count, 4);
+    }
+}

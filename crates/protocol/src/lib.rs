@@ -1,4 +1,43 @@
 //! Steps, votes, certificates, policy and the voter state machine, without I/O.
+//!
+//! | Topic | Start at |
+//! |---|---|
+//! | who votes, and how many | [`Cluster`], [`Quorums`] |
+//! | what is certified | [`SlotState`], [`Step`], [`Operation`] |
+//! | the rules of a step | [`Transition`], [`Rule`] |
+//! | what devices sign | [`Subject`], [`CloseCertificate`], [`run_sign_checks`] |
+//! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 
-pub mod ledger;
+mod approval;
+mod close;
+mod cluster;
+mod facts;
 pub mod history;
+pub mod ledger;
+mod manifest;
+mod message;
+mod quorum;
+mod refusal;
+mod rule;
+mod settings;
+mod sign_checks;
+mod state;
+mod step;
+mod subject;
+mod transition;
+
+pub use approval::*;
+pub use close::*;
+pub use cluster::*;
+pub use facts::*;
+pub use manifest::*;
+pub use message::*;
+pub use quorum::*;
+pub use refusal::*;
+pub use rule::*;
+pub use settings::*;
+pub use sign_checks::*;
+pub use state::*;
+pub use step::*;
+pub use subject::*;
+pub use transition::*;

@@ -1,0 +1,144 @@
+//! Administrative acts, each of which takes the approval of K device consoles.
+
+use bitcoin::{OutPoint, ScriptBuf};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::borsh_adapter;
+use lnquorum_crypto::{DeviceSet, Digest, PublicIdentity};
+
+use crate::{Cluster, Refusal, Rule, Settings, Slot, Statement, Violation, Vote};
+
+/// An act that the operator is asked to approve.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// Unix time from which the act can no longer be approved or started.
+    pub expires_at_s: u64,
+    /// The act.
+    pub act: Act,
+}
+
+impl Statement for Proposal {
+    const TAG: &'static str = "lnquorum/console-approval/v1";
+}
+
+/// What K consoles can authorize.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Act {
+    /// Changes limits, suspension or coordinator keys. Once approved by K consoles it never
+    /// expires, because a voter that was down must be able to adopt it later.
+    Amend(Settings),
+    /// Allows a payment, with its retries and parts.
+    Pay(Payment),
+    /// Allows `push_msat` in the channel that we fund on one slot.
+    Push {
+        /// The reserved slot.
+        slot: Slot,
+        /// The amount given to the peer.
+        amount_msat: u64,
+    },
+    /// Allows one transaction that pays from the wallet.
+    Withdraw(Withdrawal),
+    /// Starts a recovery: the named devices stop voting on steps for good.
+    Freeze(Freeze),
+    /// Lets the frozen devices close without a close quorum, and sweep.
+    Recover(RecoveryPlan),
+}
+
+/// An approved payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// The hash that every part pays.
+    pub payment_hash: [u8; 32],
+    /// The amount for the recipient.
+    pub amount_msat: u64,
+    /// What routing may cost in addition.
+    pub fee_limit_msat: u64,
+}
+
+/// An approved withdrawal.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Withdrawal {
+    /// The recipient.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub script_pubkey: ScriptBuf,
+    /// The amount for the recipient.
+    pub amount_sat: u64,
+    /// The largest fee.
+    pub max_fee_sat: u64,
+    /// A wallet output that the transaction must spend, so that the approval pays once.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub required_input: OutPoint,
+}
+
+/// The first act of a recovery.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Freeze {
+    /// The K remaining devices.
+    pub devices: DeviceSet,
+    /// The key of the recovery coordinator, which gets the rights of a watchtower.
+    pub coordinator_key: PublicIdentity,
+}
+
+/// The second act of a recovery, built from the reports of the frozen devices.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryPlan {
+    /// Exactly the frozen devices.
+    pub devices: DeviceSet,
+    /// Where all funds go.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub destination: ScriptBuf,
+    /// The highest certified commitment of each channel, in slot order.
+    pub commitments: Vec<CommitmentId>,
+}
+
+/// Names one version of one of our commitments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitmentId {
+    /// The channel.
+    pub slot: Slot,
+    /// The commitment number.
+    pub number: u64,
+    /// The digest of the content and the peer's signatures.
+    pub version: Digest,
+}
+
+/// A proposal with the signatures of the devices that approved it, in index order.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Approval {
+    /// The proposal.
+    pub proposal: Proposal,
+    /// One signature for each approving device.
+    pub votes: Vec<Vote>,
+}
+
+impl Approval {
+    /// Returns the act if K devices approved it. Expiry is a separate check, [`check_expiry`].
+    pub fn verify(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
+        cluster.verify_quorum(&cluster.hash_statement(&self.proposal), &self.votes, 0)?;
+        let device_count = self
+            .votes
+            .iter()
+            .filter(|vote| cluster.is_device(vote.voter))
+            .count();
+        let signer_count = usize::from(cluster.threshold().k());
+        Rule::ConsoleApproval.require_at_least("device approvals", device_count, signer_count)?;
+        Ok(&self.proposal.act)
+    }
+}
+
+/// Requires that an approval with `expires_at_s` is still valid at `now_s`.
+pub fn check_expiry(expires_at_s: u64, now_s: u64) -> Result<(), Violation> {
+    Rule::ConsoleApproval.require(
+        now_s < expires_at_s,
+        format_args!("a Unix time before {expires_at_s}"),
+        now_s,
+    )
+}

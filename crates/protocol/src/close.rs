@@ -1,0 +1,92 @@
+//! The force close, which is outside a channel's sequence so that a split vote cannot block it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::Commitment;
+use lnquorum_crypto::CommitmentSession;
+
+use crate::{
+    CommitmentId, CoordinatorSignature, Facts, LocalCommitment, Missing, Refusal, Rule, SlotState,
+    Statement, Vote,
+};
+
+impl Statement for CommitmentId {
+    const TAG: &'static str = "lnquorum/close-vote/v1";
+}
+
+/// A coordinator's request to close with one commitment.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct CloseRequest {
+    /// The commitment to broadcast.
+    pub commitment: CommitmentId,
+    /// The signature of the node or a watchtower on `commitment`.
+    pub signature: CoordinatorSignature,
+}
+
+/// The authorization to sign one of our commitments, its HTLC transactions and its anchor spend.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct CloseCertificate {
+    /// The commitment.
+    pub commitment: LocalCommitment,
+    /// Who authorized it.
+    pub authority: CloseAuthority,
+}
+
+/// Who authorized a force close.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum CloseAuthority {
+    /// A close quorum, in voter order.
+    Votes(Vec<Vote>),
+    /// The device's recovery plan.
+    Recovery,
+}
+
+impl CloseCertificate {
+    /// Checks the authority. It does not look at a watermark.
+    pub fn verify(&self, facts: &Facts) -> Result<(), Refusal> {
+        let id = self.commitment.compute_id();
+        let cluster = facts.cluster;
+        match &self.authority {
+            CloseAuthority::Votes(votes) => {
+                cluster.verify_quorum(&cluster.hash_statement(&id), votes, cluster.quorums().close)
+            }
+            CloseAuthority::Recovery => {
+                let commitments = facts
+                    .recovery_plan
+                    .map_or(&[][..], |plan| &plan.commitments);
+                let index = commitments.binary_search_by_key(&id.slot, |planned| planned.slot);
+                let is_planned = index.is_ok_and(|index| commitments[index] == id);
+                Rule::ConsoleApproval.require(
+                    is_planned,
+                    "a commitment of the recovery plan",
+                    format_args!("commitment {}", id.number),
+                )?;
+                // An operator cannot check a digest, so the version must also be a certified one.
+                let certified = facts.get_state(id.slot)?.get_local_commitment(id.number);
+                if certified.as_ref() != Some(&self.commitment) {
+                    return Err(Missing::State(id.slot).into());
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+impl LocalCommitment {
+    /// Builds the transaction and its MuSig2 session. `state` is any state of the open channel.
+    pub fn build_session(
+        &self,
+        state: &SlotState,
+    ) -> Result<(Commitment, CommitmentSession), Refusal> {
+        let setup = &state.get_channel()?.setup;
+        let commitment = setup.context.build_commitment(&self.content)?;
+        let session = CommitmentSession::new(
+            &state.keys.to_public_keys(),
+            &state.nonce_salt,
+            self.content.number,
+            &setup.musig,
+            self.signatures.nonce,
+            commitment.funding_sighash,
+        )?;
+        Ok((commitment, session))
+    }
+}

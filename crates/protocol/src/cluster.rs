@@ -1,0 +1,201 @@
+//! A validated manifest, and the verification of statements under it.
+
+use bitcoin::ScriptBuf;
+use bitcoin::script::Builder;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{
+    Attestation, AttestationVerifier, CryptoError, Digest, KeyLabel, PublicIdentity, SigningKey,
+    Threshold, hash_tagged,
+};
+
+use crate::{Manifest, Quorums, Refusal, TooManyWitnesses, VoterIndex};
+
+/// Verified batch signatures to remember, which covers several seconds of peak traffic.
+const VERIFIED_SIGNATURE_CAPACITY: usize = 16_384;
+
+/// Something that a voter or a coordinator signs.
+pub trait Statement: BorshSerialize {
+    /// The domain separation tag.
+    const TAG: &'static str;
+}
+
+/// A statement with the signature of one voter.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Attested<T> {
+    /// What the voter states.
+    pub statement: T,
+    /// Who states it, and the signature.
+    pub vote: Vote,
+}
+
+/// One voter's signature on a statement that is known from the context.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    /// The signer.
+    pub voter: VoterIndex,
+    /// The signature on [`Cluster::hash_statement`].
+    pub attestation: Attestation,
+}
+
+/// Why a manifest is unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum ManifestError {
+    /// The roster is shorter than N.
+    #[error("the roster has {voter_count} voters, fewer than device_count {device_count}")]
+    TooFewVoters {
+        /// The roster's length.
+        voter_count: usize,
+        /// N.
+        device_count: usize,
+    },
+    /// The roster is longer than the threshold allows.
+    #[error(transparent)]
+    TooManyWitnesses(#[from] TooManyWitnesses),
+    /// One key would have two votes.
+    #[error("voter {0} has the same key as an earlier voter")]
+    DuplicateVoter(usize),
+    /// The wallet key has no taproot output key.
+    #[error("invalid wallet key: {0}")]
+    WalletKey(#[from] CryptoError),
+}
+
+/// A validated manifest with its quorums and a cache of verified signatures.
+pub struct Cluster {
+    manifest: Manifest,
+    id: Digest,
+    quorums: Quorums,
+    wallet_script: ScriptBuf,
+    verifier: AttestationVerifier,
+}
+
+impl Cluster {
+    /// Validates the roster of `manifest` and derives the quorums.
+    pub fn new(manifest: Manifest) -> Result<Self, ManifestError> {
+        let roster = &manifest.roster;
+        let voter_count = roster.voters.len();
+        let device_count = usize::from(roster.threshold.n());
+        let witness_count =
+            voter_count
+                .checked_sub(device_count)
+                .ok_or(ManifestError::TooFewVoters {
+                    voter_count,
+                    device_count,
+                })?;
+        let quorums = Quorums::derive(roster.threshold, witness_count)?;
+        if let Some(index) =
+            (1..voter_count).find(|&index| roster.voters[..index].contains(&roster.voters[index]))
+        {
+            return Err(ManifestError::DuplicateVoter(index));
+        }
+        let output_key = get_wallet_key(&manifest).compute_public_key()?.to_x_only();
+        let wallet_script = Builder::new()
+            .push_int(1)
+            .push_slice(output_key)
+            .into_script();
+        Ok(Self {
+            id: manifest.compute_cluster_id(),
+            wallet_script,
+            manifest,
+            quorums,
+            verifier: AttestationVerifier::new(VERIFIED_SIGNATURE_CAPACITY),
+        })
+    }
+
+    /// Returns the manifest.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Returns the cluster id.
+    pub fn id(&self) -> &Digest {
+        &self.id
+    }
+
+    /// Returns the quorum sizes.
+    pub fn quorums(&self) -> Quorums {
+        self.quorums
+    }
+
+    /// Returns K and N.
+    pub fn threshold(&self) -> Threshold {
+        self.manifest.roster.threshold
+    }
+
+    /// Returns the voters' keys, devices first.
+    pub fn voters(&self) -> &[PublicIdentity] {
+        &self.manifest.roster.voters
+    }
+
+    /// Returns the wallet's signing key.
+    pub fn get_wallet_key(&self) -> SigningKey {
+        get_wallet_key(&self.manifest)
+    }
+
+    /// Returns the script of the wallet's outputs.
+    pub fn wallet_script(&self) -> &ScriptBuf {
+        &self.wallet_script
+    }
+
+    /// Returns the cache of verified signatures.
+    pub fn verifier(&self) -> &AttestationVerifier {
+        &self.verifier
+    }
+
+    /// Tells whether `voter` holds key shares.
+    pub fn is_device(&self, voter: VoterIndex) -> bool {
+        voter < self.threshold().n()
+    }
+
+    /// Returns the index of the voter that has `identity`.
+    pub fn find_voter(&self, identity: &PublicIdentity) -> Option<VoterIndex> {
+        (0..)
+            .zip(self.voters())
+            .find_map(|(index, voter)| (voter == identity).then_some(index))
+    }
+
+    /// Returns the digest that is signed for `statement` in this cluster.
+    pub fn hash_statement<T: Statement>(&self, statement: &T) -> Digest {
+        hash_tagged(T::TAG, &(&self.id, statement))
+    }
+
+    /// Checks one voter's signature on `digest`.
+    pub fn verify_vote(&self, digest: &Digest, vote: &Vote) -> Result<(), Refusal> {
+        self.voters()
+            .get(usize::from(vote.voter))
+            .filter(|identity| self.verifier.verify(identity, digest, &vote.attestation))
+            .map(drop)
+            .ok_or_else(|| {
+                Refusal::Invalid(format!(
+                    "the signature of voter {} does not verify",
+                    vote.voter
+                ))
+            })
+    }
+
+    /// Checks the signature of an attested statement.
+    pub fn verify_attested<T: Statement>(&self, attested: &Attested<T>) -> Result<(), Refusal> {
+        self.verify_vote(&self.hash_statement(&attested.statement), &attested.vote)
+    }
+
+    /// Checks that `votes` are signatures on `digest` of at least `quorum` voters, in index order.
+    pub fn verify_quorum(
+        &self,
+        digest: &Digest,
+        votes: &[Vote],
+        quorum: usize,
+    ) -> Result<(), Refusal> {
+        if votes.len() < quorum || !votes.is_sorted_by(|left, right| left.voter < right.voter) {
+            return Err(Refusal::Invalid(format!(
+                "expected votes of {quorum} distinct voters in index order, got {} votes",
+                votes.len()
+            )));
+        }
+        votes
+            .iter()
+            .try_for_each(|vote| self.verify_vote(digest, vote))
+    }
+}
+
+fn get_wallet_key(manifest: &Manifest) -> SigningKey {
+    SigningKey::new(KeyLabel::Wallet, manifest.wallet_key.public_key()).with_taproot_tweak(None)
+}

@@ -1,0 +1,54 @@
+//! What a voter or a coordinator knows besides the slot that a request is about.
+
+use std::sync::Arc;
+
+use crate::ledger::LedgerView;
+use crate::{
+    CertifiedState, Channel, Cluster, Missing, RecoveryPlan, Refusal, Settings, Slot, SlotState,
+};
+
+/// Read access to the states of all slots.
+pub trait StateSource: Sync {
+    /// Returns the latest known certified state of `slot`.
+    fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>>;
+
+    /// Returns the states that would result from uncertified steps on `slot`.
+    fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>>;
+}
+
+/// The inputs of the rules that look beyond one slot.
+#[derive(Clone, Copy)]
+pub struct Facts<'a> {
+    /// The manifest.
+    pub cluster: &'a Cluster,
+    /// The current settings, or for a vote those that the step names.
+    pub settings: &'a Settings,
+    /// The approved plan, on a device that is in recovery.
+    pub recovery_plan: Option<&'a RecoveryPlan>,
+    /// The states of all slots.
+    pub states: &'a dyn StateSource,
+    /// The holder's own view of the ledger.
+    pub ledger: &'a dyn LedgerView,
+    /// The Unix time.
+    pub now_s: u64,
+}
+
+impl Facts<'_> {
+    /// Returns the certified state of `slot`, or "not yet".
+    pub fn get_state(&self, slot: Slot) -> Result<Arc<SlotState>, Refusal> {
+        let certified = self
+            .states
+            .get_certified(slot)
+            .ok_or(Missing::State(slot))?;
+        Ok(certified.state.clone())
+    }
+}
+
+impl SlotState {
+    /// Returns the channel, or "not yet" if the state is from before `Open`.
+    pub fn get_channel(&self) -> Result<&Channel, Refusal> {
+        self.channel
+            .as_ref()
+            .ok_or(Missing::State(self.slot).into())
+    }
+}

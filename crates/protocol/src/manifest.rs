@@ -1,0 +1,51 @@
+//! The roster and the manifest, which every participant holds.
+
+use bitcoin::Network;
+use bitcoin::constants::ChainHash;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Digest, PublicIdentity, SharedKey, Threshold, hash_tagged};
+
+use crate::Settings;
+
+/// The voters of a cluster.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    /// The ledger's BOLT 0 `chain_hash`.
+    pub chain_hash: [u8; 32],
+    /// K and N.
+    pub threshold: Threshold,
+    /// The N devices, then the witnesses.
+    pub voters: Vec<PublicIdentity>,
+}
+
+impl Roster {
+    /// Returns the fingerprint that the operator compares on every console.
+    pub fn compute_fingerprint(&self) -> Digest {
+        hash_tagged("lnquorum/roster/v1", self)
+    }
+
+    /// Returns the network of `chain_hash`, if it is a known one.
+    pub fn get_network(&self) -> Option<Network> {
+        Network::from_chain_hash(ChainHash::from(self.chain_hash))
+    }
+}
+
+/// The result of key generation. It never changes; amendments replace only its settings.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// The voters.
+    pub roster: Roster,
+    /// A commitment to each group key, in canonical group order.
+    pub group_commitments: Vec<Digest>,
+    /// The internal key of the wallet's BIP 86 output.
+    pub wallet_key: SharedKey,
+    /// Settings version 0.
+    pub settings: Settings,
+}
+
+impl Manifest {
+    /// Returns the cluster id, which every signed statement names.
+    pub fn compute_cluster_id(&self) -> Digest {
+        hash_tagged("lnquorum/manifest/v1", self)
+    }
+}

@@ -1,0 +1,317 @@
+//! The requests of a coordinator and the responses of a voter.
+//!
+//! Every request can be repeated. A repetition changes nothing, and gets the same response unless
+//! it consumed nonces or the voter has moved on.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{
+    AggregateNonce, DeviceSet, LockedOutput, PublicNonce, SignatureShare, Terms, VoteMasks,
+};
+
+use crate::history::{HistoryRequest, HistoryResponse};
+use crate::{
+    Approval, Attested, Certificate, CertifiedState, CloseCertificate, CloseRequest, Freeze,
+    Refusal, RemoteSecret, SignedStep, Slot, SlotStatement, Statement, Subject, TermStatement,
+    Vote, VoterIndex,
+};
+
+/// The most nonces in one `GetNonces`.
+pub const MAX_NONCE_COUNT: u32 = 4096;
+
+/// The most nonces that a device keeps for one coordinator. Beyond it, the oldest expire.
+pub const NONCE_POOL_CAPACITY: usize = 32_768;
+
+/// The age at which a nonce expires.
+pub const NONCE_LIFETIME_S: u64 = 3600;
+
+/// The most commitment numbers in one `GetTermPoints`.
+pub const MAX_TERM_POINT_COUNT: u8 = 16;
+
+/// The most slots in one `GetSlotPoints`.
+pub const MAX_SLOT_POINT_COUNT: u32 = 256;
+
+/// The most claims in one `CheckSecrets`.
+pub const MAX_CLAIM_COUNT: usize = 4096;
+
+/// The most slots that one report covers.
+pub const REPORT_SLOT_COUNT: u32 = 4096;
+
+/// A request to a voter. Requests with the same [`Request::slot`] are served in order.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Asks for a vote on a step whose parent the voter has certified. Node only.
+    Propose {
+        /// The step.
+        step: Arc<SignedStep>,
+        /// Outputs for a device to return with its vote, locked until a quorum has voted.
+        outputs: Option<OutputRequest>,
+    },
+    /// Certifies the voter's pending step. If it has another or none, it answers "not yet".
+    Commit(Arc<Certificate>),
+    /// Brings the voter to a certified state, whatever it has missed.
+    Adopt(Arc<CertifiedState>),
+    /// Asks a device for its terms of the last secret that its certified state revokes. Node only.
+    GetTerms {
+        /// The channel.
+        slot: Slot,
+        /// The revoked commitment.
+        number: u64,
+    },
+    /// Asks a device for one share for each job of a subject.
+    Sign {
+        /// What to sign.
+        subject: Arc<Subject>,
+        /// The signers and the nonces.
+        plan: SigningPlan,
+    },
+    /// Asks a device for fresh nonces, which only the sender can use.
+    GetNonces {
+        /// At most [`MAX_NONCE_COUNT`].
+        count: u32,
+    },
+    /// Asks a device for its part of the closee nonce, and discards the channel's previous one.
+    /// The plan that uses it names `signers`, and no nonce id. Node only.
+    GetClosingNonce {
+        /// The channel.
+        slot: Slot,
+        /// The only signer set that may use the nonce.
+        signers: DeviceSet,
+    },
+    /// Asks a device for term points. The slot need not be reserved.
+    GetTermPoints {
+        /// The slot.
+        slot: Slot,
+        /// The first commitment number.
+        first_number: u64,
+        /// At most [`MAX_TERM_POINT_COUNT`].
+        count: u8,
+    },
+    /// Asks a device for the share points of consecutive slots.
+    GetSlotPoints {
+        /// The first slot.
+        first_slot: Slot,
+        /// At most [`MAX_SLOT_POINT_COUNT`].
+        count: u32,
+    },
+    /// Asks a device to check secrets from `channel_reestablish` against its points.
+    CheckSecrets(Arc<Vec<SecretClaim>>),
+    /// Asks for a vote to close. A voter that has revoked the commitment answers `Superseded`.
+    VoteClose(Arc<CloseRequest>),
+    /// Asks a device for its share of the signature on our commitment.
+    SignClose(Arc<CloseCertificate>),
+    /// Asks for the record of one slot.
+    GetRecord(Slot),
+    /// Asks for the records that are newer than the sender's. A starting voter answers too.
+    GetReport(ReportRequest),
+    /// Asks a starting voter what it still needs from one other voter.
+    GetReportRequest(VoterIndex),
+    /// Gives a starting voter the answer to its request.
+    DeliverReport(Arc<Attested<Report>>),
+    /// Submits an approved amendment, freeze or recovery plan. Amendments come in version order.
+    SubmitApproval(Arc<Approval>),
+    /// Asks for the approved amendments after a version.
+    GetAmendments {
+        /// The sender's settings version.
+        after_version: u32,
+    },
+    /// Asks for the voter's status.
+    GetStatus,
+    /// Reads or fills in peer secrets. The daemon serves it from disk.
+    History(HistoryRequest),
+}
+
+impl Request {
+    /// Returns the slot whose requests must stay in order with this one.
+    pub fn slot(&self) -> Option<Slot> {
+        match self {
+            Self::Propose { step, .. } => Some(step.step.header.slot),
+            Self::Commit(certificate) => Some(certificate.header.slot),
+            Self::Adopt(certified) => Some(certified.state.slot),
+            Self::GetTerms { slot, .. }
+            | Self::GetClosingNonce { slot, .. }
+            | Self::GetRecord(slot) => Some(*slot),
+            Self::Sign { subject, .. } => subject.slot(),
+            Self::VoteClose(request) => Some(request.commitment.slot),
+            Self::SignClose(certificate) => Some(certificate.commitment.slot),
+            _ => None,
+        }
+    }
+}
+
+/// A voter's response.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    /// The request was not served.
+    Refused(Refusal),
+    /// To `Commit`, `Adopt`, `DeliverReport` and `SubmitApproval`: it is durable, or was known.
+    Recorded,
+    /// To `Propose`.
+    StepVote(Box<StepVote>),
+    /// To `GetTerms`.
+    Terms(Terms),
+    /// To `Sign`, in job order.
+    Shares(Vec<SignatureShare>),
+    /// To `GetNonces`.
+    Nonces {
+        /// The id of the first nonce; the others follow.
+        first_id: u64,
+        /// The nonces.
+        nonces: Vec<PublicNonce>,
+    },
+    /// To `GetClosingNonce`.
+    ClosingNonce(Box<PublicNonce>),
+    /// To `GetTermPoints`, in number order.
+    TermPoints(Vec<Attested<TermStatement>>),
+    /// To `GetSlotPoints`, in slot order.
+    SlotPoints(Vec<Attested<SlotStatement>>),
+    /// To `CheckSecrets`, in claim order.
+    Verdicts(Vec<Verdict>),
+    /// To `VoteClose`.
+    CloseVote(Vote),
+    /// To `SignClose`.
+    CloseShare(SignatureShare),
+    /// To `GetRecord`.
+    Record(Box<SlotReport>),
+    /// To `GetReport`.
+    Report(Arc<Attested<Report>>),
+    /// To `GetReportRequest`; `None` if the voter needs nothing more from that reporter.
+    ReportRequest(Option<ReportRequest>),
+    /// To `GetAmendments`, in version order.
+    Amendments(Vec<Arc<Approval>>),
+    /// To `GetStatus`.
+    Status(Box<VoterStatus>),
+    /// To `History`.
+    History(HistoryResponse),
+}
+
+/// The signers of a subject, and one device's nonces.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SigningPlan {
+    /// K devices.
+    pub signers: DeviceSet,
+    /// For each job, the sum of the signers' nonces.
+    pub aggregate_nonces: Arc<Vec<AggregateNonce>>,
+    /// For each job, the id of the receiving device's nonce.
+    pub nonce_ids: Vec<u64>,
+}
+
+/// The outputs of a step that a device is asked to lock.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct OutputRequest {
+    /// Whether to include the terms of the secret that the step revokes.
+    pub terms: bool,
+    /// The peer's nonce and the plan for its newest commitment in the resulting state.
+    pub signing: Option<(PublicNonce, SigningPlan)>,
+}
+
+/// The payload of a [`LockedOutput`].
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StepOutputs {
+    /// The terms, if they were requested and the step revokes.
+    pub terms: Option<Terms>,
+    /// The shares, or why the device does not sign, if they were requested.
+    pub shares: Option<Result<Vec<SignatureShare>, Refusal>>,
+}
+
+/// A durable vote on a step.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StepVote {
+    /// The signature on the header.
+    pub vote: Vote,
+    /// The voter's part in opening each device's outputs for this step.
+    pub masks: VoteMasks,
+    /// The device's [`StepOutputs`], locked under the digest that the vote signs.
+    pub outputs: Option<LockedOutput>,
+}
+
+/// A peer's claim that `secret` is that of our commitment `number`.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SecretClaim {
+    /// The channel.
+    pub slot: Slot,
+    /// `next_revocation_number - 1`.
+    pub number: u64,
+    /// `your_last_per_commitment_secret`.
+    pub secret: RemoteSecret,
+}
+
+/// A device's answer to a [`SecretClaim`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// The secret matches the certified point.
+    Valid,
+    /// It does not.
+    Invalid,
+    /// The number is older than the two last revoked ones, whose points the state keeps.
+    Old,
+    /// The device's certified state does not reach the number: the claim is false, or the device lags.
+    Future,
+}
+
+/// What the sender of `GetReport` already has, for up to [`REPORT_SLOT_COUNT`] slots.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ReportRequest {
+    /// Fresh randomness, which proves that the report is not from before the sender's start.
+    pub challenge: [u8; 32],
+    /// The sender's settings version.
+    pub settings_version: u32,
+    /// The first slot to report.
+    pub first_slot: Slot,
+    /// For each slot from `first_slot`, the number of certified steps. Missing entries are 0.
+    pub step_counts: Vec<u64>,
+}
+
+/// One page of a voter's records.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The request.
+    pub request: ReportRequest,
+    /// The amendments that the requester lacks.
+    pub amendments: Vec<Arc<Approval>>,
+    /// The slots with a later certified state, a pending step or a close request, in slot order.
+    pub slots: Vec<SlotReport>,
+    /// Where the next page starts; `None` after the voter's last slot.
+    pub next_slot: Option<Slot>,
+}
+
+impl Statement for Report {
+    const TAG: &'static str = "lnquorum/report/v1";
+}
+
+/// A voter's record of one slot. Nothing in it is trustworthy until its signatures are verified.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SlotReport {
+    /// The slot.
+    pub slot: Slot,
+    /// The latest certified state, unless the requester has it.
+    pub certified: Option<Arc<CertifiedState>>,
+    /// The step that the voter is locked on, or two that conflict.
+    pub pending: Vec<Arc<SignedStep>>,
+    /// The close request with the lowest commitment number.
+    pub close_request: Option<Arc<CloseRequest>>,
+    /// The certificates under which the device signed our commitments. Only `GetRecord` fills it.
+    pub close_certificates: Vec<Arc<CloseCertificate>>,
+}
+
+/// A summary of one voter.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct VoterStatus {
+    /// Changes whenever the voter starts, and so whenever its nonces are lost.
+    pub challenge: [u8; 32],
+    /// The voters that have reported in full, while the voter is starting; then `None`.
+    pub reporters: Option<Vec<VoterIndex>>,
+    /// The latest settings version.
+    pub settings_version: u32,
+    /// The recovery that the device is frozen for.
+    pub freeze: Option<Freeze>,
+    /// Whether it has an approved recovery plan.
+    pub has_recovery_plan: bool,
+    /// The number of reserved slots.
+    pub slot_count: u64,
+    /// The number of certified steps over all slots. The difference between voters is the lag.
+    pub step_count: u64,
+    /// The height of its ledger view, unless that is stale.
+    pub ledger_height: Option<u32>,
+}

@@ -1,0 +1,110 @@
+//! Why a voter does not serve a request.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::ChannelError;
+use lnquorum_crypto::CryptoError;
+
+use crate::{CertifiedState, Rule, Slot, Violation};
+
+/// A voter's refusal. Only [`Refusal::NotYet`] can go away for the same request.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The voter lacks something. Supply it or wait, then retry.
+    #[error("not yet: {0}")]
+    NotYet(Missing),
+    /// The request breaks a rule on which all honest voters agree. Nothing was recorded.
+    #[error(transparent)]
+    Policy(#[from] Violation),
+    /// A newly offered HTLC fails a check that depends on time. Replace the commitment without it.
+    #[error("HTLC {htlc_id} fails a sign check: {violation}")]
+    SignCheck {
+        /// The first offered HTLC that fails.
+        htlc_id: u64,
+        /// The failed check.
+        violation: Violation,
+    },
+    /// The voter has a certified state that makes the request obsolete.
+    #[error("slot {} is already certified at sequence {}", .0.state.slot, .0.state.sequence)]
+    Superseded(Arc<CertifiedState>),
+    /// The voter is locked on another step, or on another session of a base nonce.
+    #[error("a conflicting request was recorded first")]
+    Conflict,
+    /// The voter voted to close, so it revokes neither this commitment nor a later one.
+    #[error("the sign watermark is at commitment {sign_watermark}")]
+    Closing {
+        /// The lowest commitment that the voter may have helped to broadcast.
+        sign_watermark: u64,
+    },
+    /// A nonce of the signing plan was used, has expired or predates a restart. Retry with others.
+    #[error("a nonce of the signing plan is unknown")]
+    UnknownNonce,
+    /// The device is frozen for recovery and casts no more votes on steps.
+    #[error("the device is frozen for recovery")]
+    Frozen,
+    /// The sender's role does not allow the request.
+    #[error("the sender's key may not make this request")]
+    Unauthorized,
+    /// The request is malformed, or a signature in it does not verify.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+/// What a voter lacks before it can serve a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Missing {
+    /// Reports of other voters since its start.
+    #[error("the voter is starting and needs reports of other voters")]
+    Reports,
+    /// A later certified state of this slot.
+    #[error("the voter needs a later certified state of slot {0}")]
+    State(Slot),
+    /// Evidence for a rule in a certified state of this slot; a later state may have it.
+    #[error("rule {0}: expected evidence in the certified state of slot {1}, got none")]
+    Evidence(Rule, Slot),
+    /// Amendments from this version on.
+    #[error("the voter needs settings version {0}")]
+    Settings(u32),
+    /// A fresh ledger view, or more blocks.
+    #[error("the voter needs a later view of the ledger")]
+    Ledger,
+    /// Room in its queues.
+    #[error("the voter is overloaded")]
+    Capacity,
+}
+
+impl From<Missing> for Refusal {
+    fn from(missing: Missing) -> Self {
+        Self::NotYet(missing)
+    }
+}
+
+impl From<ChannelError> for Refusal {
+    fn from(error: ChannelError) -> Self {
+        Self::from_invalid(error)
+    }
+}
+
+impl From<CryptoError> for Refusal {
+    fn from(error: CryptoError) -> Self {
+        Self::from_invalid(error)
+    }
+}
+
+impl Missing {
+    /// Returns the slot whose latest certified state the voter should be given.
+    pub fn get_slot(self) -> Option<Slot> {
+        match self {
+            Self::State(slot) | Self::Evidence(_, slot) => Some(slot),
+            _ => None,
+        }
+    }
+}
+
+impl Refusal {
+    /// Builds [`Refusal::Invalid`].
+    pub fn from_invalid(reason: impl ToString) -> Self {
+        Self::Invalid(reason.to_string())
+    }
+}

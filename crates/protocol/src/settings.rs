@@ -1,0 +1,87 @@
+//! The part of the manifest that K console approvals can amend.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::PublicIdentity;
+use serde::{Deserialize, Serialize};
+
+/// One version of the coordinator keys and the policy limits.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    /// 0 in the manifest; each amendment adds one.
+    pub version: u32,
+    /// The only key that may propose steps.
+    pub node_key: PublicIdentity,
+    /// Keys that may read records, close, sweep and punish.
+    pub watchtower_keys: Vec<PublicIdentity>,
+    /// While set, devices sign no newly offered HTLC. Settlements and closes continue.
+    pub suspended: bool,
+    /// The limits of the policy rules.
+    pub limits: Limits,
+}
+
+/// The limits of the policy rules.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Key slots that the cluster may ever reserve.
+    pub max_slot_count: u32,
+    /// Shortest delay on either party's own outputs. It is the time available to punish a breach.
+    pub min_contest_delay_blocks: u16,
+    /// Longest delay on either party's own outputs.
+    pub max_contest_delay_blocks: u16,
+    /// Largest dust limit, and largest `htlc_minimum`, of either party.
+    pub max_dust_limit_sat: u64,
+    /// Largest reserve that the peer may impose on us, relative to the capacity.
+    pub max_reserve_percent: u8,
+    /// Lowest commitment feerate.
+    pub min_feerate_per_kw: u32,
+    /// Highest commitment feerate.
+    pub max_feerate_per_kw: u32,
+    /// Largest total, per channel and direction, of offered or forwarded HTLCs that have no output.
+    pub max_dust_exposure_sat: u64,
+    /// Least difference between the expiries of an incoming HTLC and its forward.
+    pub min_expiry_gap_blocks: u32,
+    /// Least distance between the ledger's height and the expiry of a newly offered HTLC.
+    pub min_expiry_margin_blocks: u32,
+    /// Greatest distance between the ledger's height and the expiry of a newly offered HTLC.
+    pub max_expiry_distance_blocks: u32,
+    /// Confirmations after which a transaction counts as final.
+    pub confirmation_depth: u32,
+    /// What each device lets the node pay in 24 hours without an approval.
+    pub daily_spending_limit_sat: u64,
+    /// Largest fee of a funding transaction, for each channel that it funds.
+    pub max_funding_fee_sat: u64,
+    /// Least change that a funding transaction leaves in the wallet for anchor fees.
+    pub anchor_reserve_sat: u64,
+    /// Largest fee that we pay in a mutual close.
+    pub max_closing_fee_sat: u64,
+    /// Largest fee of a sweep, penalty, anchor or HTLC transaction, relative to the value at stake.
+    pub max_claim_fee_percent: u8,
+    /// Highest feerate of a transaction whose fee the wallet pays.
+    pub max_bump_feerate_per_kw: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_slot_count: 1_000_000,
+            min_contest_delay_blocks: 144,
+            max_contest_delay_blocks: 2016,
+            max_dust_limit_sat: 1_000,
+            max_reserve_percent: 20,
+            min_feerate_per_kw: 253,
+            max_feerate_per_kw: 25_000,
+            max_dust_exposure_sat: 25_000,
+            min_expiry_gap_blocks: 34,
+            min_expiry_margin_blocks: 10,
+            max_expiry_distance_blocks: 4032,
+            confirmation_depth: 3,
+            daily_spending_limit_sat: 0,
+            max_funding_fee_sat: 50_000,
+            anchor_reserve_sat: 25_000,
+            max_closing_fee_sat: 25_000,
+            max_claim_fee_percent: 50,
+            max_bump_feerate_per_kw: 125_000,
+        }
+    }
+}

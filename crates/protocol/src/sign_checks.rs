@@ -1,0 +1,118 @@
+//! The checks that can turn false with time. Devices make them before they sign, never before they
+//! vote, so that they cannot split a vote.
+
+use lnquorum_channel::Side;
+
+use crate::transition::check_dust_exposure;
+use crate::{
+    Backing, Channel, Facts, LiveHtlc, Missing, PAYMENT_SLOT, Refusal, Rule, SlotState, Source,
+    check_expiry,
+};
+
+/// Checks the newly offered HTLCs in the peer's newest commitment. `charge_allowance` applies the
+/// daily limit to an HTLC without another backing.
+pub fn run_sign_checks(
+    state: &SlotState,
+    facts: &Facts,
+    mut charge_allowance: impl FnMut(&LiveHtlc) -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    let channel = state.get_channel()?;
+    if let Some(expires_at_s) = channel
+        .setup
+        .push_expires_at_s
+        .filter(|_| channel.next_remote_number == 1)
+    {
+        check_expiry(expires_at_s, facts.now_s)?;
+    }
+    for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
+        let result = match live.get_backing().map(|(_, backing)| backing) {
+            Some(Backing::Forward(source)) => {
+                check_offer(channel, live, facts).and_then(|()| check_source(source, live, facts))
+            }
+            Some(Backing::Payment) => {
+                check_offer(channel, live, facts).and_then(|()| check_payment(live, facts))
+            }
+            Some(Backing::Allowance) => {
+                check_offer(channel, live, facts).and_then(|()| charge_allowance(live))
+            }
+            // Nobody can claim a probe, and it must get through when all else is refused.
+            Some(Backing::Probe) | None => Ok(()),
+        };
+        result.map_err(|refusal| match refusal {
+            Refusal::Policy(violation) => Refusal::SignCheck {
+                htlc_id: live.htlc.id,
+                violation,
+            },
+            other => other,
+        })?;
+    }
+    Ok(())
+}
+
+fn check_offer(channel: &Channel, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
+    let limits = &facts.settings.limits;
+    Rule::Suspended.require(
+        !facts.settings.suspended,
+        "no new HTLC during a suspension",
+        "an offered HTLC",
+    )?;
+    let height = facts.ledger.get_height().ok_or(Missing::Ledger)?;
+    let distances =
+        i64::from(limits.min_expiry_margin_blocks)..=i64::from(limits.max_expiry_distance_blocks);
+    Rule::ExpiryMargin.require_within(
+        "blocks until expiry",
+        i64::from(live.htlc.cltv_expiry) - i64::from(height),
+        distances,
+    )?;
+    if channel.is_dust(live) {
+        check_dust_exposure(channel, limits, |live| live.htlc.offerer == Side::Local)?;
+    }
+    check_funding(channel, facts)
+}
+
+fn check_source(source: Source, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
+    let state = facts.get_state(source.slot)?;
+    let channel = state.get_channel()?;
+    let Some(incoming) = channel.find_htlc(Side::Remote, source.htlc_id) else {
+        Rule::ForwardBacking.require(
+            source.htlc_id >= channel.next_remote_htlc_id,
+            "a live incoming HTLC",
+            "a removed one",
+        )?;
+        return Err(Missing::State(source.slot).into());
+    };
+    let gap_blocks = i64::from(incoming.htlc.cltv_expiry) - i64::from(live.htlc.cltv_expiry);
+    Rule::ForwardExpiryGap.require_at_least(
+        "expiry gap in blocks",
+        gap_blocks,
+        facts.settings.limits.min_expiry_gap_blocks.into(),
+    )?;
+    check_funding(channel, facts)
+}
+
+fn check_payment(live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
+    let state = facts.get_state(PAYMENT_SLOT)?;
+    let entry = state
+        .payments
+        .find_entry(&live.htlc.payment_hash)
+        .ok_or(Missing::Evidence(Rule::PaymentApproval, PAYMENT_SLOT))?;
+    Ok(check_expiry(entry.expires_at_s, facts.now_s)?)
+}
+
+/// Requires the channel's own script and amount at its funding outpoint, at depth and unspent.
+pub fn check_funding(channel: &Channel, facts: &Facts) -> Result<(), Refusal> {
+    let outpoint = &channel.parameters().funding_outpoint;
+    let expected = channel.setup.context.build_funding_output();
+    let depth = facts
+        .ledger
+        .get_unspent_output(outpoint)
+        .filter(|found| found.output == expected)
+        .map_or(0, |found| found.depth);
+    let required_depth = facts.settings.limits.confirmation_depth.max(1);
+    let limit = format_args!("funding output {outpoint} unspent at depth {required_depth}");
+    Ok(Rule::FundingConfirmed.require(
+        depth >= required_depth,
+        limit,
+        format_args!("depth {depth}"),
+    )?)
+}

@@ -1,0 +1,122 @@
+//! The state that a certificate commits to.
+
+mod channel;
+mod htlc;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Digest, Point, SlotKeys, TermList, hash_tagged};
+
+pub use channel::*;
+pub use htlc::*;
+
+use crate::{Certificate, Cluster, Payment, Refusal};
+
+/// A key slot, which is a channel's identity inside the cluster.
+pub type Slot = u32;
+
+/// The slot that records approved payments. It is reserved like any other, and never opened.
+pub const PAYMENT_SLOT: Slot = 0;
+
+/// Everything that is known about one slot after a step.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SlotState {
+    /// The slot.
+    pub slot: Slot,
+    /// The sequence number of the step that produced this state. `Reserve` is step 0.
+    pub sequence: u64,
+    /// The settings version under which that step was judged.
+    pub settings_version: u32,
+    /// The slot's public keys.
+    pub keys: Arc<SlotKeys>,
+    /// The salt of the nonces for our own commitments.
+    pub nonce_salt: [u8; 32],
+    /// Our commitments below this number are revoked.
+    pub revoked_count: u64,
+    /// Our points from commitment `revoked_count - 1` to `revoked_count + 1`.
+    pub points: Vec<Arc<CommitmentPoint>>,
+    /// Our point `revoked_count - 2`, for a peer that missed the last revocation.
+    pub earlier_point: Option<Point>,
+    /// The channel, from `Open` on.
+    pub channel: Option<Channel>,
+    /// The approved payments; empty except on [`PAYMENT_SLOT`].
+    pub payments: PaymentBook,
+}
+
+/// One of our per-commitment points, with the terms that it is the weighted sum of.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct CommitmentPoint {
+    /// The commitment number.
+    pub number: u64,
+    /// The list L.
+    pub terms: TermList,
+    /// The point.
+    pub point: Point,
+}
+
+/// The approved payments.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentBook {
+    /// Approvals that expire at or before this time cannot be added, so that a removed one stays used.
+    pub expiry_floor_s: u64,
+    /// The payments that were added and not removed.
+    pub entries: Vec<PaymentEntry>,
+}
+
+/// An approved payment and the HTLCs that it pays for.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentEntry {
+    /// What was approved.
+    pub payment: Payment,
+    /// When the approval expires.
+    pub expires_at_s: u64,
+    /// The live and fulfilled parts.
+    pub parts: Vec<Route>,
+}
+
+impl SlotState {
+    /// Returns the digest that a step's header names.
+    pub fn compute_digest(&self) -> Digest {
+        hash_tagged("lnquorum/slot-state/v1", self)
+    }
+
+    /// Returns our point `number` with its terms, if the state still or already has it.
+    pub fn get_point(&self, number: u64) -> Option<&CommitmentPoint> {
+        self.points
+            .iter()
+            .map(Arc::as_ref)
+            .find(|point| point.number == number)
+    }
+}
+
+impl PaymentBook {
+    /// Returns the payment with `payment_hash`.
+    pub fn find_entry(&self, payment_hash: &[u8; 32]) -> Option<&PaymentEntry> {
+        self.entries
+            .iter()
+            .find(|entry| entry.payment.payment_hash == *payment_hash)
+    }
+}
+
+/// A state with the certificate of the step that produced it. It is all that a lagging voter needs.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedState {
+    /// The certificate.
+    pub certificate: Certificate,
+    /// The state.
+    pub state: Arc<SlotState>,
+}
+
+impl CertifiedState {
+    /// Checks the votes, and that they are for this state.
+    pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        self.certificate.verify(cluster)?;
+        if self.certificate.header.state != self.state.compute_digest() {
+            return Err(Refusal::from_invalid(
+                "the state is not the one that the certificate names",
+            ));
+        }
+        Ok(())
+    }
+}

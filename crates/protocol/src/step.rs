@@ -1,0 +1,372 @@
+//! Steps, their operations and their certificates.
+
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::{PartyConfig, PartyKeys, Side, borsh_adapter};
+use lnquorum_crypto::{
+    Attestation, Digest, PartialSignature, Point, PublicIdentity, PublicNonce, SlotSharePoints,
+    TermPoints, hash_tagged,
+};
+
+use crate::{
+    Approval, Attested, Backing, Cluster, CommitmentPoint, PeerSignatures, Refusal, Route, Slot,
+    Statement, Ticket, Vote,
+};
+
+/// What a vote is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StepHeader {
+    /// The slot.
+    pub slot: Slot,
+    /// The position in the slot's sequence, from 0.
+    pub sequence: u64,
+    /// The digest of the parent state; zero at sequence 0.
+    pub parent_state: Digest,
+    /// The settings version under which the step is judged.
+    pub settings_version: u32,
+    /// The digest of the operations.
+    pub operations: Digest,
+    /// The digest of the resulting state.
+    pub state: Digest,
+}
+
+impl Statement for StepHeader {
+    const TAG: &'static str = "lnquorum/step-vote/v1";
+}
+
+/// One or more operations on a slot, which are certified together.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Step {
+    /// The header.
+    pub header: StepHeader,
+    /// The operations, in the order of their peer messages.
+    pub operations: Vec<Operation>,
+}
+
+/// Returns the digest that a header names for `operations`.
+pub fn hash_operations(operations: &[Operation]) -> Digest {
+    hash_tagged("lnquorum/step-operations/v1", &operations)
+}
+
+/// A coordinator's signature, with which a voter can report a request to a starting voter.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct CoordinatorSignature {
+    /// The signer.
+    pub key: PublicIdentity,
+    /// The signature on [`Cluster::hash_request`].
+    pub attestation: Attestation,
+}
+
+impl Cluster {
+    /// Returns the digest that a coordinator signs to ask for votes on `statement`.
+    pub fn hash_request<T: Statement>(&self, statement: &T) -> Digest {
+        hash_tagged(
+            "lnquorum/coordinator-request/v1",
+            &self.hash_statement(statement),
+        )
+    }
+}
+
+impl CoordinatorSignature {
+    /// Checks the signature on a request for `statement`, but not the role of its key.
+    pub fn verify<T: Statement>(&self, cluster: &Cluster, statement: &T) -> Result<(), Refusal> {
+        if !cluster.verifier().verify(
+            &self.key,
+            &cluster.hash_request(statement),
+            &self.attestation,
+        ) {
+            return Err(Refusal::from_invalid(
+                "the coordinator's signature does not verify",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// A step with the node's signature on its header.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SignedStep {
+    /// The step.
+    pub step: Step,
+    /// The node's signature.
+    pub signature: CoordinatorSignature,
+}
+
+/// The votes of an update quorum on a step.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    /// The step's header.
+    pub header: StepHeader,
+    /// The votes, in voter order.
+    pub votes: Vec<Vote>,
+}
+
+impl Certificate {
+    /// Checks that an update quorum voted for the header.
+    pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        cluster.verify_quorum(
+            &cluster.hash_statement(&self.header),
+            &self.votes,
+            cluster.quorums().update,
+        )
+    }
+}
+
+/// A change to a slot's state.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    /// Takes an unused slot. It is the only operation of step 0.
+    Reserve(Box<Reservation>),
+    /// Binds the peer's keys, the parameters and one funding outpoint.
+    Open(Box<Opening>),
+    /// Records the peer's point 1, once both commitments 0 exist.
+    Ready {
+        /// `second_per_commitment_point` of `channel_ready`.
+        remote_point: Point,
+    },
+    /// Fixes the peer's commitment `number`, with our `updates` and those of the peer that we
+    /// have acknowledged. Repeating the newest number replaces that commitment: the new version
+    /// keeps all updates of the old one except `dropped_htlc_ids`, and later ids move down.
+    SignRemote {
+        /// The commitment number.
+        number: u64,
+        /// Our new updates.
+        updates: Vec<LocalUpdate>,
+        /// Newly offered HTLCs that failed a sign check; non-empty exactly in a replacement.
+        dropped_htlc_ids: Vec<u64>,
+    },
+    /// Records the peer's `revoke_and_ack`.
+    StoreRemoteSecret {
+        /// The revoked commitment.
+        number: u64,
+        /// Its secret.
+        secret: RemoteSecret,
+        /// The peer's point `number + 2`.
+        next_point: Point,
+        /// Our signature on commitment `number + 1`, if [`crate::Channel::needs_signature_proof`].
+        proof: Option<Box<SignatureProof>>,
+    },
+    /// Records one version of our commitment `number`.
+    HoldLocal {
+        /// The commitment number.
+        number: u64,
+        /// The peer's updates since its last `commitment_signed`.
+        updates: Vec<RemoteUpdate>,
+        /// The peer's signatures.
+        signatures: Arc<PeerSignatures>,
+    },
+    /// Revokes our commitment `number`. An earlier step must hold `number + 1`.
+    RevokeLocal {
+        /// The commitment number.
+        number: u64,
+        /// Our point `number + 2`.
+        next_point: PointProposal,
+    },
+    /// Makes the balances final for a mutual close. No HTLC or update may remain.
+    Shutdown,
+    /// Lets an incoming HTLC back one offered HTLC. It needs no particular stage.
+    RouteHtlc {
+        /// The incoming HTLC.
+        htlc_id: u64,
+        /// The forward.
+        route: Route,
+    },
+    /// Removes the route of an incoming HTLC, so that it can be failed or routed again.
+    UnrouteHtlc {
+        /// The incoming HTLC.
+        htlc_id: u64,
+        /// Why the forward can never be paid.
+        evidence: Evidence,
+    },
+    /// Releases an unused ticket, for a route whose HTLC will not be offered.
+    CancelTicket(Ticket),
+    /// Marks all tickets below this one as used, which shortens the list of used tickets.
+    RaiseTicketFloor(Ticket),
+    /// Drops a released ticket, once the step that removed its route is certified.
+    ForgetRelease(Ticket),
+    /// Drops a preimage, once its incoming HTLC is settled.
+    ForgetPreimage {
+        /// The forward's ticket.
+        ticket: Ticket,
+        /// Why the incoming HTLC needs the preimage no longer.
+        evidence: Evidence,
+    },
+    /// Records an approved payment, on [`crate::PAYMENT_SLOT`].
+    AddPayment(Box<Approval>),
+    /// Lets a payment back one offered HTLC.
+    RoutePayment {
+        /// The payment.
+        payment_hash: [u8; 32],
+        /// The part.
+        route: Route,
+    },
+    /// Returns the amount of a part whose ticket is released.
+    UnroutePayment {
+        /// The payment.
+        payment_hash: [u8; 32],
+        /// The part.
+        route: Route,
+    },
+    /// Drops a payment. Approvals that expire no later than its own can then not be added.
+    RemovePayment {
+        /// The payment.
+        payment_hash: [u8; 32],
+    },
+}
+
+/// Where a voter finds the end of an HTLC on another channel.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// In that channel's certified state.
+    Certified,
+    /// On the ledger: that channel's funding output is spent at depth, and the spending
+    /// transaction has no such HTLC output, or has one that is spent at depth too.
+    Ledger {
+        /// The confirmed commitment's point. It is ignored for a transaction with at most two outputs.
+        per_commitment_point: Point,
+    },
+}
+
+/// A per-commitment secret of the peer.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RemoteSecret(pub [u8; 32]);
+
+impl std::fmt::Debug for RemoteSecret {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("RemoteSecret(..)")
+    }
+}
+
+/// The content of `Reserve`.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Reservation {
+    /// The statements of all N devices, in index order.
+    pub share_points: Vec<Attested<SlotStatement>>,
+    /// The salt of the nonces for our own commitments.
+    pub nonce_salt: [u8; 32],
+    /// Our points 0 and 1.
+    pub points: [PointProposal; 2],
+}
+
+/// A device's share points for the nine secrets of a slot.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SlotStatement {
+    /// The slot.
+    pub slot: Slot,
+    /// The points.
+    pub points: SlotSharePoints,
+}
+
+impl Statement for SlotStatement {
+    const TAG: &'static str = "lnquorum/slot-share-points/v1";
+}
+
+/// A device's term points for one commitment.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct TermStatement {
+    /// The slot.
+    pub slot: Slot,
+    /// The commitment number.
+    pub number: u64,
+    /// One point for each of the device's groups.
+    pub points: TermPoints,
+}
+
+impl Statement for TermStatement {
+    const TAG: &'static str = "lnquorum/term-points/v1";
+}
+
+/// A per-commitment point, with the evidence for the terms that it leaves out.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PointProposal {
+    /// The list and its weighted sum.
+    pub point: Arc<CommitmentPoint>,
+    /// At most one statement a device. For each disputed group, two of them must differ on it.
+    pub disputes: Vec<Attested<TermStatement>>,
+}
+
+/// The content of `Open`. Our keys are the slot's.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    /// The peer's node id.
+    pub peer_id: [u8; 33],
+    /// The ledger's height, from which a follower looks for the funding output.
+    pub open_height: u32,
+    /// Who funds the channel.
+    pub funder: Side,
+    /// The funding output.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub funding_outpoint: OutPoint,
+    /// Its value.
+    pub funding_sat: u64,
+    /// What the funder gives to the other party.
+    pub push_msat: u64,
+    /// The approval of `push_msat`, if we fund and it is not zero.
+    pub push_approval: Option<Approval>,
+    /// The feerate of both commitments 0.
+    pub feerate_per_kw: u32,
+    /// What we sent in `open_channel` or `accept_channel`.
+    pub local_config: PartyConfig,
+    /// What the peer sent.
+    pub remote_config: PartyConfig,
+    /// The peer's funding key and basepoints.
+    pub remote_keys: PartyKeys,
+    /// The peer's point 0.
+    pub remote_point: Point,
+}
+
+/// A BOLT 2 update that we send.
+pub type LocalUpdate = Update<(Ticket, Backing)>;
+
+/// A BOLT 2 update that the peer sent.
+pub type RemoteUpdate = Update<()>;
+
+/// A BOLT 2 update. An added HTLC takes its sender's next id.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Update<F> {
+    /// `update_add_htlc`.
+    Add {
+        /// The amount.
+        amount_msat: u64,
+        /// The hash.
+        payment_hash: [u8; 32],
+        /// The expiry.
+        cltv_expiry: u32,
+        /// For our HTLCs, the ticket and the backing.
+        funding: F,
+    },
+    /// `update_fulfill_htlc`.
+    Fulfill {
+        /// The id that the other party gave the HTLC.
+        htlc_id: u64,
+        /// The preimage.
+        preimage: [u8; 32],
+    },
+    /// `update_fail_htlc` or `update_fail_malformed_htlc`.
+    Fail {
+        /// The id that the other party gave the HTLC.
+        htlc_id: u64,
+    },
+    /// `update_fee`.
+    Fee {
+        /// The new feerate.
+        feerate_per_kw: u32,
+    },
+}
+
+/// Our partial signature on a commitment of the peer. Only K devices can make it, so it proves
+/// that an honest device passed the sign checks.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SignatureProof {
+    /// The partial signature.
+    pub partial_signature: PartialSignature,
+    /// Our nonce.
+    pub nonce: PublicNonce,
+    /// The peer's nonce.
+    pub peer_nonce: PublicNonce,
+}

@@ -1,0 +1,182 @@
+//! The checks of a step that need curve operations.
+//!
+//! Every quorum contains K devices, so an honest device runs these checks on every certified step.
+//! Witnesses leave them out.
+
+use lnquorum_channel::CommitmentContent;
+use lnquorum_crypto::{GroupKeys, TermEntry, TermPoints};
+use rayon::prelude::*;
+
+use super::Transition;
+use crate::{
+    Cluster, CommitmentPoint, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof,
+    SlotState,
+};
+
+/// HTLC signatures that are worth a task of their own.
+const SIGNATURES_PER_TASK: usize = 32;
+
+#[derive(Debug)]
+pub(super) enum CryptographicCheck {
+    /// The list has the device's own terms and proven disputes, and the point is its weighted sum.
+    Point(PointProposal),
+    /// The peer signed this commitment of ours and its HTLC transactions.
+    PeerSignatures(LocalCommitment),
+    /// K devices signed this commitment of the peer.
+    OwnSignature(CommitmentContent, Box<SignatureProof>),
+}
+
+impl Transition {
+    /// Runs a device's checks. `get_own_points` returns its term points for a commitment number.
+    pub fn check_cryptography(
+        &self,
+        cluster: &Cluster,
+        keys: &GroupKeys,
+        get_own_points: impl Fn(u64) -> TermPoints,
+    ) -> Result<(), Refusal> {
+        self.effects
+            .cryptographic_checks
+            .iter()
+            .try_for_each(|check| match check {
+                CryptographicCheck::Point(proposal) => {
+                    check_disputes(cluster, &self.state, proposal)?;
+                    let CommitmentPoint {
+                        number,
+                        terms,
+                        point,
+                    } = &*proposal.point;
+                    let expected = terms.check_and_compute_point(
+                        keys,
+                        &get_own_points(*number),
+                        self.state.slot,
+                        *number,
+                    );
+                    let actual = expected
+                        .as_ref()
+                        .map_or_else(ToString::to_string, |_| "another point".to_owned());
+                    Ok(Rule::CommitmentPoint.require(
+                        expected.ok() == Some(*point),
+                        "the weighted sum of the devices' terms",
+                        actual,
+                    )?)
+                }
+                CryptographicCheck::PeerSignatures(commitment) => {
+                    check_peer_signatures(&self.state, commitment)
+                }
+                CryptographicCheck::OwnSignature(content, proof) => {
+                    let setup = &self.state.get_channel()?.setup;
+                    let sighash = setup.context.build_commitment(content)?.funding_sighash;
+                    let is_valid = setup.musig.verify_local_signature(
+                        &sighash,
+                        &proof.nonce,
+                        &proof.peer_nonce,
+                        &proof.partial_signature,
+                    );
+                    Ok(Rule::SignatureProof.require(
+                        is_valid,
+                        "our signature on the commitment with the new HTLCs",
+                        "an invalid one",
+                    )?)
+                }
+            })
+    }
+
+    /// Runs only the checks of the peer's signatures. The coordinator does this before it proposes
+    /// the step, because witnesses would lock on a step that devices refuse.
+    pub fn check_peer_signatures(&self) -> Result<(), Refusal> {
+        self.effects
+            .cryptographic_checks
+            .iter()
+            .try_for_each(|check| match check {
+                CryptographicCheck::PeerSignatures(commitment) => {
+                    check_peer_signatures(&self.state, commitment)
+                }
+                _ => Ok(()),
+            })
+    }
+}
+
+/// A term is left out only if two members of its group signed different points for it.
+fn check_disputes(
+    cluster: &Cluster,
+    state: &SlotState,
+    proposal: &PointProposal,
+) -> Result<(), Refusal> {
+    let threshold = cluster.threshold();
+    let CommitmentPoint { number, terms, .. } = &*proposal.point;
+    Rule::CommitmentPoint.require_at_most(
+        "dispute statements",
+        proposal.disputes.len(),
+        threshold.n().into(),
+    )?;
+    for attested in &proposal.disputes {
+        let statement = &attested.statement;
+        let is_relevant = (statement.slot, statement.number) == (state.slot, *number)
+            && cluster.is_device(attested.vote.voter);
+        Rule::CommitmentPoint.require(
+            is_relevant,
+            "a device's statement on this point",
+            "another statement",
+        )?;
+        cluster.verify_attested(attested)?;
+    }
+    for (group_index, _) in terms
+        .entries()
+        .iter()
+        .enumerate()
+        .filter(|(_, entry)| **entry == TermEntry::Disputed)
+    {
+        let mut points = proposal.disputes.iter().filter_map(|attested| {
+            attested
+                .statement
+                .points
+                .get_point(threshold, attested.vote.voter, group_index)
+        });
+        let is_proven = points
+            .next()
+            .is_some_and(|first| points.any(|other| other != first));
+        Rule::CommitmentPoint.require(
+            is_proven,
+            format_args!("two signed points for disputed group {group_index}"),
+            "fewer",
+        )?;
+    }
+    Ok(())
+}
+
+fn check_peer_signatures(state: &SlotState, local: &LocalCommitment) -> Result<(), Refusal> {
+    let (commitment, session) = local.build_session(state)?;
+    let signatures = &local.signatures;
+    let rule = Rule::PeerSignature;
+    rule.require(
+        session.verify_peer_signature(&signatures.partial_signature),
+        "a valid partial signature",
+        "an invalid one",
+    )?;
+    rule.require_equal(
+        "HTLC signature count",
+        signatures.htlc_signatures.len(),
+        commitment.htlcs.len(),
+    )?;
+    if let Some(keys) = &commitment.htlc_keys {
+        let is_invalid = |index: usize| {
+            !signatures.htlc_signatures[index]
+                .verify(&keys.remote.key, &commitment.htlcs[index].sighash)
+        };
+        let mut indexes = 0..commitment.htlcs.len();
+        let invalid_index = if indexes.len() <= SIGNATURES_PER_TASK {
+            indexes.position(is_invalid)
+        } else {
+            indexes
+                .into_par_iter()
+                .with_min_len(SIGNATURES_PER_TASK)
+                .position_first(is_invalid)
+        };
+        rule.require(
+            invalid_index.is_none(),
+            "valid HTLC signatures",
+            format_args!("an invalid one at index {}", invalid_index.unwrap_or(0)),
+        )?;
+    }
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! The checks of a step that look at another slot or at the ledger.
+//!
+//! Missing evidence is always "not yet", never a violation: the voter may just be lagging.
+
+use bitcoin::{OutPoint, Transaction};
+use lnquorum_channel::{ChannelContext, ChannelError, Htlc, Side, extract_preimage};
+use lnquorum_crypto::Point;
+
+use super::Transition;
+use crate::{Channel, Evidence, Facts, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot, Source};
+
+#[derive(Debug)]
+pub(super) enum LinkCheck {
+    /// `source` is irrevocably committed, has this hash and is routed here.
+    Forward {
+        source: Source,
+        payment_hash: [u8; 32],
+        route: Route,
+    },
+    /// The approved payment with this hash has this part.
+    Payment {
+        payment_hash: [u8; 32],
+        route: Route,
+    },
+    /// The HTLC of `route` can never be paid.
+    Release {
+        route: Route,
+        payment_hash: [u8; 32],
+        evidence: Evidence,
+    },
+    /// `source` needs its preimage no longer.
+    Settlement { source: Source, evidence: Evidence },
+}
+
+impl Transition {
+    /// Checks the rules that span slots.
+    pub fn check_links(&self, facts: &Facts) -> Result<(), Refusal> {
+        self.effects
+            .link_checks
+            .iter()
+            .try_for_each(|check| match *check {
+                LinkCheck::Forward {
+                    source,
+                    payment_hash,
+                    route,
+                } => check_forward(facts, source, &payment_hash, route),
+                LinkCheck::Payment {
+                    payment_hash,
+                    route,
+                } => {
+                    let state = facts.get_state(PAYMENT_SLOT)?;
+                    let is_routed = state
+                        .payments
+                        .find_entry(&payment_hash)
+                        .is_some_and(|entry| entry.parts.contains(&route));
+                    require_evidence(Rule::PaymentApproval, is_routed, PAYMENT_SLOT)
+                }
+                LinkCheck::Release {
+                    route,
+                    payment_hash,
+                    evidence,
+                } => check_release(facts, route, payment_hash, evidence),
+                LinkCheck::Settlement { source, evidence } => {
+                    check_settlement(facts, source, evidence)
+                }
+            })
+    }
+}
+
+fn check_forward(
+    facts: &Facts,
+    source: Source,
+    payment_hash: &[u8; 32],
+    route: Route,
+) -> Result<(), Refusal> {
+    let state = facts.get_state(source.slot)?;
+    let channel = state.get_channel()?;
+    let is_backed = channel
+        .find_htlc(Side::Remote, source.htlc_id)
+        .is_some_and(|live| {
+            channel.is_irrevocable(live)
+                && live.htlc.payment_hash == *payment_hash
+                && live.get_route() == Some(route)
+        });
+    require_evidence(Rule::ForwardBacking, is_backed, source.slot)
+}
+
+fn check_release(
+    facts: &Facts,
+    route: Route,
+    payment_hash: [u8; 32],
+    evidence: Evidence,
+) -> Result<(), Refusal> {
+    let state = facts.get_state(route.slot)?;
+    let channel = state.get_channel()?;
+    let Evidence::Ledger {
+        per_commitment_point,
+    } = evidence
+    else {
+        return require_evidence(
+            Rule::FailBack,
+            channel.tickets.released.contains(&route.ticket),
+            route.slot,
+        );
+    };
+    // A commitment also lacks an HTLC that was fulfilled earlier. An update quorum voted for that
+    // fulfilment, so an honest voter of this step's quorum has it, certified or pending.
+    let pending_states = facts.states.list_pending_states(route.slot);
+    let channels = pending_states
+        .iter()
+        .filter_map(|pending| pending.channel.as_ref())
+        .chain([channel]);
+    let is_fulfilled = channels
+        .flat_map(|channel| &channel.tickets.fulfilled)
+        .any(|fulfillment| fulfillment.ticket == route.ticket);
+    Rule::FailBack.require(
+        !is_fulfilled,
+        "no fulfilled forward",
+        format_args!("a preimage for ticket {}", route.ticket),
+    )?;
+    let htlc = Htlc {
+        offerer: Side::Local,
+        id: 0,
+        amount_msat: route.amount_msat,
+        payment_hash,
+        cltv_expiry: route.cltv_expiry,
+    };
+    let is_paid = is_paid_on_ledger(facts, Rule::FailBack, channel, &htlc, &per_commitment_point)?;
+    Ok(Rule::FailBack.require(!is_paid, "no fulfilled forward", "a preimage on the ledger")?)
+}
+
+fn check_settlement(facts: &Facts, source: Source, evidence: Evidence) -> Result<(), Refusal> {
+    let state = facts.get_state(source.slot)?;
+    let channel = state.get_channel()?;
+    let mut htlcs = channel.htlcs.iter().chain(&channel.replaced_htlcs);
+    match (
+        evidence,
+        htlcs.find(|live| live.htlc.offerer == Side::Remote && live.htlc.id == source.htlc_id),
+    ) {
+        (
+            Evidence::Ledger {
+                per_commitment_point,
+            },
+            Some(live),
+        ) => is_paid_on_ledger(
+            facts,
+            Rule::PreimageRetention,
+            channel,
+            &live.htlc,
+            &per_commitment_point,
+        )
+        .map(drop),
+        _ => require_evidence(
+            Rule::PreimageRetention,
+            channel.is_incoming_finished(source.htlc_id),
+            source.slot,
+        ),
+    }
+}
+
+/// Waits until the channel is closed and each output for `htlc` is spent, all at depth, and tells
+/// whether a spend revealed the preimage.
+fn is_paid_on_ledger(
+    facts: &Facts,
+    rule: Rule,
+    channel: &Channel,
+    htlc: &Htlc,
+    point: &Point,
+) -> Result<bool, Refusal> {
+    let get_final_spend = |outpoint: &OutPoint| {
+        let spend = facts
+            .ledger
+            .get_spend(outpoint)
+            .filter(|spend| spend.depth >= facts.settings.limits.confirmation_depth);
+        spend.map(|spend| spend.transaction).ok_or(Missing::Ledger)
+    };
+    let closing = get_final_spend(&channel.parameters().funding_outpoint)?;
+    // A commitment with an HTLC output also has both anchors.
+    if closing.output.len() <= 2 {
+        return Ok(false);
+    }
+    let context = &channel.setup.context;
+    let mut scripts = Vec::new();
+    // A peer that copies our basepoints makes the anchors fit both owners.
+    for owner in [Side::Local, Side::Remote] {
+        if has_anchors(context, &closing, owner, point)? {
+            scripts.push(context.build_htlc_script(owner, point, htlc)?);
+        }
+    }
+    rule.require(
+        !scripts.is_empty(),
+        "the point of the confirmed commitment",
+        "another point",
+    )?;
+    let txid = closing.compute_txid();
+    let mut is_paid = false;
+    for (vout, _) in (0..)
+        .zip(&closing.output)
+        .filter(|(_, output)| scripts.contains(&output.script_pubkey))
+    {
+        let spend = get_final_spend(&OutPoint { txid, vout })?;
+        is_paid |= spend
+            .input
+            .iter()
+            .any(|input| extract_preimage(&input.witness, &htlc.payment_hash).is_some());
+    }
+    Ok(is_paid)
+}
+
+/// Authenticates `point` by the owner's anchor. The other anchor must be a different output,
+/// because the peer can choose its static key to equal the anchor key of a false point.
+fn has_anchors(
+    context: &ChannelContext,
+    commitment: &Transaction,
+    owner: Side,
+    point: &Point,
+) -> Result<bool, ChannelError> {
+    let anchors = [
+        context.build_owner_anchor_script(owner, point)?,
+        context.build_counterparty_anchor_script(owner),
+    ];
+    Ok(anchors[0] != anchors[1]
+        && anchors.iter().all(|anchor| {
+            commitment
+                .output
+                .iter()
+                .any(|output| output.script_pubkey == *anchor)
+        }))
+}
+
+fn require_evidence(rule: Rule, is_present: bool, slot: Slot) -> Result<(), Refusal> {
+    rule.require(is_present, "evidence", "none")
+        .map_err(|_| Missing::Evidence(rule, slot).into())
+}

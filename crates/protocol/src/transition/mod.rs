@@ -1,0 +1,206 @@
+//! The effect of a step on a slot's state.
+//!
+//! [`Transition::compute`] is a pure function of the parent state, the settings and the operations,
+//! so the coordinator and all voters reach the same state or the same refusal. It leaves two kinds
+//! of checks for later: [`Transition::check_links`] needs other slots and the ledger, and
+//! [`Transition::check_cryptography`] has the curve operations that only devices do.
+
+mod commitments;
+mod cryptography;
+mod links;
+mod opening;
+mod routes;
+mod updates;
+
+use std::sync::Arc;
+
+use lnquorum_crypto::Digest;
+
+use self::cryptography::CryptographicCheck;
+use self::links::LinkCheck;
+use crate::history::{HistoryEntry, HistoryHead};
+use crate::{
+    Channel, Cluster, Limits, LiveHtlc, Operation, Phase, Refusal, Rule, Settings, Slot, SlotState,
+    StepHeader, Violation, hash_operations,
+};
+
+pub use self::opening::{check_open_parameters, get_party_keys};
+pub(crate) use self::updates::check_dust_exposure;
+
+/// The most operations in one step.
+pub const MAX_OPERATION_COUNT: usize = 4096;
+
+/// The result of applying a step's operations.
+#[derive(Debug)]
+pub struct Transition {
+    /// The header that the step must have.
+    pub header: StepHeader,
+    /// The resulting state.
+    pub state: Arc<SlotState>,
+    /// What else follows from the operations.
+    pub effects: Effects,
+}
+
+/// What follows from a step besides its state.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// The peer's secrets that the step stores, each with the head before it.
+    pub history: Vec<(HistoryHead, HistoryEntry)>,
+    /// The commitment of ours that the step revokes.
+    pub revoked_number: Option<u64>,
+    /// The HTLCs that no commitment which can still confirm has any more. One without a removal
+    /// was only in replaced versions.
+    pub finished_htlcs: Vec<LiveHtlc>,
+    link_checks: Vec<LinkCheck>,
+    cryptographic_checks: Vec<CryptographicCheck>,
+}
+
+/// A state while operations are applied to it.
+struct Draft<'a> {
+    cluster: &'a Cluster,
+    limits: &'a Limits,
+    parent: &'a SlotState,
+    state: SlotState,
+    effects: Effects,
+}
+
+impl Transition {
+    /// Applies `operations` to `parent`, which is `None` for an unused slot, under `settings`.
+    pub fn compute(
+        cluster: &Cluster,
+        settings: &Settings,
+        slot: Slot,
+        parent: Option<(&SlotState, Digest)>,
+        operations: &[Operation],
+    ) -> Result<Self, Refusal> {
+        Rule::CommitmentOrder.require_within(
+            "operation count",
+            operations.len(),
+            1..=MAX_OPERATION_COUNT,
+        )?;
+        let (mut state, effects) = match (parent, operations) {
+            (None, [Operation::Reserve(reservation)]) => {
+                opening::reserve_slot(cluster, &settings.limits, slot, reservation)?
+            }
+            (None, _) => {
+                return Err(
+                    refuse_order("Reserve alone on an unused slot", "other operations").into(),
+                );
+            }
+            (Some((parent, _)), _) => {
+                Rule::CommitmentOrder.require_at_least(
+                    "settings version",
+                    settings.version,
+                    parent.settings_version,
+                )?;
+                let state = SlotState {
+                    sequence: parent.sequence + 1,
+                    ..parent.clone()
+                };
+                let mut draft = Draft {
+                    cluster,
+                    limits: &settings.limits,
+                    parent,
+                    state,
+                    effects: Effects::default(),
+                };
+                operations
+                    .iter()
+                    .try_for_each(|operation| draft.apply_operation(operation))?;
+                (draft.state, draft.effects)
+            }
+        };
+        state.settings_version = settings.version;
+        let header = StepHeader {
+            slot,
+            sequence: state.sequence,
+            parent_state: parent.map_or([0; 32], |(_, digest)| digest),
+            settings_version: settings.version,
+            operations: hash_operations(operations),
+            state: state.compute_digest(),
+        };
+        Ok(Self {
+            header,
+            state: Arc::new(state),
+            effects,
+        })
+    }
+}
+
+impl Draft<'_> {
+    fn apply_operation(&mut self, operation: &Operation) -> Result<(), Refusal> {
+        match operation {
+            Operation::Reserve(_) => Err(Rule::KeySlot.build_violation(
+                "an unused slot",
+                format_args!("used slot {}", self.state.slot),
+            ))?,
+            Operation::Open(opening) => self.open_channel(opening)?,
+            Operation::Ready { remote_point } => self.mark_ready(*remote_point)?,
+            Operation::SignRemote {
+                number,
+                updates,
+                dropped_htlc_ids,
+            } => self.sign_remote(*number, updates, dropped_htlc_ids)?,
+            Operation::StoreRemoteSecret {
+                number,
+                secret,
+                next_point,
+                proof,
+            } => {
+                self.store_remote_secret(*number, secret, *next_point, proof.as_deref())?;
+            }
+            Operation::HoldLocal {
+                number,
+                updates,
+                signatures,
+            } => self.hold_local(*number, updates, signatures)?,
+            Operation::RevokeLocal { number, next_point } => {
+                self.revoke_local(*number, next_point)?
+            }
+            Operation::Shutdown => self.shut_down()?,
+            Operation::RouteHtlc { htlc_id, route } => self.route_htlc(*htlc_id, *route)?,
+            Operation::UnrouteHtlc { htlc_id, evidence } => {
+                self.unroute_htlc(*htlc_id, *evidence)?
+            }
+            Operation::CancelTicket(ticket) => self.cancel_ticket(*ticket)?,
+            Operation::RaiseTicketFloor(floor) => self.raise_ticket_floor(*floor)?,
+            Operation::ForgetRelease(ticket) => get_channel(&mut self.state)?
+                .tickets
+                .released
+                .retain(|released| released != ticket),
+            Operation::ForgetPreimage { ticket, evidence } => {
+                self.forget_preimage(*ticket, *evidence)?
+            }
+            Operation::AddPayment(approval) => self.add_payment(approval)?,
+            Operation::RoutePayment {
+                payment_hash,
+                route,
+            } => self.route_payment(payment_hash, *route)?,
+            Operation::UnroutePayment {
+                payment_hash,
+                route,
+            } => self.unroute_payment(payment_hash, *route)?,
+            Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
+        }
+        Ok(())
+    }
+}
+
+fn get_channel(state: &mut SlotState) -> Result<&mut Channel, Violation> {
+    state
+        .channel
+        .as_mut()
+        .ok_or_else(|| refuse_order("an open channel", "a slot before Open"))
+}
+
+fn require_phase(channel: &Channel, expected: Phase) -> Result<(), Violation> {
+    Rule::CommitmentOrder.require(
+        channel.phase == expected,
+        format_args!("phase {expected:?}"),
+        format_args!("{:?}", channel.phase),
+    )
+}
+
+fn refuse_order(expected: &str, actual: impl std::fmt::Display) -> Violation {
+    Rule::CommitmentOrder.build_violation(expected, actual)
+}

@@ -1,0 +1,202 @@
+//! `Reserve`, `Open` and `Ready`.
+
+use std::sync::Arc;
+
+use lnquorum_channel::{ChannelContext, ChannelParameters, MAX_HTLC_COUNT, PartyKeys, Side};
+use lnquorum_crypto::{KeyKind, MusigContext, Point, SlotKeys};
+
+use super::updates::{check_feerate, check_funder_balance};
+use super::{CryptographicCheck, Draft, Effects, get_channel, require_phase};
+use crate::{
+    Act, Channel, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase, Refusal,
+    Reservation, Rule, Slot, SlotState, Violation,
+};
+
+/// The lowest dust limit that BOLT 2 allows.
+const MIN_DUST_LIMIT_SAT: u64 = 354;
+
+/// Returns the funding key and the basepoints of a slot.
+pub fn get_party_keys(keys: &SlotKeys) -> PartyKeys {
+    let get_key = |kind| keys.get_key(kind).public_key();
+    PartyKeys {
+        funding_key: get_key(KeyKind::Funding),
+        revocation_basepoint: get_key(KeyKind::Revocation),
+        payment_basepoint: get_key(KeyKind::Payment),
+        delayed_payment_basepoint: get_key(KeyKind::DelayedPayment),
+        htlc_basepoint: get_key(KeyKind::Htlc),
+    }
+}
+
+/// `Reserve`: the share points of all N devices lie on one polynomial, which K honest ones fix.
+pub(super) fn reserve_slot(
+    cluster: &Cluster,
+    limits: &Limits,
+    slot: Slot,
+    reservation: &Reservation,
+) -> Result<(SlotState, Effects), Refusal> {
+    Rule::KeySlot.require_at_most(
+        "slot count",
+        u64::from(slot) + 1,
+        limits.max_slot_count.into(),
+    )?;
+    Rule::KeySlot.require_equal(
+        "statement count",
+        reservation.share_points.len(),
+        cluster.threshold().n().into(),
+    )?;
+    let mut share_points = Vec::new();
+    for (device, attested) in (0..).zip(&reservation.share_points) {
+        Rule::KeySlot.require_equal("statement of device", attested.vote.voter, device)?;
+        Rule::KeySlot.require_equal("statement for slot", attested.statement.slot, slot)?;
+        cluster.verify_attested(attested)?;
+        share_points.push(attested.statement.points.clone());
+    }
+    let mut effects = Effects::default();
+    for (number, proposal) in (0..).zip(&reservation.points) {
+        Rule::CommitmentPoint.require_equal("point number", proposal.point.number, number)?;
+        effects
+            .cryptographic_checks
+            .push(CryptographicCheck::Point(proposal.clone()));
+    }
+    let state = SlotState {
+        slot,
+        sequence: 0,
+        settings_version: 0,
+        keys: Arc::new(SlotKeys::from_share_points(
+            cluster.threshold(),
+            slot,
+            &share_points,
+        )?),
+        nonce_salt: reservation.nonce_salt,
+        revoked_count: 0,
+        points: reservation
+            .points
+            .iter()
+            .map(|proposal| proposal.point.clone())
+            .collect(),
+        earlier_point: None,
+        channel: None,
+        payments: Default::default(),
+    };
+    Ok((state, effects))
+}
+
+impl Draft<'_> {
+    /// `Open`: a slot serves one funding outpoint, ever.
+    pub(super) fn open_channel(&mut self, opening: &Opening) -> Result<(), Refusal> {
+        let slot = self.state.slot;
+        let is_unused = self.state.channel.is_none() && slot != PAYMENT_SLOT;
+        Rule::KeySlot.require(
+            is_unused,
+            "a slot without a channel",
+            format_args!("used slot {slot}"),
+        )?;
+        let parameters = ChannelParameters {
+            local_keys: get_party_keys(&self.state.keys),
+            remote_keys: opening.remote_keys,
+            local_config: opening.local_config,
+            remote_config: opening.remote_config,
+            funder: opening.funder,
+            funding_outpoint: opening.funding_outpoint,
+            funding_sat: opening.funding_sat,
+        };
+        check_open_parameters(self.limits, &parameters)?;
+        check_feerate(self.limits, opening.feerate_per_kw)?;
+        let musig = MusigContext::new(
+            parameters.local_keys.funding_key,
+            parameters.remote_keys.funding_key,
+        )?;
+        let context = ChannelContext::new(parameters)?;
+        let funding_msat = opening.funding_sat * 1000;
+        Rule::OpenParameters.require_at_most("push_msat", opening.push_msat, funding_msat)?;
+        let push_expires_at_s = self.check_push(opening)?;
+
+        let channel = self.state.channel.insert(Channel {
+            setup: Arc::new(ChannelSetup {
+                peer_id: opening.peer_id,
+                open_height: opening.open_height,
+                context,
+                musig,
+                push_expires_at_s,
+            }),
+            phase: Phase::Opening,
+            local_balance_msat: opening
+                .funder
+                .select(funding_msat - opening.push_msat, opening.push_msat),
+            feerate_per_kw: opening.feerate_per_kw,
+            fee_updates: Vec::new(),
+            htlcs: Vec::new(),
+            next_local_htlc_id: 0,
+            next_remote_htlc_id: 0,
+            local_versions: Vec::new(),
+            next_remote_number: 0,
+            history: Default::default(),
+            remote_points: vec![opening.remote_point],
+            replaced_numbers: None,
+            replaced_htlcs: Vec::new(),
+            tickets: Default::default(),
+            revoked_after_signing: false,
+        });
+        Ok(check_funder_balance(channel, Side::Local, 0)?)
+    }
+
+    /// Returns the expiry of the approval that a push to the peer needs.
+    fn check_push(&self, opening: &Opening) -> Result<Option<u64>, Refusal> {
+        if opening.funder == Side::Remote {
+            return Ok(None);
+        }
+        let approval = opening.push_approval.as_ref();
+        let approved_msat = match approval
+            .map(|approval| approval.verify(self.cluster))
+            .transpose()?
+        {
+            Some(&Act::Push { slot, amount_msat }) if slot == self.state.slot => amount_msat,
+            _ => 0,
+        };
+        Rule::OpenPush.require_at_most("push_msat", opening.push_msat, approved_msat)?;
+        Ok(approval.map(|approval| approval.proposal.expires_at_s))
+    }
+
+    /// `Ready`: both commitments 0 exist.
+    pub(super) fn mark_ready(&mut self, remote_point: Point) -> Result<(), Violation> {
+        let channel = get_channel(&mut self.state)?;
+        require_phase(channel, Phase::Opening)?;
+        let commitment_count = channel.local_versions.len() as u64 + channel.next_remote_number;
+        Rule::CommitmentOrder.require_equal("initial commitments", commitment_count, 2)?;
+        channel.remote_points.push(remote_point);
+        channel.phase = Phase::Ready;
+        Ok(())
+    }
+}
+
+/// Checks the delays and limits that both parties sent.
+pub fn check_open_parameters(
+    limits: &Limits,
+    parameters: &ChannelParameters,
+) -> Result<(), Violation> {
+    for config in [&parameters.local_config, &parameters.remote_config] {
+        let delays = limits.min_contest_delay_blocks..=limits.max_contest_delay_blocks;
+        Rule::OpenContestDelay.require_within("to_self_delay", config.to_self_delay, delays)?;
+        let rule = Rule::OpenParameters;
+        rule.require_within(
+            "dust_limit_sat",
+            config.dust_limit_sat,
+            MIN_DUST_LIMIT_SAT..=limits.max_dust_limit_sat,
+        )?;
+        rule.require_at_most(
+            "htlc_minimum in sat",
+            config.htlc_minimum_msat.div_ceil(1000),
+            limits.max_dust_limit_sat,
+        )?;
+        rule.require_within(
+            "max_accepted_htlcs",
+            usize::from(config.max_accepted_htlcs),
+            1..=MAX_HTLC_COUNT,
+        )?;
+        let max_reserve_sat =
+            (parameters.funding_sat / 100).saturating_mul(limits.max_reserve_percent.into());
+        let reserves = MIN_DUST_LIMIT_SAT..=max_reserve_sat.max(limits.max_dust_limit_sat);
+        rule.require_within("channel_reserve_sat", config.channel_reserve_sat, reserves)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,324 @@
+//! BOLT 2 updates, and the limits on the commitment that they produce.
+
+use bitcoin::absolute::LOCK_TIME_THRESHOLD;
+use lnquorum_channel::{
+    ANCHOR_SAT, Htlc, Side, compute_funder_cost_sat, compute_payment_hash, is_htlc_trimmed,
+};
+
+use super::{Draft, LinkCheck, get_channel, refuse_order};
+use crate::{
+    Backing, Channel, Fulfillment, Generation, Limits, Link, LiveHtlc, Outcome, PROBE_PAYMENT_HASH,
+    Route, Rule, Stage, Ticket, Update, Violation,
+};
+
+/// The most used, released and fulfilled tickets that a state lists when another one is taken.
+const MAX_LISTED_TICKET_COUNT: usize = 4096;
+
+/// The most fee updates that are in flight.
+const MAX_FEE_UPDATE_COUNT: usize = 64;
+
+impl Draft<'_> {
+    /// Adds the new `updates` of `sender` to the other party's newest commitment.
+    pub(super) fn apply_updates<F: Copy>(
+        &mut self,
+        sender: Side,
+        updates: &[Update<F>],
+        build_link: impl Fn(F) -> Link,
+    ) -> Result<(), Violation> {
+        for update in updates {
+            match *update {
+                Update::Add {
+                    amount_msat,
+                    payment_hash,
+                    cltv_expiry,
+                    funding,
+                } => {
+                    let channel = get_channel(&mut self.state)?;
+                    let next_id = sender.select(
+                        &mut channel.next_local_htlc_id,
+                        &mut channel.next_remote_htlc_id,
+                    );
+                    let htlc = Htlc {
+                        offerer: sender,
+                        id: *next_id,
+                        amount_msat,
+                        payment_hash,
+                        cltv_expiry,
+                    };
+                    *next_id += 1;
+                    self.add_htlc(htlc, build_link(funding))?;
+                }
+                Update::Fulfill { htlc_id, preimage } => {
+                    self.remove_htlc(sender, htlc_id, Outcome::Fulfilled(preimage))?
+                }
+                Update::Fail { htlc_id } => self.remove_htlc(sender, htlc_id, Outcome::Failed)?,
+                Update::Fee { feerate_per_kw } => {
+                    let channel = get_channel(&mut self.state)?;
+                    Rule::Feerate.require(
+                        sender == channel.parameters().funder,
+                        "update_fee from the funder",
+                        "one from the other party",
+                    )?;
+                    check_feerate(self.limits, feerate_per_kw)?;
+                    channel.fee_updates.push((feerate_per_kw, Stage::Proposed));
+                    Rule::Feerate.require_at_most(
+                        "fee updates in flight",
+                        channel.fee_updates.len(),
+                        MAX_FEE_UPDATE_COUNT,
+                    )?;
+                }
+            }
+        }
+        let channel = get_channel(&mut self.state)?;
+        if updates
+            .iter()
+            .any(|update| matches!(update, Update::Add { .. }))
+        {
+            check_htlc_limits(channel, sender)?;
+            if sender == Side::Local
+                && channel
+                    .htlcs
+                    .iter()
+                    .any(|live| live.is_newly_offered() && channel.is_dust(live))
+            {
+                check_dust_exposure(channel, self.limits, |live| {
+                    live.htlc.offerer == Side::Local
+                })?;
+            }
+        }
+        if updates
+            .iter()
+            .any(|update| matches!(update, Update::Fee { .. }))
+        {
+            check_funder_balance(channel, sender.opposite(), 0)?;
+        }
+        Ok(())
+    }
+
+    fn add_htlc(&mut self, htlc: Htlc, link: Link) -> Result<(), Violation> {
+        let slot = self.state.slot;
+        let channel = get_channel(&mut self.state)?;
+        let parameters = channel.parameters();
+        let minimum_msat = parameters
+            .get_config(htlc.offerer.opposite())
+            .htlc_minimum_msat
+            .max(1);
+        Rule::HtlcLimits.require_within(
+            "amount_msat",
+            htlc.amount_msat,
+            minimum_msat..=parameters.funding_sat * 1000,
+        )?;
+        Rule::HtlcLimits.require_at_most(
+            "cltv_expiry",
+            htlc.cltv_expiry,
+            LOCK_TIME_THRESHOLD - 1,
+        )?;
+        if let Link::Offered { ticket, backing } = link {
+            take_ticket(channel, ticket)?;
+            let route = Route {
+                slot,
+                ticket,
+                amount_msat: htlc.amount_msat,
+                cltv_expiry: htlc.cltv_expiry,
+            };
+            let payment_hash = htlc.payment_hash;
+            match backing {
+                Backing::Forward(source) => self.effects.link_checks.push(LinkCheck::Forward {
+                    source,
+                    payment_hash,
+                    route,
+                }),
+                Backing::Payment => self.effects.link_checks.push(LinkCheck::Payment {
+                    payment_hash,
+                    route,
+                }),
+                // The daily limit is a sign check.
+                Backing::Allowance => {}
+                Backing::Probe => {
+                    Rule::ForwardBacking.require(
+                        payment_hash == PROBE_PAYMENT_HASH,
+                        "the probe hash",
+                        "another payment hash",
+                    )?;
+                    Rule::ForwardBacking.require_equal(
+                        "probe amount_msat",
+                        htlc.amount_msat,
+                        minimum_msat,
+                    )?;
+                    let probe_count = channel
+                        .htlcs
+                        .iter()
+                        .filter(|live| matches!(live.get_backing(), Some((_, Backing::Probe))))
+                        .count();
+                    Rule::ForwardBacking.require_at_most("other live probes", probe_count, 1)?;
+                }
+            }
+        }
+        channel.htlcs.push(LiveHtlc {
+            htlc,
+            stage: Stage::Proposed,
+            removal: None,
+            first_remote_number: None,
+            link,
+        });
+        Ok(())
+    }
+
+    fn remove_htlc(
+        &mut self,
+        sender: Side,
+        htlc_id: u64,
+        outcome: Outcome,
+    ) -> Result<(), Violation> {
+        let channel = get_channel(&mut self.state)?;
+        let live = channel
+            .htlcs
+            .iter_mut()
+            .find(|live| live.htlc.offerer != sender && live.htlc.id == htlc_id)
+            .filter(|live| live.stage == Stage::Committed && live.removal.is_none())
+            .ok_or_else(|| {
+                refuse_order(
+                    "the first removal of an irrevocably committed HTLC",
+                    format_args!("HTLC {htlc_id}"),
+                )
+            })?;
+        live.removal = Some((outcome, Stage::Proposed));
+        match outcome {
+            Outcome::Failed => Rule::FailBack.require(
+                live.get_route().is_none(),
+                "no live or fulfilled forward",
+                format_args!("a route of HTLC {htlc_id} that is not released"),
+            ),
+            Outcome::Fulfilled(preimage) => {
+                if let Some((ticket, Backing::Forward(source))) = live.get_backing() {
+                    channel.tickets.fulfilled.push(Fulfillment {
+                        ticket,
+                        source,
+                        preimage,
+                    });
+                }
+                Rule::HtlcPreimage.require(
+                    compute_payment_hash(&preimage) == live.htlc.payment_hash,
+                    format_args!("the preimage of HTLC {htlc_id}"),
+                    "another value",
+                )
+            }
+        }
+    }
+}
+
+/// Marks `ticket` as used. Because that succeeds once, a route backs one offered HTLC.
+pub(super) fn take_ticket(channel: &mut Channel, ticket: Ticket) -> Result<(), Violation> {
+    let tickets = &mut channel.tickets;
+    Rule::ForwardOnce.require(
+        tickets.is_unused(ticket),
+        "an unused ticket",
+        format_args!("used ticket {ticket}"),
+    )?;
+    tickets.used.push(ticket);
+    let listed_count = tickets.used.len() + tickets.released.len() + tickets.fulfilled.len();
+    Rule::HtlcLimits.require_at_most("listed tickets", listed_count, MAX_LISTED_TICKET_COUNT)
+}
+
+pub(super) fn check_feerate(limits: &Limits, feerate_per_kw: u32) -> Result<(), Violation> {
+    Rule::Feerate.require_within(
+        "feerate_per_kw",
+        feerate_per_kw,
+        limits.min_feerate_per_kw..=limits.max_feerate_per_kw,
+    )
+}
+
+/// Bounds the total of the selected HTLCs that have no output on one of the two commitments.
+pub(crate) fn check_dust_exposure(
+    channel: &Channel,
+    limits: &Limits,
+    is_selected: impl Fn(&LiveHtlc) -> bool,
+) -> Result<(), Violation> {
+    let selected = channel
+        .htlcs
+        .iter()
+        .filter(|live| is_selected(live) && channel.is_dust(live));
+    let exposure_msat: u64 = selected.map(|live| live.htlc.amount_msat).sum();
+    Rule::DustExposure.require_at_most(
+        "dust exposure in sat",
+        exposure_msat.div_ceil(1000),
+        limits.max_dust_exposure_sat,
+    )
+}
+
+/// Checks the receiver's newest commitment after `sender` added HTLCs to it.
+fn check_htlc_limits(channel: &Channel, sender: Side) -> Result<(), Violation> {
+    let receiver = sender.opposite();
+    let config = channel.parameters().get_config(receiver);
+    let offered = || {
+        channel
+            .list_htlcs(receiver, Generation::Newest)
+            .filter(|live| live.htlc.offerer == sender)
+    };
+    Rule::HtlcLimits.require_at_most(
+        "HTLC count",
+        offered().count(),
+        config.max_accepted_htlcs.into(),
+    )?;
+    let in_flight_msat: u128 = offered()
+        .map(|live| u128::from(live.htlc.amount_msat))
+        .sum();
+    Rule::HtlcLimits.require_at_most(
+        "msat in flight",
+        in_flight_msat,
+        config.max_htlc_value_in_flight_msat.into(),
+    )?;
+
+    // The peer cannot know which of our updates cross its own, so its fee is not held against it.
+    let is_funder = channel.parameters().funder == sender;
+    let required_sat = i128::from(config.channel_reserve_sat)
+        + if is_funder {
+            i128::from(2 * ANCHOR_SAT)
+        } else {
+            0
+        };
+    let balance_msat = channel
+        .compute_balances(receiver, Generation::Newest)
+        .get(sender);
+    Rule::HtlcLimits.require_at_least(
+        "offerer's remaining msat",
+        balance_msat,
+        required_sat * 1000,
+    )?;
+    if sender == Side::Local {
+        check_funder_balance(
+            channel,
+            receiver,
+            if is_funder {
+                config.channel_reserve_sat
+            } else {
+                0
+            },
+        )?;
+    }
+    Ok(())
+}
+
+/// Requires that the funder can pay for the newest commitment of `owner` and keep `reserve_sat`.
+pub(super) fn check_funder_balance(
+    channel: &Channel,
+    owner: Side,
+    reserve_sat: u64,
+) -> Result<(), Violation> {
+    let parameters = channel.parameters();
+    let dust_limit_sat = parameters.get_config(owner).dust_limit_sat;
+    let htlcs = channel.list_htlcs(owner, Generation::Newest);
+    let output_count = htlcs
+        .filter(|live| !is_htlc_trimmed(live.htlc.amount_msat, dust_limit_sat))
+        .count();
+    let cost_sat =
+        compute_funder_cost_sat(channel.get_feerate(owner, Generation::Newest), output_count);
+    let balance_msat = channel
+        .compute_balances(owner, Generation::Newest)
+        .get(parameters.funder);
+    Rule::HtlcLimits.require_at_least(
+        "funder's msat",
+        balance_msat,
+        (i128::from(cost_sat) + i128::from(reserve_sat)) * 1000,
+    )
+}

@@ -1,1 +1,21 @@
 //! Durable records and peer secret history.
+//!
+//! A [`Store`] owns one data directory. [`Store::commit`] makes a [`Batch`] of record writes and
+//! history operations durable with one `fsync`. A background thread later moves the history
+//! operations into the dense per-channel layout, so the size of the history does not affect a
+//! commit. `docs/storage.md` describes the files.
+//!
+//! Every method blocks on the disk.
+
+mod batch;
+mod database;
+mod directory;
+mod error;
+mod history;
+mod records;
+mod store;
+
+pub use batch::{Batch, Table};
+pub use error::StorageError;
+pub use history::{HashedChunk, HistoryProgress, HistorySummary, SECRETS_PER_PAGE};
+pub use store::Store;

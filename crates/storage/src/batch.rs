@@ -1,0 +1,90 @@
+//! The unit of atomic writing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_protocol::history::{HistoryEntry, HistoryHead};
+
+/// A namespace of record keys. The caller assigns the numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Table(pub u8);
+
+/// Writes that [`Store::commit`](crate::Store::commit) applies in order and atomically.
+#[derive(Default)]
+pub struct Batch {
+    pub(crate) record_writes: Vec<RecordWrite>,
+    pub(crate) history_operations: Vec<HistoryOperation>,
+}
+
+impl Batch {
+    /// Inserts or overwrites a record.
+    pub fn put(&mut self, table: Table, key: impl AsRef<[u8]>, value: impl Into<Vec<u8>>) {
+        self.record_writes.push(RecordWrite {
+            key: encode_key(table, key.as_ref()),
+            value: Some(value.into()),
+        });
+    }
+
+    /// Deletes a record if it exists.
+    pub fn delete(&mut self, table: Table, key: impl AsRef<[u8]>) {
+        self.record_writes.push(RecordWrite {
+            key: encode_key(table, key.as_ref()),
+            value: None,
+        });
+    }
+
+    /// Stores `entry` as number `previous.count` of the history of `slot`. The caller vouches for
+    /// both. Repeating an append changes nothing, and skipping numbers leaves a gap.
+    pub fn append_history(&mut self, slot: u32, previous: HistoryHead, entry: HistoryEntry) {
+        self.push_history_change(slot, HistoryChange::Append { previous, entry });
+    }
+
+    /// Records the `head` of a certified state that was adopted without its entries. The missing
+    /// entries become a gap that is verified against `head`. An older head changes nothing.
+    pub fn advance_history(&mut self, slot: u32, head: HistoryHead) {
+        self.push_history_change(slot, HistoryChange::Advance { head });
+    }
+
+    /// Deletes the history of `slot` and frees its space.
+    pub fn delete_history(&mut self, slot: u32) {
+        self.push_history_change(slot, HistoryChange::Delete);
+    }
+
+    /// Returns whether the batch has no writes.
+    pub fn is_empty(&self) -> bool {
+        self.record_writes.is_empty() && self.history_operations.is_empty()
+    }
+
+    fn push_history_change(&mut self, slot: u32, change: HistoryChange) {
+        self.history_operations
+            .push(HistoryOperation { slot, change });
+    }
+}
+
+pub(crate) struct RecordWrite {
+    /// The key with its table prefix.
+    pub key: Vec<u8>,
+    /// `None` deletes the record.
+    pub value: Option<Vec<u8>>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct HistoryOperation {
+    pub slot: u32,
+    pub change: HistoryChange,
+}
+
+/// Replaying a sequence of changes from any earlier position gives the same history.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum HistoryChange {
+    Append {
+        previous: HistoryHead,
+        entry: HistoryEntry,
+    },
+    Advance {
+        head: HistoryHead,
+    },
+    Delete,
+}
+
+pub(crate) fn encode_key(table: Table, key: &[u8]) -> Vec<u8> {
+    [&[table.0], key].concat()
+}

@@ -1,0 +1,61 @@
+//! SQLite configuration, and the checksums that SQLite lacks.
+
+use std::io;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::{Connection, OpenFlags};
+
+use crate::error::{Result, WithPath};
+
+/// Opens a database whose commits are synced. `layout` sets the pragmas that must precede the
+/// first write, and `schema` creates the tables.
+///
+/// Checkpoints run inside a commit, so they are small: see `journal/record-store.md`.
+pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
+        | OpenFlags::SQLITE_OPEN_CREATE
+        | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags).with_path(path)?;
+    connection
+        .execute_batch(&format!(
+            "PRAGMA locking_mode = EXCLUSIVE;
+             {layout}
+             PRAGMA journal_mode = WAL;
+             PRAGMA synchronous = FULL;
+             PRAGMA fullfsync = ON;
+             PRAGMA wal_autocheckpoint = 128;
+             PRAGMA journal_size_limit = 8388608;
+             PRAGMA cache_size = -2048;
+             PRAGMA temp_store = MEMORY;
+             PRAGMA cell_size_check = ON;
+             BEGIN; {schema} COMMIT;"
+        ))
+        .with_path(path)?;
+    Ok(connection)
+}
+
+/// Returns a checksum that binds `value` to `key`.
+pub(crate) fn compute_checksum(key: &[u8], value: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(key);
+    hasher.update(value);
+    hasher.finalize()
+}
+
+/// Serializes `value`, followed by a checksum that binds it to `key`.
+pub(crate) fn encode_row(key: i64, value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
+    let mut bytes = borsh::to_vec(value)?;
+    let checksum = compute_checksum(&key.to_le_bytes(), &bytes);
+    bytes.extend(checksum.to_le_bytes());
+    Ok(bytes)
+}
+
+/// Reverses [`encode_row`]. Returns `None` if `bytes` is corrupt or belongs to another key.
+pub(crate) fn decode_row<T: BorshDeserialize>(key: i64, bytes: &[u8]) -> Option<T> {
+    let (value, checksum) = bytes.split_last_chunk()?;
+    if compute_checksum(&key.to_le_bytes(), value) != u32::from_le_bytes(*checksum) {
+        return None;
+    }
+    borsh::from_slice(value).ok()
+}

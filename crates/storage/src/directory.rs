@@ -1,0 +1,111 @@
+//! The data directory: its lock, its format version and the commit watermark.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io::Read;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use crate::database::{decode_row, encode_row};
+use crate::error::{Result, StorageError, WithPath};
+
+const FORMAT: &str = "lnquorum-storage 1";
+
+/// Creates the directory if needed, locks it and checks its format. The lock lasts until the
+/// returned file is closed.
+pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
+    create_directory(directory)?;
+    let path = directory.join("FORMAT");
+    let mut file = open_or_create_file(&path)?;
+    match file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => return Err(StorageError::Locked(directory.into())),
+        Err(TryLockError::Error(error)) => return Err(error).with_path(&path),
+    }
+    let mut found = String::new();
+    file.read_to_string(&mut found).with_path(&path)?;
+    if found.is_empty() {
+        file.write_all_at(format!("{FORMAT}\n").as_bytes(), 0)
+            .and_then(|()| file.sync_all())
+            .with_path(&path)?;
+    } else if found.trim_end() != FORMAT {
+        return Err(StorageError::UnsupportedFormat {
+            path,
+            found,
+            expected: FORMAT,
+        });
+    }
+    Ok(file)
+}
+
+/// Durably creates `path` and its ancestors, readable only by the owner.
+pub(crate) fn create_directory(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path).with_path(path)?;
+    let missing_count = path.ancestors().take_while(|path| !path.exists()).count();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&path)
+        .with_path(&path)?;
+    path.ancestors()
+        .skip(1)
+        .take(missing_count)
+        .try_for_each(sync_directory)
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|directory| directory.sync_all())
+        .with_path(path)
+}
+
+pub(crate) fn open_or_create_file(path: &Path) -> Result<File> {
+    File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(path)
+        .with_path(path)
+}
+
+/// A lower bound on the number of durable commits, kept outside the database.
+///
+/// SQLite discards its write-ahead log from the first damaged frame on, because it cannot tell
+/// corruption from a torn tail. The watermark is written only after a commit is synced, so a
+/// database with fewer commits than the watermark has lost synced data.
+pub(crate) struct Watermark {
+    file: File,
+    path: PathBuf,
+}
+
+impl Watermark {
+    const CHECKSUM_KEY: i64 = 0;
+
+    /// Opens the watermark and returns it with its commit count.
+    pub fn open(directory: &Path) -> Result<(Self, i64)> {
+        let path = directory.join("WATERMARK");
+        let mut file = open_or_create_file(&path)?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).with_path(&path)?;
+        let watermark = Self { file, path };
+        if bytes.is_empty() {
+            watermark.write_commit_count(0)?;
+            watermark.sync_file()?;
+            return Ok((watermark, 0));
+        }
+        let commit_count = decode_row(Self::CHECKSUM_KEY, &bytes)
+            .ok_or_else(|| StorageError::new_corrupt(&watermark.path, "checksum mismatch"))?;
+        Ok((watermark, commit_count))
+    }
+
+    /// Writes `commit_count` to the page cache. It fits one sector, so it cannot be torn.
+    pub fn write_commit_count(&self, commit_count: i64) -> Result<()> {
+        encode_row(Self::CHECKSUM_KEY, &commit_count)
+            .and_then(|bytes| self.file.write_all_at(&bytes, 0))
+            .with_path(&self.path)
+    }
+
+    pub fn sync_file(&self) -> Result<()> {
+        self.file.sync_data().with_path(&self.path)
+    }
+}

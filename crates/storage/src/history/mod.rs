@@ -1,0 +1,130 @@
+//! The history store: every peer secret and HTLC record, on disk.
+//!
+//! A channel's entries are grouped into pages of [`SECRETS_PER_PAGE`] commitment numbers.
+//!
+//! - An incomplete page is a row of the index that holds runs of whole entries.
+//! - A complete page is *sealed*. Its secrets go to a fixed offset of the channel's secret file,
+//!   or into the channel's shachain if they fit it, and its HTLC records stay in the index row.
+//!
+//! Only each channel's [`ChannelHistory`] is in memory.
+
+mod channel;
+mod index;
+mod page;
+mod read;
+mod secret_file;
+mod shachain;
+mod write;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use lnquorum_protocol::history::{HistoryGap, HistoryRange, MAX_LISTED_GAP_COUNT};
+
+use self::channel::ChannelHistory;
+use self::index::Index;
+pub use self::page::{HashedChunk, SECRETS_PER_PAGE};
+use self::secret_file::SecretFiles;
+use crate::directory::create_directory;
+use crate::error::Result;
+
+/// Entry counts over all channels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryProgress {
+    /// The entries on this disk.
+    pub stored_count: u64,
+    /// The entries in gaps, which remain to be copied.
+    pub missing_count: u64,
+    /// The entries that were pruned.
+    pub pruned_count: u64,
+    /// The damaged pages and rows that reads have found since the store was opened.
+    pub corruption_count: u64,
+}
+
+/// The extent of one channel's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistorySummary {
+    /// The channel's key slot.
+    pub slot: u32,
+    /// The number of entries that are known to exist.
+    pub entry_count: u64,
+    /// The entries below this number are pruned.
+    pub pruned_end: u64,
+    /// The entries `0..prefix_end` are all stored.
+    pub prefix_end: u64,
+}
+
+pub(crate) struct History {
+    index: Index,
+    secret_files: SecretFiles,
+    channels: BTreeMap<u32, ChannelHistory>,
+    corruption_count: u64,
+}
+
+impl History {
+    pub fn open(directory: &Path) -> Result<Self> {
+        create_directory(directory)?;
+        let index = Index::open(directory)?;
+        let mut channels = BTreeMap::new();
+        let mut corruption_count = 0;
+        for (slot, channel) in index.read_channels()? {
+            if channel.is_none() {
+                tracing::warn!(slot, "corrupt channel row; the whole history becomes a gap");
+                corruption_count += 1;
+            }
+            channels.insert(slot, channel.unwrap_or_default());
+        }
+        Ok(Self {
+            index,
+            secret_files: SecretFiles::new(directory),
+            channels,
+            corruption_count,
+        })
+    }
+
+    pub fn list_gaps(&self, first_slot: u32) -> (Vec<HistoryGap>, Option<u32>) {
+        let mut gaps = Vec::new();
+        for (&slot, channel) in self.channels.range(first_slot..) {
+            let capacity = MAX_LISTED_GAP_COUNT - gaps.len();
+            if capacity == 0 {
+                return (gaps, Some(slot));
+            }
+            let ranges = channel.list_gaps().into_iter().take(capacity);
+            gaps.extend(ranges.map(|range| HistoryGap {
+                slot,
+                range: HistoryRange {
+                    start: range.start,
+                    end: range.end,
+                },
+            }));
+        }
+        (gaps, None)
+    }
+
+    pub fn list_summaries(&self) -> Vec<HistorySummary> {
+        self.channels
+            .iter()
+            .map(|(&slot, channel)| HistorySummary {
+                slot,
+                entry_count: channel.head.count,
+                pruned_end: channel.pruned_end,
+                prefix_end: channel.stored.get(&0).map_or(0, |range| range.end),
+            })
+            .collect()
+    }
+
+    pub fn compute_progress(&self) -> HistoryProgress {
+        let mut progress = HistoryProgress {
+            corruption_count: self.corruption_count,
+            ..HistoryProgress::default()
+        };
+        for channel in self.channels.values() {
+            let ranges = channel.stored.iter();
+            let stored_count: u64 = ranges.map(|range| range.end - range.start).sum();
+            progress.stored_count += stored_count;
+            progress.pruned_count += channel.pruned_end;
+            progress.missing_count += channel.head.count - channel.pruned_end - stored_count;
+        }
+        progress
+    }
+}

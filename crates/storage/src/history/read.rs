@@ -1,0 +1,162 @@
+//! Verified reads. A read that finds damaged data turns it into a gap.
+
+use std::ops::Range;
+
+use lnquorum_protocol::history::{
+    HistoryChunk, HistoryHead, HistoryRange, MAX_CHUNK_ENTRY_COUNT, MAX_CHUNK_HTLC_COUNT,
+};
+
+use super::History;
+use super::channel::PageLocation;
+use super::index::PageRow;
+use super::page::{Run, RunHtlcs, SECRETS_PER_PAGE, get_page_range};
+use crate::error::Result;
+
+impl History {
+    pub fn read_secret(&mut self, slot: u32, number: u64) -> Result<Option<[u8; 32]>> {
+        let Some(location) = self.locate_entry(slot, number) else {
+            return Ok(None);
+        };
+        let page = number / SECRETS_PER_PAGE;
+        Ok(match location {
+            PageLocation::Shachain => Some(self.channels[&slot].shachain.derive_secret(number)),
+            PageLocation::SecretFile => {
+                let sealed = self.secret_files.read_page(slot, page)?;
+                if sealed.is_none() {
+                    self.discard_corrupt_range(slot, get_page_range(page))?;
+                }
+                sealed.map(|sealed| sealed.get_secrets()[(number % SECRETS_PER_PAGE) as usize])
+            }
+            PageLocation::Index => self
+                .read_runs(slot, number, number)?
+                .pop()
+                .map(|run| run.entries[(number - run.previous.count) as usize].secret),
+        })
+    }
+
+    pub fn read_chunk(&mut self, slot: u32, range: HistoryRange) -> Result<Option<HistoryChunk>> {
+        let max_entry_count = MAX_CHUNK_ENTRY_COUNT as u64;
+        let start = range.start.max(range.end.saturating_sub(max_entry_count));
+        // Entries are collected newest first; `end` is the lowest number collected.
+        let mut end = range.end;
+        let mut entries = Vec::new();
+        let mut htlc_count = 0;
+        let mut previous = None;
+        let mut runs = Vec::new();
+        while end > start && htlc_count < MAX_CHUNK_HTLC_COUNT {
+            if runs.is_empty() {
+                runs = self.read_runs(slot, start, end - 1)?;
+            }
+            let Some(mut run) = runs.pop() else { break };
+            run.entries.truncate((end - run.previous.count) as usize);
+            while end > start
+                && htlc_count < MAX_CHUNK_HTLC_COUNT
+                && let Some(entry) = run.entries.pop()
+            {
+                htlc_count += entry.htlcs.len();
+                entries.push(entry);
+                end -= 1;
+            }
+            previous = Some(run.compute_head(end));
+        }
+        entries.reverse();
+        Ok(previous.map(|previous| HistoryChunk { previous, entries }))
+    }
+
+    /// Returns the head before entry `number`, if that entry is stored or is the next one.
+    pub(super) fn read_head(&mut self, slot: u32, number: u64) -> Result<Option<HistoryHead>> {
+        let newest_head = self.channels.get(&slot).map(|channel| channel.head);
+        if let Some(head) = newest_head.filter(|head| head.count == number) {
+            return Ok(Some(head));
+        }
+        let run = self.read_runs(slot, number, number)?.pop();
+        Ok(run.map(|run| run.compute_head(number)))
+    }
+
+    /// Returns adjacent runs, the last of which holds entry `last`, or none if that entry is not
+    /// stored. Earlier runs, back to entry `first`, are included only if they cost nothing more.
+    pub(super) fn read_runs(&mut self, slot: u32, first: u64, last: u64) -> Result<Vec<Run>> {
+        let page = last / SECRETS_PER_PAGE;
+        match self.locate_entry(slot, last) {
+            None => Ok(Vec::new()),
+            Some(PageLocation::Shachain) => self.derive_runs(slot, first, last),
+            Some(PageLocation::Index) => {
+                let mut runs = self.read_incomplete_page(slot, page)?;
+                runs.retain(|run| run.get_range().contains(&last));
+                Ok(runs)
+            }
+            Some(PageLocation::SecretFile) => {
+                if let Some(sealed) = self.secret_files.read_page(slot, page)? {
+                    let secrets = sealed.get_secrets().iter().copied();
+                    let htlcs = self.read_sealed_htlcs(slot, page)?;
+                    let run = Run::assemble(sealed.previous, secrets, htlcs);
+                    if run.end == sealed.end {
+                        return Ok(vec![run]);
+                    }
+                }
+                self.discard_corrupt_range(slot, get_page_range(page))?;
+                Ok(Vec::new())
+            }
+        }
+    }
+
+    /// Returns the runs of a page that is not sealed.
+    pub(super) fn read_incomplete_page(&mut self, slot: u32, page: u64) -> Result<Vec<Run>> {
+        let range = get_page_range(page);
+        let channel = self.channels.get(&slot);
+        if !channel.is_some_and(|channel| channel.stored.overlaps(&range)) {
+            return Ok(Vec::new());
+        }
+        if let Some(PageRow::Incomplete(runs)) = self.index.read_page(slot, page)? {
+            return Ok(runs);
+        }
+        self.discard_corrupt_range(slot, range)?;
+        Ok(Vec::new())
+    }
+
+    /// Rebuilds the shachain pages between the two checkpoints around entry `last`, verifies them
+    /// against the second checkpoint, and returns those that overlap `first..=last`.
+    fn derive_runs(&mut self, slot: u32, first: u64, last: u64) -> Result<Vec<Run>> {
+        let channel = &self.channels[&slot];
+        let Some((before, after)) = channel.find_checkpoints(last) else {
+            return Ok(Vec::new());
+        };
+        let mut runs = Vec::new();
+        let mut head = before;
+        for page in before.count / SECRETS_PER_PAGE..after.count / SECRETS_PER_PAGE {
+            let secrets = get_page_range(page).map(|number| channel.shachain.derive_secret(number));
+            let run = Run::assemble(head, secrets, self.read_sealed_htlcs(slot, page)?);
+            head = run.end;
+            if run.end.count > first && run.previous.count <= last {
+                runs.push(run);
+            }
+        }
+        if head != after {
+            self.discard_corrupt_range(slot, before.count..after.count)?;
+            runs.clear();
+        }
+        Ok(runs)
+    }
+
+    fn read_sealed_htlcs(&self, slot: u32, page: u64) -> Result<RunHtlcs> {
+        Ok(match self.index.read_page(slot, page)? {
+            Some(PageRow::Sealed(htlcs)) => htlcs,
+            _ => RunHtlcs::new(),
+        })
+    }
+
+    fn locate_entry(&self, slot: u32, number: u64) -> Option<PageLocation> {
+        let channel = self.channels.get(&slot)?;
+        let is_stored = channel.stored.contains(&number);
+        is_stored.then(|| channel.locate_page(number / SECRETS_PER_PAGE))
+    }
+
+    fn discard_corrupt_range(&mut self, slot: u32, range: Range<u64>) -> Result<()> {
+        tracing::warn!(slot, ?range, "corrupt history; the range becomes a gap");
+        self.corruption_count += 1;
+        let channel = self.channels.entry(slot).or_default();
+        channel.stored.remove(range);
+        self.index.write_channel(slot, channel)?;
+        self.index.commit_writes()
+    }
+}

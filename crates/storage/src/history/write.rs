@@ -1,0 +1,180 @@
+//! Writes. A page is synced in its secret file before the index commit that marks it stored, and
+//! is freed only after the index commit that stops referring to it.
+
+use std::borrow::Cow;
+
+use super::History;
+use super::channel::PageLocation;
+use super::index::PageRow;
+use super::page::{HashedChunk, Run, SECRETS_PER_PAGE, merge_runs};
+use crate::batch::{HistoryChange, HistoryOperation};
+use crate::error::Result;
+
+/// Small transactions keep the disk's queue short for the commit path.
+const CHANNELS_PER_TRANSACTION: usize = 32;
+
+impl History {
+    /// Durably applies journaled `operations`.
+    pub fn apply_operations(&mut self, mut operations: Vec<HistoryOperation>) -> Result<()> {
+        // The sort is stable, so each slot's operations keep their order.
+        operations.sort_by_key(|operation| operation.slot);
+        let groups = operations.chunk_by(|left, right| left.slot == right.slot);
+        for (index, group) in groups.enumerate() {
+            self.apply_channel_operations(group[0].slot, group)?;
+            if (index + 1) % CHANNELS_PER_TRANSACTION == 0 {
+                self.index.commit_writes()?;
+            }
+        }
+        self.index.commit_writes()
+    }
+
+    /// Stores `chunk` if it ends at a trusted head, and returns whether it does.
+    pub fn fill_gap(&mut self, slot: u32, chunk: &HashedChunk) -> Result<bool> {
+        let end = chunk.get_end_head();
+        let is_authentic = self.read_head(slot, end.count)? == Some(end);
+        if is_authentic {
+            self.insert_chunk(slot, chunk)?;
+        }
+        Ok(is_authentic)
+    }
+
+    pub fn insert_chunk(&mut self, slot: u32, chunk: &HashedChunk) -> Result<()> {
+        self.insert_runs(slot, &chunk.runs)?;
+        self.index.commit_writes()
+    }
+
+    pub fn prune_entries(&mut self, slot: u32, end: u64) -> Result<()> {
+        let Some(channel) = self.channels.get_mut(&slot) else {
+            return Ok(());
+        };
+        if !channel.prune_entries(end) {
+            return Ok(());
+        }
+        let end_page = channel.pruned_end / SECRETS_PER_PAGE;
+        self.index.write_channel(slot, channel)?;
+        self.index.delete_pages(slot, 0..end_page)?;
+        self.index.commit_writes()?;
+        self.secret_files.free_pages(slot, end_page)
+    }
+
+    pub fn unprune_entries(&mut self) -> Result<()> {
+        for (&slot, channel) in &mut self.channels {
+            if std::mem::take(&mut channel.pruned_end) > 0 {
+                self.index.write_channel(slot, channel)?;
+            }
+        }
+        self.index.commit_writes()
+    }
+
+    fn apply_channel_operations(&mut self, slot: u32, group: &[HistoryOperation]) -> Result<()> {
+        let mut runs = Vec::new();
+        let mut is_head_advanced = false;
+        for operation in group {
+            match &operation.change {
+                HistoryChange::Append { previous, entry } => {
+                    runs.push(Run::new(*previous, vec![entry.clone()]));
+                }
+                HistoryChange::Advance { head } => {
+                    let channel = self.channels.get(&slot);
+                    if head.count > channel.map_or(0, |channel| channel.head.count) {
+                        self.channels.entry(slot).or_default().advance_head(*head);
+                        is_head_advanced = true;
+                    }
+                }
+                HistoryChange::Delete => {
+                    // The journal repeats the deletion if a crash interrupts it.
+                    runs.clear();
+                    is_head_advanced = false;
+                    self.channels.remove(&slot);
+                    self.index.delete_channel(slot)?;
+                    self.index.commit_writes()?;
+                    self.secret_files.delete_file(slot)?;
+                }
+            }
+        }
+        if is_head_advanced {
+            self.index.write_channel(slot, &self.channels[&slot])?;
+        }
+        runs.sort_by_key(Run::get_page);
+        self.insert_runs(slot, &runs)
+    }
+
+    /// Adds trusted `runs`, which are in page order, to the open transaction.
+    fn insert_runs(&mut self, slot: u32, runs: &[Run]) -> Result<()> {
+        let pages = runs.chunk_by(|left, right| left.get_page() == right.get_page());
+        // Reads may commit, so they all precede the first change to the channel.
+        let mut merged_pages = Vec::new();
+        for new_runs in pages {
+            merged_pages.extend(self.merge_page(slot, new_runs)?);
+        }
+        if merged_pages.is_empty() {
+            return Ok(());
+        }
+        let channel = self.channels.entry(slot).or_default();
+        let shachain_count = channel.shachain.count_secrets();
+        let mut sealed_runs = Vec::new();
+        for runs in merged_pages {
+            for run in runs.iter() {
+                channel.stored.insert(run.get_range());
+                channel.advance_head(run.end);
+            }
+            let page = runs[0].get_page();
+            if !runs[0].is_complete() {
+                let row = PageRow::Incomplete(runs.into_owned());
+                self.index.write_page(slot, page, &row)?;
+                continue;
+            }
+            let row = PageRow::Sealed(runs[0].collect_htlcs());
+            self.index.write_page(slot, page, &row)?;
+            if !channel.absorb_page(&runs[0]) {
+                sealed_runs.push(match runs {
+                    Cow::Borrowed(runs) => Cow::Borrowed(&runs[0]),
+                    Cow::Owned(mut runs) => Cow::Owned(runs.swap_remove(0)),
+                });
+            }
+        }
+        self.secret_files.write_pages(slot, &sealed_runs)?;
+        self.index.write_channel(slot, channel)?;
+        if channel.shachain.count_secrets() > shachain_count {
+            self.absorb_file_pages(slot)?;
+        }
+        Ok(())
+    }
+
+    /// Returns all runs of the page of `new_runs`, or `None` if those add nothing to it.
+    fn merge_page<'a>(&mut self, slot: u32, new_runs: &'a [Run]) -> Result<Option<Cow<'a, [Run]>>> {
+        if let Some(channel) = self.channels.get(&slot)
+            && new_runs.iter().all(|run| {
+                run.end.count <= channel.pruned_end || channel.contains_range(run.get_range())
+            })
+        {
+            return Ok(None);
+        }
+        let mut runs = self.read_incomplete_page(slot, new_runs[0].get_page())?;
+        if runs.is_empty() && new_runs.len() == 1 {
+            return Ok(Some(Cow::Borrowed(new_runs)));
+        }
+        runs.extend_from_slice(new_runs);
+        Ok(Some(Cow::Owned(merge_runs(runs))))
+    }
+
+    /// Moves the pages that follow the shachain from the secret file into it, while they fit.
+    /// Such pages exist after a gap in a shachain is filled.
+    fn absorb_file_pages(&mut self, slot: u32) -> Result<()> {
+        let first_page = self.channels[&slot].shachain.count_secrets() / SECRETS_PER_PAGE;
+        let mut page = first_page;
+        while self.channels[&slot].locate_page(page) == PageLocation::SecretFile {
+            let number = page * SECRETS_PER_PAGE;
+            match self.read_runs(slot, number, number)?.pop() {
+                Some(run) if self.channels.entry(slot).or_default().absorb_page(&run) => page += 1,
+                _ => break,
+            }
+        }
+        if page > first_page {
+            self.index.write_channel(slot, &self.channels[&slot])?;
+            self.index.commit_writes()?;
+            self.secret_files.free_pages(slot, page)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,288 @@
+//! The public handle, and the thread that moves journaled operations into the history.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use lnquorum_protocol::history::{HistoryChunk, HistoryGap, HistoryRange, HtlcRecord};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::batch::{Batch, HistoryOperation, Table, encode_key};
+use crate::directory::{Watermark, lock_directory, sync_directory};
+use crate::error::{Result, StorageError, WithPath};
+use crate::history::{HashedChunk, History, HistoryProgress, HistorySummary};
+use crate::records::RecordDatabase;
+
+/// The period of the background thread, which syncs the watermark.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The longest time that operations stay only in the journal. Each flush rewrites the last page
+/// of every active channel, so a longer interval writes less.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The number of queued operations at which a commit flushes them itself. It is reached only if
+/// the background thread cannot keep up.
+const MAX_QUEUED_OPERATION_COUNT: usize = 65_536;
+
+/// An open data directory. Clones share it, and dropping the last one releases the lock.
+#[derive(Clone)]
+pub struct Store {
+    state: Arc<StoreState>,
+    _maintenance_thread: Arc<MaintenanceThread>,
+}
+
+impl Store {
+    /// Opens `directory`, creating it if needed, and recovers from a crash.
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = directory.as_ref();
+        let lock = lock_directory(directory)?;
+        let (watermark, synced_count) = Watermark::open(directory)?;
+        let (records, operations) = RecordDatabase::open(directory, synced_count)?;
+        let history = History::open(&directory.join("history"))?;
+        sync_directory(directory)?;
+        let state = Arc::new(StoreState {
+            queue: Mutex::new(OperationQueue {
+                operations,
+                commit_count: records.get_commit_count(),
+            }),
+            records: Mutex::new(records),
+            history: Mutex::new(history),
+            applied_count: AtomicI64::new(0),
+            watermark,
+            failure: OnceLock::new(),
+            _lock: lock,
+        });
+        let maintenance_thread = MaintenanceThread::spawn(state.clone()).with_path(directory)?;
+        Ok(Self {
+            state,
+            _maintenance_thread: Arc::new(maintenance_thread),
+        })
+    }
+
+    /// Makes `batch` durable, atomically and with one `fsync`. After an error, every later call
+    /// fails too.
+    pub fn commit(&self, batch: Batch) -> Result<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let state = &self.state;
+        let mut records = state.records.lock();
+        state.poison_on_error(|| {
+            records.commit_batch(&batch, state.applied_count.load(Ordering::Acquire))?;
+            state
+                .watermark
+                .write_commit_count(records.get_commit_count())
+        })?;
+        let mut queue = state.queue.lock();
+        queue.commit_count = records.get_commit_count();
+        queue.operations.extend(batch.history_operations);
+        let is_queue_full = queue.operations.len() >= MAX_QUEUED_OPERATION_COUNT;
+        drop((queue, records));
+        if is_queue_full {
+            self.flush_history()?;
+        }
+        Ok(())
+    }
+
+    /// Reads one record.
+    pub fn get(&self, table: Table, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
+        let key = encode_key(table, key.as_ref());
+        let records = self.state.records.lock();
+        self.state.poison_on_error(|| records.read_record(&key))
+    }
+
+    /// Calls `visit` with the key and value of each record of `table`, in key order. The scan is
+    /// not a snapshot: it may or may not see a concurrent commit.
+    pub fn scan<E: From<StorageError>>(
+        &self,
+        table: Table,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut first_key = encode_key(table, &[]);
+        loop {
+            let records = self.state.records.lock();
+            let page = self
+                .state
+                .poison_on_error(|| records.read_records(table, &first_key))?;
+            drop(records);
+            let Some((last_key, _)) = page.last() else {
+                return Ok(());
+            };
+            first_key = [last_key, &[0][..]].concat();
+            for (key, value) in &page {
+                visit(&key[1..], value)?;
+            }
+        }
+    }
+
+    /// Reads secret `number` of `slot`. Returns `None` if it is not stored or is corrupt; as in
+    /// every history read, corrupt data becomes a gap.
+    pub fn read_secret(&self, slot: u32, number: u64) -> Result<Option<[u8; 32]>> {
+        self.state
+            .access_history(|history| history.read_secret(slot, number))
+    }
+
+    /// Reads the longest stored suffix of `range` that the chunk limits allow. Returns `None` if
+    /// the last entry of `range` is not stored.
+    pub fn read_chunk(&self, slot: u32, range: HistoryRange) -> Result<Option<HistoryChunk>> {
+        self.state
+            .access_history(|history| history.read_chunk(slot, range))
+    }
+
+    /// Reads the HTLC records of some entries `start..end`, newest first, and returns them with
+    /// `start`. Returns `None` if entry `end - 1` is not stored.
+    pub fn read_htlcs(&self, slot: u32, end: u64) -> Result<Option<(u64, Vec<HtlcRecord>)>> {
+        let chunk = self.read_chunk(slot, HistoryRange { start: 0, end })?;
+        Ok(chunk.map(|chunk| {
+            let entries = chunk.entries.into_iter().rev();
+            let htlcs = entries.flat_map(|entry| entry.htlcs).collect();
+            (chunk.previous.count, htlcs)
+        }))
+    }
+
+    /// Durably stores an untrusted `chunk` if it hashes to a head that the store knows, and
+    /// returns whether it does.
+    pub fn fill_gap(&self, slot: u32, chunk: HistoryChunk) -> Result<bool> {
+        let chunk = HashedChunk::new(chunk);
+        self.state
+            .access_history(|history| history.fill_gap(slot, &chunk))
+    }
+
+    /// Durably stores a trusted `chunk` of any size, bypassing the journal.
+    pub fn preload_history(&self, slot: u32, chunk: &HashedChunk) -> Result<()> {
+        self.state
+            .access_history(|history| history.insert_chunk(slot, chunk))
+    }
+
+    /// Drops the entries of `slot` below `end`, rounded down to a page or checkpoint. They do not
+    /// count as a gap.
+    pub fn prune_history(&self, slot: u32, end: u64) -> Result<()> {
+        self.state
+            .access_history(|history| history.prune_entries(slot, end))
+    }
+
+    /// Turns every pruned range into a gap, so that it is copied again.
+    pub fn unprune_history(&self) -> Result<()> {
+        self.state.access_history(History::unprune_entries)
+    }
+
+    /// Applies the journaled history operations now instead of within five seconds.
+    pub fn flush_history(&self) -> Result<()> {
+        self.state.access_history(|_| Ok(()))
+    }
+
+    /// Lists the gaps as of the last flush, from `first_slot` on, with the next page's slot. Of a
+    /// channel with more gaps than a page holds, only the oldest are listed.
+    pub fn list_gaps(&self, first_slot: u32) -> (Vec<HistoryGap>, Option<u32>) {
+        self.state.history.lock().list_gaps(first_slot)
+    }
+
+    /// Describes the history of each slot as of the last flush, in slot order.
+    pub fn list_histories(&self) -> Vec<HistorySummary> {
+        self.state.history.lock().list_summaries()
+    }
+
+    /// Returns the totals over all slots as of the last flush.
+    pub fn get_history_progress(&self) -> HistoryProgress {
+        self.state.history.lock().compute_progress()
+    }
+}
+
+/// Locks are taken in the order `records`, `history`, `queue`.
+struct StoreState {
+    records: Mutex<RecordDatabase>,
+    history: Mutex<History>,
+    queue: Mutex<OperationQueue>,
+    /// The history has durably applied the operations of this many commits.
+    applied_count: AtomicI64,
+    watermark: Watermark,
+    failure: OnceLock<String>,
+    /// Declared last, so that it is released after the databases are closed.
+    _lock: File,
+}
+
+/// The journaled operations that the history has not applied.
+struct OperationQueue {
+    operations: Vec<HistoryOperation>,
+    commit_count: i64,
+}
+
+impl StoreState {
+    /// Runs `operation` unless one has failed. After a failed `fsync` the kernel may have dropped
+    /// the dirty pages, so a retry could report success for lost data.
+    fn poison_on_error<T>(&self, operation: impl FnOnce() -> Result<T>) -> Result<T> {
+        if let Some(failure) = self.failure.get() {
+            return Err(StorageError::Poisoned(failure.clone()));
+        }
+        operation().inspect_err(|error| {
+            self.failure.get_or_init(|| error.to_string());
+        })
+    }
+
+    /// Runs `operation` on a history that includes every finished commit.
+    fn access_history<T>(&self, operation: impl FnOnce(&mut History) -> Result<T>) -> Result<T> {
+        let mut history = self.history.lock();
+        let result = self.poison_on_error(|| {
+            let mut queue = self.queue.lock();
+            let (operations, commit_count) =
+                (std::mem::take(&mut queue.operations), queue.commit_count);
+            drop(queue);
+            history.apply_operations(operations)?;
+            self.applied_count.store(commit_count, Ordering::Release);
+            operation(&mut history)
+        });
+        MutexGuard::unlock_fair(history);
+        result
+    }
+
+    fn run_maintenance(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
+        self.access_history(|_| Ok(()))?;
+        let mut flushed_at = Instant::now();
+        while stop.recv_timeout(MAINTENANCE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+            self.poison_on_error(|| self.watermark.sync_file())?;
+            let is_queue_long = self.queue.lock().operations.len() > MAX_QUEUED_OPERATION_COUNT / 8;
+            if is_queue_long || flushed_at.elapsed() >= FLUSH_INTERVAL {
+                self.access_history(|_| Ok(()))?;
+                flushed_at = Instant::now();
+            }
+        }
+        // No handle remains, so no commit can intervene.
+        let mut records = self.records.lock();
+        self.access_history(|_| records.clear_journal())?;
+        self.watermark.sync_file()
+    }
+}
+
+/// Stops and joins the thread when dropped.
+struct MaintenanceThread {
+    stop: mpsc::SyncSender<()>,
+    handle: Option<JoinHandle<()>>,
+}
+
+impl MaintenanceThread {
+    fn spawn(state: Arc<StoreState>) -> std::io::Result<Self> {
+        let (stop, receiver) = mpsc::sync_channel(1);
+        let handle = std::thread::Builder::new()
+            .name("storage".into())
+            .spawn(move || {
+                if let Err(error) = state.run_maintenance(&receiver) {
+                    tracing::error!(%error, "storage maintenance stopped");
+                }
+            })?;
+        Ok(Self {
+            stop,
+            handle: Some(handle),
+        })
+    }
+}
+
+impl Drop for MaintenanceThread {
+    fn drop(&mut self) {
+        // The send fails only if the thread has stopped, and the thread logs its own errors.
+        let _ = self.stop.send(());
+        let _ = self.handle.take().map(JoinHandle::join);
+    }
+}

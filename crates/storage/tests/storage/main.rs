@@ -1,0 +1,7 @@
+//! Tests of the store through its public API and its files.
+#![allow(clippy::unwrap_used)]
+
+mod fixtures;
+mod history;
+mod model;
+mod records;

@@ -1,0 +1,178 @@
+//! Records, the directory lock and crash recovery.
+
+use lnquorum_storage::{Batch, StorageError, Store, Table};
+
+use crate::fixtures::*;
+
+const TABLE: Table = Table(1);
+
+fn put_record(store: &Store, key: &[u8], value: &[u8]) {
+    let mut batch = Batch::default();
+    batch.put(TABLE, key, value);
+    store.commit(batch).unwrap();
+}
+
+fn scan_records(store: &Store, table: Table) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StorageError> {
+    let mut records = Vec::new();
+    store.scan::<StorageError>(table, |key, value| {
+        records.push((key.to_vec(), value.to_vec()));
+        Ok(())
+    })?;
+    Ok(records)
+}
+
+#[test]
+fn records_survive_reopening_and_scan_in_key_order() {
+    let (directory, store) = create_store();
+    let mut batch = Batch::default();
+    for key in (0..=200u8).rev() {
+        for table in [0, 1, 255] {
+            batch.put(Table(table), [key], [table, key]);
+        }
+    }
+    batch.delete(TABLE, [200]);
+    batch.put(TABLE, [], vec![9; 200_000]);
+    store.commit(batch).unwrap();
+    drop(store);
+
+    let store = Store::open(directory.path()).unwrap();
+    let mut expected = vec![(vec![], vec![9; 200_000])];
+    expected.extend((0..200).map(|key| (vec![key], vec![1, key])));
+    assert_eq!(scan_records(&store, TABLE).unwrap(), expected);
+    assert_eq!(scan_records(&store, Table(255)).unwrap().len(), 201);
+    assert_eq!(store.get(TABLE, [200]).unwrap(), None);
+    assert_eq!(store.get(Table(0), [200]).unwrap(), Some(vec![0, 200]));
+}
+
+#[test]
+fn directory_is_locked_until_the_last_clone_is_dropped() {
+    let (directory, store) = create_store();
+    let clone = store.clone();
+    drop(store);
+    let result = Store::open(directory.path());
+    assert!(matches!(result, Err(StorageError::Locked(_))));
+    drop(clone);
+    assert!(Store::open(directory.path()).is_ok());
+}
+
+#[test]
+fn unknown_format_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 2\n").unwrap();
+    let result = Store::open(directory.path());
+    assert!(matches!(
+        result,
+        Err(StorageError::UnsupportedFormat { .. })
+    ));
+}
+
+#[test]
+fn crash_recovers_records_and_journaled_history() {
+    let (directory, store) = create_store();
+    let reference = Reference::generate(200, 0, 3);
+    put_record(&store, b"key", b"value");
+    reference.append_range(&store, 0..200);
+
+    let image = copy_crash_image(directory.path());
+    let recovered = Store::open(image.path()).unwrap();
+    assert_eq!(recovered.get(TABLE, b"key").unwrap().unwrap(), b"value");
+    reference.assert_stored(&recovered, 0..200);
+}
+
+#[test]
+fn torn_commit_is_discarded_whole() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"synced");
+    let watermark = std::fs::read(directory.path().join("WATERMARK")).unwrap();
+    let reference = Reference::generate(1, 0, 1);
+    let mut batch = Batch::default();
+    batch.put(TABLE, b"key", *b"torn");
+    batch.append_history(SLOT, reference.heads[0], reference.entries[0].clone());
+    store.commit(batch).unwrap();
+
+    let image = copy_crash_image(directory.path());
+    std::fs::write(image.path().join("WATERMARK"), watermark).unwrap();
+    let log_path = image.path().join("records.db-wal");
+    let log = std::fs::read(&log_path).unwrap();
+    std::fs::write(&log_path, &log[..log.len() - 100]).unwrap();
+    let recovered = Store::open(image.path()).unwrap();
+    assert_eq!(recovered.get(TABLE, b"key").unwrap().unwrap(), b"synced");
+    assert_eq!(recovered.read_secret(SLOT, 0).unwrap(), None);
+}
+
+#[test]
+fn corruption_in_the_synced_log_is_fatal_at_every_start() {
+    let (directory, store) = create_store();
+    for value in [b"first value", b"other value", b"third value"] {
+        put_record(&store, b"key", value);
+    }
+    let image = copy_crash_image(directory.path());
+    corrupt_pattern(&image.path().join("records.db-wal"), b"other value");
+    for _ in 0..2 {
+        let error = Store::open(image.path()).err().unwrap().to_string();
+        assert!(error.contains("holds 1 commits, but 3 were"), "{error}");
+    }
+}
+
+#[test]
+fn deleted_database_is_fatal() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"value");
+    drop(store);
+    std::fs::remove_file(directory.path().join("records.db")).unwrap();
+    let result = Store::open(directory.path());
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+fn corrupt_record_is_fatal_and_poisons_the_store() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"record value");
+    drop(store);
+    corrupt_pattern(&directory.path().join("records.db"), b"record value");
+
+    let store = Store::open(directory.path()).unwrap();
+    let result = scan_records(&store, TABLE);
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+    let mut batch = Batch::default();
+    batch.delete(TABLE, b"key");
+    let result = store.commit(batch);
+    assert!(matches!(result, Err(StorageError::Poisoned(_))));
+}
+
+#[test]
+fn failed_history_write_poisons_the_store_and_loses_nothing() {
+    let (directory, store) = create_store();
+    let secret_file = directory.path().join(format!("history/{SLOT}.secrets"));
+    std::fs::create_dir(&secret_file).unwrap();
+    let reference = Reference::generate(200, 0, 3);
+    reference.append_range(&store, 0..200);
+    assert!(store.flush_history().is_err());
+    let result = store.get(TABLE, b"key");
+    assert!(matches!(result, Err(StorageError::Poisoned(_))));
+    drop(store);
+
+    std::fs::remove_dir(&secret_file).unwrap();
+    reference.assert_stored(&Store::open(directory.path()).unwrap(), 0..200);
+}
+
+#[test]
+fn journal_keeps_unapplied_operations_when_trimmed() {
+    let (directory, store) = create_store();
+    let reference = Reference::generate(600, 0, 3);
+    for number in 0..300 {
+        reference.append_range(&store, number..number + 1);
+    }
+    store.flush_history().unwrap();
+    for number in 300..600 {
+        reference.append_range(&store, number..number + 1);
+    }
+    // The image has no history directory, so it shows what the journal alone holds.
+    let image = copy_crash_image(directory.path());
+    let recovered = Store::open(image.path()).unwrap();
+    assert_eq!(recovered.read_secret(SLOT, 0).unwrap(), None);
+    let journal_start = list_gap_ranges(&recovered)[0].end;
+    let has_background_flush = store.get_history_progress().stored_count > 300;
+    assert!(journal_start <= 300 || has_background_flush);
+    reference.assert_stored(&recovered, journal_start..600);
+}

@@ -21,6 +21,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    #[cfg(feature = "sim")]
+    lnquorum_sim::cluster::bind_to_parent_process();
     let cli = Cli::parse();
     logging::init_logging(cli.log_format);
     raise_open_file_limit();

@@ -1,6 +1,7 @@
 //! Simulated ledger, peers, links and faults, with the load generator and checkers.
 
 pub mod clock;
+pub mod cluster;
 pub mod ledger;
 pub mod link;
 pub mod load;

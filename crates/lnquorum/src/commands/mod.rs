@@ -1,16 +1,25 @@
 //! The subcommands, one file each. Each file exports `Args` and `run`.
 
+#[cfg(feature = "sim")]
+mod cluster;
 mod completions;
+mod setup;
 #[cfg(feature = "sim")]
 mod sim_ledger;
 
 use std::future::Future;
 
 use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Every subcommand of `lnquorum`.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Set up a cluster on real hosts, and back up or restore keys.
+    Setup(setup::Args),
+    /// Start or stop a whole test cluster on this machine.
+    #[cfg(feature = "sim")]
+    Cluster(cluster::Args),
     /// Print a completion script for a shell.
     Completions(completions::Args),
     /// Run the simulated regtest ledger.
@@ -22,6 +31,9 @@ impl Command {
     /// Runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Setup(args) => setup::run(args),
+            #[cfg(feature = "sim")]
+            Self::Cluster(args) => cluster::run(args),
             Self::Completions(args) => completions::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),
@@ -36,4 +48,16 @@ fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Resul
     let result = runtime.block_on(future);
     runtime.shutdown_background();
     result
+}
+
+/// Catches SIGINT and SIGTERM from now on. The returned future completes at the first of them.
+fn listen_for_shutdown() -> anyhow::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch SIGINT")?;
+    let mut terminate = signal(SignalKind::terminate()).context("cannot catch SIGTERM")?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
 }

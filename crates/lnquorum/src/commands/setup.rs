@@ -1,0 +1,378 @@
+//! `lnquorum setup`: from empty hosts to a cluster, with no host seeing another's keys.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bitcoin::address::NetworkUnchecked;
+use bitcoin::{Address, Network};
+use lnquorum_chain::RpcConfig;
+use lnquorum_crypto::Threshold;
+use lnquorum_protocol::{Limits, Quorums};
+use lnquorum_setup::{
+    CoordinatorDirectory, Fingerprint, InitOptions, KEY_FILE, KeyCeremony, KeyFile, MANIFEST_FILE,
+    ManifestFile, Name, Passphrase, Progress, RosterFile, RosterOptions, SetupError,
+    VoterDirectory,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Step 1, on every host: create its identity key and configuration.
+    Init(InitArgs),
+    /// Step 2, on any host: build the roster from all identity files.
+    Roster(RosterArgs),
+    /// Step 3, on every host: show the roster and its fingerprint, to compare the consoles.
+    Show {
+        /// The directory of public files.
+        #[arg(long)]
+        exchange: PathBuf,
+    },
+    /// Step 4, on every voter: generate keys. Repeat it as other voters' files arrive.
+    Keygen {
+        /// The voter's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The directory of public files.
+        #[arg(long)]
+        exchange: PathBuf,
+        /// The fingerprint that every console showed.
+        #[arg(long)]
+        fingerprint: Fingerprint,
+        /// Wait for missing files instead of listing them and exiting.
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Step 5, on the node, the watchtower and the operator's host: install the manifest.
+    Join {
+        /// The coordinator's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// A copy of any voter's manifest.bin.
+        #[arg(long)]
+        manifest: PathBuf,
+        /// The fingerprint that every console showed.
+        #[arg(long)]
+        fingerprint: Fingerprint,
+    },
+    /// Check the keys, the manifest and the configuration, and show the deposit address.
+    Verify {
+        /// The participant's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Fail unless this address belongs to the cluster's wallet.
+        #[arg(long)]
+        deposit_address: Option<Address<NetworkUnchecked>>,
+    },
+    /// Write the keys, the manifest and the configuration to one file. It never needs refreshing.
+    Backup {
+        /// The participant's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The file to create.
+        #[arg(long)]
+        output: PathBuf,
+    },
+    /// Recreate a participant's directory from its backup.
+    Restore {
+        /// The directory to create.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The backup file.
+        #[arg(long)]
+        backup: PathBuf,
+    },
+    /// Change the passphrase of the key file.
+    Passphrase {
+        /// The participant's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Read the new passphrase from this file instead of the terminal.
+        #[arg(long)]
+        new_passphrase_file: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct InitArgs {
+    /// The participant's directory, which stays on this host.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The directory of public files, which you copy between hosts.
+    #[arg(long)]
+    exchange: PathBuf,
+    /// device0, device1, ..., witness0, ..., node, watchtower or operator.
+    #[arg(long)]
+    name: Name,
+    /// Where others reach this host. A voter without it dials the coordinators that have one.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// The address to bind [default: 0.0.0.0 with the port of --address].
+    #[arg(long, value_name = "IP:PORT", requires = "address")]
+    listen: Option<SocketAddr>,
+    /// The JSON-RPC URL of this host's bitcoind.
+    #[arg(long, value_name = "URL")]
+    ledger_url: String,
+    /// bitcoind's cookie file.
+    #[arg(long, value_name = "FILE")]
+    ledger_cookie_file: Option<PathBuf>,
+    /// Store the keys unencrypted.
+    #[arg(long)]
+    no_passphrase: bool,
+}
+
+#[derive(clap::Args)]
+struct RosterArgs {
+    /// The directory with every participant's NAME.identity.
+    #[arg(long)]
+    exchange: PathBuf,
+    /// Devices needed to sign.
+    #[arg(long, value_name = "K")]
+    threshold: u8,
+    /// Voters that hold key shares: at least 2K-1.
+    #[arg(long, value_name = "N")]
+    devices: u8,
+    /// Voters without key shares, from 0 to 3K-2-N. With the most, updates survive any K-1 failures.
+    #[arg(long, value_name = "W")]
+    witnesses: u8,
+    /// bitcoin, testnet4, signet or regtest.
+    #[arg(long)]
+    network: Network,
+    /// A TOML file that overrides policy limits.
+    #[arg(long, value_name = "FILE")]
+    limits: Option<PathBuf>,
+    /// Allow several voters on one host. For tests on regtest only.
+    #[arg(long)]
+    local: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.step {
+        Step::Init(args) => initialize_participant(args),
+        Step::Roster(args) => create_roster(args),
+        Step::Show { exchange } => print_roster(&RosterFile::load(&exchange)?),
+        Step::Keygen {
+            dir,
+            exchange,
+            fingerprint,
+            wait,
+        } => generate_keys(KeyCeremony::open(&dir, &exchange, fingerprint)?, wait),
+        Step::Join {
+            dir,
+            manifest,
+            fingerprint,
+        } => print_manifest(&lnquorum_setup::join_cluster(&dir, &manifest, fingerprint)?),
+        Step::Verify {
+            dir,
+            deposit_address,
+        } => verify_directory(&dir, deposit_address),
+        Step::Backup { dir, output } => {
+            let protection = match lnquorum_setup::create_backup(&dir, &output)? {
+                true => "Restoring it needs the current passphrase.",
+                false => "Its keys are NOT encrypted.",
+            };
+            println!(
+                "Wrote {}. {protection} Store it apart from other backups.",
+                output.display()
+            );
+            Ok(())
+        }
+        Step::Restore { dir, backup } => {
+            lnquorum_setup::restore_backup(&backup, &dir)?;
+            println!(
+                "Restored {}. Never run two copies of one voter.",
+                dir.display()
+            );
+            Ok(())
+        }
+        Step::Passphrase {
+            dir,
+            new_passphrase_file,
+        } => {
+            lnquorum_setup::change_passphrase(&dir, || match new_passphrase_file {
+                Some(path) => Passphrase::read_file(&path),
+                None => Passphrase::prompt_new(),
+            })?;
+            println!("Changed the passphrase. Earlier backups keep the old one.");
+            Ok(())
+        }
+    }
+}
+
+fn initialize_participant(args: InitArgs) -> anyhow::Result<()> {
+    let cookie_file = args
+        .ledger_cookie_file
+        .map(std::path::absolute)
+        .transpose()?;
+    let options = InitOptions {
+        name: args.name,
+        address: args.address,
+        listen: args.listen,
+        ledger: RpcConfig {
+            cookie_file,
+            ..RpcConfig::new(args.ledger_url)
+        },
+        passphrase: (!args.no_passphrase)
+            .then(Passphrase::read_new)
+            .transpose()?,
+    };
+    let (participant, path) =
+        lnquorum_setup::initialize_participant(&args.dir, &args.exchange, options)?;
+    println!(
+        "Created {} with public key {}",
+        participant.name, participant.identity
+    );
+    println!(
+        "Copy {} to the host that builds the roster.",
+        path.display()
+    );
+    Ok(())
+}
+
+fn create_roster(args: RosterArgs) -> anyhow::Result<()> {
+    let limits = args
+        .limits
+        .as_deref()
+        .map(lnquorum_setup::read_toml::<Limits>)
+        .transpose()?;
+    let options = RosterOptions {
+        threshold: Threshold::new(args.threshold, args.devices)?,
+        witness_count: args.witnesses,
+        network: args.network,
+        limits: limits.unwrap_or_default(),
+        is_local: args.local,
+    };
+    print_roster(&RosterFile::create(&args.exchange, options)?)
+}
+
+fn generate_keys(mut ceremony: KeyCeremony, should_wait: bool) -> anyhow::Result<()> {
+    let mut reported_files = Vec::new();
+    loop {
+        let missing_files = match ceremony.advance()? {
+            Progress::Complete(manifest) => {
+                println!("Key generation is complete.");
+                return print_manifest(&manifest);
+            }
+            Progress::Waiting(missing_files) => missing_files,
+        };
+        if missing_files != reported_files {
+            println!("Waiting for {}.", missing_files.join(", "));
+            reported_files = missing_files;
+        }
+        if !should_wait {
+            println!("Copy the exchange directories between the voters, then repeat this command.");
+            return Ok(());
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn verify_directory(
+    directory: &Path,
+    deposit_address: Option<Address<NetworkUnchecked>>,
+) -> anyhow::Result<()> {
+    let keys = KeyFile::load(directory)?;
+    let (name, identity, is_encrypted) = (
+        keys.name,
+        keys.identity.public_identity(),
+        keys.is_encrypted(),
+    );
+    match name.is_voter() {
+        true => VoterDirectory::load_with_keys(directory, keys).map(drop),
+        false => CoordinatorDirectory::load_with_keys(directory, keys).map(drop),
+    }?;
+    let manifest = ManifestFile::load(&directory.join(MANIFEST_FILE))?;
+    println!(
+        "The keys and configuration of {name} are valid, and every voter signed the manifest."
+    );
+    if !is_encrypted {
+        println!("Warning: {KEY_FILE} is not encrypted; `setup passphrase` encrypts it.");
+    }
+    println!("Public key:      {identity}");
+    print_manifest(&manifest)?;
+    if let Some(address) = deposit_address {
+        let address = address.assume_checked();
+        ensure!(
+            address == manifest.compute_deposit_address()?,
+            "{address} does NOT belong to this cluster; send no funds to it"
+        );
+        println!("{address} belongs to this cluster.");
+    }
+    Ok(())
+}
+
+fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
+    println!("Fingerprint:     {}", manifest.roster.compute_fingerprint());
+    println!("Deposit address: {}", manifest.compute_deposit_address()?);
+    Ok(())
+}
+
+fn print_roster(roster: &RosterFile) -> anyhow::Result<()> {
+    let network = roster
+        .to_roster()
+        .get_network()
+        .context("the network is unknown")?;
+    let (k, n, witness_count) = (
+        roster.threshold.k(),
+        roster.threshold.n(),
+        roster.witness_count,
+    );
+    println!("{k}-of-{n} devices and {witness_count} witnesses on {network}\n");
+    for participant in &roster.participants {
+        let address = participant.address.as_deref().unwrap_or("dials out");
+        println!(
+            "{:<11} {}  {address}",
+            participant.name, participant.identity
+        );
+    }
+    if roster.is_local {
+        println!("\nThis is a local test cluster: its voters may share a host.");
+    }
+    println!("\nPolicy limits:\n{}", toml::to_string(&roster.limits)?);
+    print_consequences(roster)?;
+    println!("\nFingerprint: {}", roster.compute_fingerprint());
+    Ok(())
+}
+
+fn print_consequences(roster: &RosterFile) -> Result<(), SetupError> {
+    let (quorums, voter_count) = (roster.derive_quorums()?, roster.iter_voters().count());
+    let (k, max_witness_count) = (
+        roster.threshold.k(),
+        Quorums::get_default_witness_count(roster.threshold),
+    );
+    match voter_count - quorums.update {
+        0 => println!(
+            "Updates need all {voter_count} voters: they stop while any one is down, and the slowest sets the pace."
+        ),
+        count => println!(
+            "Updates need {} of {voter_count} voters, so any {count} may be slow or down.",
+            quorums.update
+        ),
+    }
+    println!(
+        "A force close needs {} of {voter_count} voters, so any {} may be down.",
+        quorums.close,
+        voter_count - quorums.close
+    );
+    if usize::from(roster.witness_count) < max_witness_count {
+        println!(
+            "With --witnesses {max_witness_count}, updates would survive any {} failures.",
+            k - 1
+        );
+    }
+    if roster.witness_count > 0 {
+        println!(
+            "Witnesses hold no key share, but count toward the {k} compromised voters that put funds at risk."
+        );
+    }
+    println!("None of these numbers can be changed later.");
+    Ok(())
+}

@@ -1,0 +1,58 @@
+//! Backups. They hold no channel record, so they never need refreshing and cannot be stale.
+
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::file::{PRIVATE_MODE, Record, read_file, write_file};
+use crate::key_file::StoredKeys;
+use crate::{
+    CONFIG_FILE, KEY_FILE, MANIFEST_FILE, ManifestFile, SetupError, create_private_directory,
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Backup {
+    /// Encrypted if the key file is.
+    keys: StoredKeys,
+    manifest: ManifestFile,
+    config: Vec<u8>,
+}
+
+/// Writes the key file, manifest and configuration of `directory` to the new file `output_path`.
+/// Returns whether the keys in it are encrypted.
+pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, SetupError> {
+    refuse_existing_file(output_path)?;
+    let backup = Backup {
+        keys: StoredKeys::read(&directory.join(KEY_FILE))?,
+        manifest: ManifestFile::load(&directory.join(MANIFEST_FILE))?,
+        config: read_file(&directory.join(CONFIG_FILE))?,
+    };
+    backup.write(output_path)?;
+    Ok(matches!(backup.keys, StoredKeys::Encrypted(_)))
+}
+
+/// Restores the backup at `backup_path` into `directory`, which must have no key file.
+pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<(), SetupError> {
+    refuse_existing_file(&directory.join(KEY_FILE))?;
+    let backup = Backup::read(backup_path)?;
+    backup.manifest.verify(backup_path)?;
+    create_private_directory(directory)?;
+    write_file(&directory.join(CONFIG_FILE), &backup.config, PRIVATE_MODE)?;
+    backup.manifest.write(&directory.join(MANIFEST_FILE))?;
+    backup.keys.write(&directory.join(KEY_FILE))
+}
+
+fn refuse_existing_file(path: &Path) -> Result<(), SetupError> {
+    if path.exists() {
+        return Err(SetupError::from_invalid_file(
+            path,
+            "the file exists and is never replaced",
+        ));
+    }
+    Ok(())
+}
+
+impl Record for Backup {
+    const KIND: &str = "backup";
+    const MODE: u32 = PRIVATE_MODE;
+}

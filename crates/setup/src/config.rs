@@ -1,0 +1,94 @@
+//! `config.toml`. It holds addresses and resources; policy is in the manifest.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZeroU8;
+
+use lnquorum_chain::RpcConfig;
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// The configuration of a device or a witness.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VoterConfig {
+    /// Where coordinators connect.
+    pub listen: Option<SocketAddr>,
+    /// `host:port` of each coordinator that this voter dials, as a voter behind NAT must.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dial: Vec<String>,
+    /// Where Prometheus scrapes `/metrics`, without authentication.
+    pub metrics_listen: Option<SocketAddr>,
+    /// Threads that validate and sign. The default is the core count, from 2 to 8.
+    pub worker_count: Option<NonZeroU8>,
+    /// The voter's own bitcoind.
+    pub ledger: RpcConfig,
+}
+
+/// The configuration of a node, a watchtower or an operator's tools.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// Where voters that dial out connect.
+    pub listen: Option<SocketAddr>,
+    /// The coordinator's bitcoind.
+    pub ledger: RpcConfig,
+    /// `host:port` of each voter that listens.
+    #[serde(default)]
+    pub voters: BTreeMap<Name, String>,
+    /// The addresses of the reference node.
+    pub node: Option<NodeConfig>,
+}
+
+/// The addresses of the reference node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Where channel peers connect.
+    pub peer_listen: SocketAddr,
+    /// Where the command-line tools connect.
+    pub control_listen: SocketAddr,
+}
+
+/// Returns the port of `address`, which must have the form `host:port`.
+pub(crate) fn parse_port(address: &str) -> Result<u16, String> {
+    address
+        .rsplit_once(':')
+        .filter(|(host, _)| !host.is_empty() && !host.contains(['/', ' ']))
+        .and_then(|(_, port)| port.parse().ok())
+        .ok_or_else(|| format!("expected an address of the form host:port, got {address:?}"))
+}
+
+pub(crate) fn check_ledger_url(ledger: &RpcConfig) -> Result<(), String> {
+    if ledger.url.starts_with("http://") {
+        return Ok(());
+    }
+    Err("ledger.url must have the form http://host:port".into())
+}
+
+impl VoterConfig {
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        if self.listen.is_none() && self.dial.is_empty() {
+            return Err(
+                "set `listen`, `dial` or both: no coordinator could reach this voter".into(),
+            );
+        }
+        for address in &self.dial {
+            parse_port(address).map_err(|reason| format!("dial: {reason}"))?;
+        }
+        check_ledger_url(&self.ledger)
+    }
+}
+
+impl CoordinatorConfig {
+    pub(crate) fn validate(&self, voter_names: &[Name]) -> Result<(), String> {
+        for (name, address) in &self.voters {
+            if !voter_names.contains(name) {
+                return Err(format!("voters.{name}: the manifest has no such voter"));
+            }
+            parse_port(address).map_err(|reason| format!("voters.{name}: {reason}"))?;
+        }
+        check_ledger_url(&self.ledger)
+    }
+}

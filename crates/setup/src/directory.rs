@@ -1,0 +1,168 @@
+//! Loading and verifying a participant's directory.
+
+use std::path::{Path, PathBuf};
+
+use lnquorum_crypto::{GroupKeys, IdentityKey, KeyLabel};
+use lnquorum_protocol::Manifest;
+
+use crate::{CoordinatorConfig, KeyFile, ManifestFile, Name, SetupError, VoterConfig, read_toml};
+
+/// The configuration file in a participant's directory.
+pub const CONFIG_FILE: &str = "config.toml";
+/// The key file in a participant's directory.
+pub const KEY_FILE: &str = "keys.bin";
+/// The signed manifest in a participant's directory.
+pub const MANIFEST_FILE: &str = "manifest.bin";
+/// The subdirectory with a participant's records.
+pub const DATA_DIRECTORY: &str = "data";
+/// The subdirectory of a local cluster that command-line tools use.
+pub const OPERATOR_NAME: &str = "operator";
+
+/// The verified content of a device's or witness's directory.
+#[derive(Clone, Debug)]
+pub struct VoterDirectory {
+    /// The role and index.
+    pub name: Name,
+    /// The configuration.
+    pub config: VoterConfig,
+    /// The voter's identity key.
+    pub identity: IdentityKey,
+    /// A device's group keys; `None` for a witness.
+    pub group_keys: Option<GroupKeys>,
+    /// The manifest.
+    pub manifest: Manifest,
+    /// Where the voter's records are.
+    pub data_directory: PathBuf,
+}
+
+/// The verified content of a node's, watchtower's or operator's directory.
+#[derive(Clone, Debug)]
+pub struct CoordinatorDirectory {
+    /// The role.
+    pub name: Name,
+    /// The configuration.
+    pub config: CoordinatorConfig,
+    /// The coordinator's identity key.
+    pub identity: IdentityKey,
+    /// The manifest.
+    pub manifest: Manifest,
+    /// Where the coordinator's records are. It may not exist yet.
+    pub data_directory: PathBuf,
+}
+
+impl VoterDirectory {
+    /// Loads `directory`, and checks that its keys are those that the manifest commits to.
+    pub fn load(directory: &Path) -> Result<Self, SetupError> {
+        Self::load_with_keys(directory, KeyFile::load(directory)?)
+    }
+
+    /// Like [`Self::load`], with the key file already read.
+    pub fn load_with_keys(directory: &Path, keys: KeyFile) -> Result<Self, SetupError> {
+        let manifest = load_manifest(directory, &keys, true)?;
+        if !matches_manifest(&keys, &manifest) {
+            let reason = format!("the keys of {} do not match the manifest", keys.name);
+            return Err(SetupError::from_invalid_file(
+                &directory.join(KEY_FILE),
+                reason,
+            ));
+        }
+        let path = directory.join(CONFIG_FILE);
+        let mut config: VoterConfig = read_toml(&path)?;
+        config
+            .validate()
+            .map_err(|reason| SetupError::from_invalid_file(&path, reason))?;
+        config.ledger.cookie_file = config.ledger.cookie_file.map(|file| directory.join(file));
+        Ok(Self {
+            name: keys.name,
+            config,
+            identity: keys.identity,
+            group_keys: keys.group_keys,
+            manifest,
+            data_directory: directory.join(DATA_DIRECTORY),
+        })
+    }
+}
+
+impl CoordinatorDirectory {
+    /// Loads `directory`. The directory of a local cluster stands for its `operator` subdirectory.
+    pub fn load(directory: &Path) -> Result<Self, SetupError> {
+        let operator_directory = directory.join(OPERATOR_NAME);
+        if !directory.join(KEY_FILE).exists() && operator_directory.is_dir() {
+            return Self::load(&operator_directory);
+        }
+        Self::load_with_keys(directory, KeyFile::load(directory)?)
+    }
+
+    /// Like [`Self::load`], with the key file already read.
+    pub fn load_with_keys(directory: &Path, keys: KeyFile) -> Result<Self, SetupError> {
+        let manifest = load_manifest(directory, &keys, false)?;
+        let path = directory.join(CONFIG_FILE);
+        let mut config: CoordinatorConfig = read_toml(&path)?;
+        config
+            .validate(&list_voter_names(&manifest))
+            .map_err(|reason| SetupError::from_invalid_file(&path, reason))?;
+        config.ledger.cookie_file = config.ledger.cookie_file.map(|file| directory.join(file));
+        Ok(Self {
+            name: keys.name,
+            config,
+            identity: keys.identity,
+            manifest,
+            data_directory: directory.join(DATA_DIRECTORY),
+        })
+    }
+
+    /// Returns each voter's name, by voter index.
+    pub fn voter_names(&self) -> Vec<Name> {
+        list_voter_names(&self.manifest)
+    }
+
+    /// Returns each voter's `host:port`, by voter index. `None` means that the voter dials out.
+    pub fn voter_addresses(&self) -> Vec<Option<String>> {
+        self.voter_names()
+            .iter()
+            .map(|name| self.config.voters.get(name).cloned())
+            .collect()
+    }
+}
+
+fn list_voter_names(manifest: &Manifest) -> Vec<Name> {
+    let indexes = (0..).take(manifest.roster.voters.len());
+    indexes
+        .map(|index| Name::from_voter_index(manifest.roster.threshold, index))
+        .collect()
+}
+
+fn load_manifest(directory: &Path, keys: &KeyFile, is_voter: bool) -> Result<Manifest, SetupError> {
+    let build_error = |reason: &str| SetupError::from_invalid_file(directory, reason);
+    if !directory.join(MANIFEST_FILE).exists() {
+        return Err(build_error(
+            "no manifest.bin here; finish `setup keygen` or `setup join` first",
+        ));
+    }
+    let manifest = ManifestFile::load(&directory.join(MANIFEST_FILE))?;
+    if keys.name.is_voter() != is_voter {
+        let expected = if is_voter {
+            "a device or witness"
+        } else {
+            "a node, watchtower or operator"
+        };
+        return Err(build_error(&format!(
+            "this directory belongs to {}, expected {expected}",
+            keys.name
+        )));
+    }
+    keys.check_roster(manifest.roster.compute_fingerprint())?;
+    manifest.to_manifest()
+}
+
+/// Checks a device's group commitments and its share of the wallet key.
+fn matches_manifest(keys: &KeyFile, manifest: &Manifest) -> bool {
+    let (Name::Device(device), Some(group_keys)) = (keys.name, &keys.group_keys) else {
+        return matches!((keys.name, &keys.group_keys), (Name::Witness(_), None));
+    };
+    let groups = manifest.roster.threshold.iter_device_groups(device);
+    let expected = groups.map(|(group_index, _)| manifest.group_commitments.get(group_index));
+    expected.eq(group_keys.compute_commitments().0.iter().map(Some))
+        && manifest.wallet_key.compute_share_point(device).ok()
+            == Some(group_keys.compute_share_point(KeyLabel::Wallet))
+}

@@ -1,0 +1,147 @@
+//! `keys.bin`: every secret of one participant.
+
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{GroupKeys, IdentityKey};
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::file::{PRIVATE_MODE, Record, check_private_mode};
+use crate::passphrase::Ciphertext;
+use crate::{Fingerprint, KEY_FILE, Name, Passphrase, SetupError};
+
+/// Larger than the secrets of any valid threshold, so that encoding never reallocates.
+const PLAINTEXT_CAPACITY_BYTES: usize = 8 << 10;
+
+/// The decrypted content of a key file.
+pub struct KeyFile {
+    /// The owner's role and index.
+    pub name: Name,
+    /// The key that signs votes or steps and authenticates links.
+    pub identity: IdentityKey,
+    /// The roster that the operator confirmed. A key file serves one roster, ever.
+    pub fingerprint: Option<Fingerprint>,
+    /// A device's group keys, once generated.
+    pub group_keys: Option<GroupKeys>,
+    path: PathBuf,
+    passphrase: Option<Passphrase>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum StoredKeys {
+    Plaintext(Vec<u8>),
+    Encrypted(Ciphertext),
+}
+
+/// Encrypts the key file of `directory` with the passphrase that `read_passphrase` returns.
+/// The old passphrase is read first.
+pub fn change_passphrase(
+    directory: &Path,
+    read_passphrase: impl FnOnce() -> Result<Passphrase, SetupError>,
+) -> Result<(), SetupError> {
+    let mut keys = KeyFile::load(directory)?;
+    keys.passphrase = Some(read_passphrase()?);
+    keys.save()
+}
+
+impl KeyFile {
+    pub(crate) fn new(
+        path: PathBuf,
+        name: Name,
+        identity: IdentityKey,
+        passphrase: Option<Passphrase>,
+    ) -> Self {
+        Self {
+            name,
+            identity,
+            fingerprint: None,
+            group_keys: None,
+            path,
+            passphrase,
+        }
+    }
+
+    /// Reads the key file of `directory`, with [`Passphrase::read`] if it is encrypted.
+    pub fn load(directory: &Path) -> Result<Self, SetupError> {
+        let path = directory.join(KEY_FILE);
+        if !path.exists() {
+            let reason = "no keys.bin here; run `setup init` or `setup restore` first";
+            return Err(SetupError::from_invalid_file(directory, reason));
+        }
+        check_private_mode(&path)?;
+        let (plaintext, passphrase) = match &StoredKeys::read(&path)? {
+            StoredKeys::Plaintext(bytes) => (Zeroizing::new(bytes.clone()), None),
+            StoredKeys::Encrypted(ciphertext) => {
+                let passphrase = Passphrase::read(&path)?;
+                (passphrase.decrypt(ciphertext)?, Some(passphrase))
+            }
+        };
+        let (name, seed, fingerprint, group_keys) = borsh::from_slice(&plaintext)
+            .map_err(|error| SetupError::from_invalid_file(&path, error))?;
+        let identity = IdentityKey::from_seed(&Zeroizing::new(seed));
+        Ok(Self {
+            name,
+            identity,
+            fingerprint,
+            group_keys,
+            path,
+            passphrase,
+        })
+    }
+
+    /// Whether the file is encrypted.
+    pub fn is_encrypted(&self) -> bool {
+        self.passphrase.is_some()
+    }
+
+    /// Records `fingerprint` durably, or refuses it if the file serves another roster.
+    pub(crate) fn bind_to_roster(&mut self, fingerprint: Fingerprint) -> Result<(), SetupError> {
+        if self.fingerprint.is_none() {
+            self.fingerprint = Some(fingerprint);
+            self.save()?;
+        }
+        self.check_roster(fingerprint)
+    }
+
+    pub(crate) fn check_roster(&self, fingerprint: Fingerprint) -> Result<(), SetupError> {
+        let reason = match self.fingerprint {
+            Some(confirmed) if confirmed == fingerprint => return Ok(()),
+            Some(confirmed) => format!(
+                "these keys belong to roster {confirmed}, not {fingerprint}; \
+                 another roster needs `setup init` in an empty directory"
+            ),
+            None => "these keys belong to no roster; run `setup keygen` or `setup join`".into(),
+        };
+        Err(SetupError::from_invalid_file(&self.path, reason))
+    }
+
+    pub(crate) fn save(&self) -> Result<(), SetupError> {
+        let mut plaintext = Zeroizing::new(Vec::with_capacity(PLAINTEXT_CAPACITY_BYTES));
+        (
+            self.name,
+            self.identity.seed(),
+            self.fingerprint,
+            &self.group_keys,
+        )
+            .serialize(&mut *plaintext)
+            .map_err(SetupError::from_io(&self.path))?;
+        let stored = match &self.passphrase {
+            Some(passphrase) => StoredKeys::Encrypted(passphrase.encrypt(&plaintext)?),
+            None => StoredKeys::Plaintext(plaintext.to_vec()),
+        };
+        stored.write(&self.path)
+    }
+}
+
+impl Record for StoredKeys {
+    const KIND: &str = "keys";
+    const MODE: u32 = PRIVATE_MODE;
+}
+
+impl Drop for StoredKeys {
+    fn drop(&mut self) {
+        if let Self::Plaintext(bytes) = self {
+            bytes.zeroize();
+        }
+    }
+}

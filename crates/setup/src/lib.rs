@@ -1,0 +1,41 @@
+//! A participant's directory, and the dealerless set-up that fills it.
+//!
+//! Every voter and coordinator has one directory:
+//!
+//! | Entry | Content |
+//! |---|---|
+//! | `config.toml` | addresses: [`VoterConfig`] or [`CoordinatorConfig`] |
+//! | `keys.bin` | the identity key and, on a device, the group keys |
+//! | `manifest.bin` | the manifest, signed by all voters |
+//! | `data/` | channel records |
+//!
+//! Set-up runs [`initialize_participant`] on every host, [`RosterFile::create`] once,
+//! [`KeyCeremony`] on every voter and [`join_cluster`] on every coordinator. Hosts exchange
+//! public files only.
+
+mod backup;
+mod ceremony;
+mod config;
+mod directory;
+mod error;
+mod file;
+mod key_file;
+mod manifest_file;
+mod participant;
+mod passphrase;
+mod roster;
+
+pub use backup::{create_backup, restore_backup};
+pub use ceremony::{KeyCeremony, Progress, join_cluster};
+pub use config::{CoordinatorConfig, NodeConfig, VoterConfig};
+pub use directory::{
+    CONFIG_FILE, CoordinatorDirectory, DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, OPERATOR_NAME,
+    VoterDirectory,
+};
+pub use error::SetupError;
+pub use file::{create_private_directory, read_toml, write_toml};
+pub use key_file::{KeyFile, change_passphrase};
+pub use manifest_file::ManifestFile;
+pub use participant::{InitOptions, Name, Participant, initialize_participant};
+pub use passphrase::{PASSPHRASE_FILE_VARIABLE, Passphrase};
+pub use roster::{Fingerprint, RosterFile, RosterOptions};

@@ -1,0 +1,86 @@
+//! `manifest.bin`: the roster and the result of key generation, signed by all voters.
+
+use std::path::Path;
+
+use bitcoin::Address;
+use bitcoin::secp256k1::{Secp256k1, XOnlyPublicKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Digest, SharedKey, Signature, hash_tagged};
+use lnquorum_protocol::Manifest;
+
+use crate::file::Record;
+use crate::{RosterFile, SetupError};
+
+/// The manifest with the voters' signatures. It holds no secret.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ManifestFile {
+    /// What the operator confirmed.
+    pub roster: RosterFile,
+    pub(crate) group_commitments: Vec<Digest>,
+    pub(crate) wallet_key: SharedKey,
+    /// One signature per voter, in roster order.
+    pub(crate) signatures: Vec<Signature>,
+}
+
+impl ManifestFile {
+    /// Reads the file at `path`, and verifies the roster and every voter's signature.
+    pub fn load(path: &Path) -> Result<Self, SetupError> {
+        let file = Self::read(path)?;
+        file.verify(path)?;
+        Ok(file)
+    }
+
+    /// Returns the protocol's view of the manifest.
+    pub fn to_manifest(&self) -> Result<Manifest, SetupError> {
+        Ok(Manifest {
+            roster: self.roster.to_roster(),
+            group_commitments: self.group_commitments.clone(),
+            wallet_key: self.wallet_key.clone(),
+            settings: self.roster.to_settings()?,
+        })
+    }
+
+    /// Returns the wallet's BIP 86 address.
+    pub fn compute_deposit_address(&self) -> Result<Address, SetupError> {
+        let internal_key = XOnlyPublicKey::from_slice(&self.wallet_key.public_key().to_x_only());
+        match (internal_key, self.roster.to_roster().get_network()) {
+            (Ok(key), Some(network)) => Ok(Address::p2tr(
+                &Secp256k1::verification_only(),
+                key,
+                None,
+                network,
+            )),
+            _ => Err(SetupError::InvalidRoster(
+                "the wallet key has no address".into(),
+            )),
+        }
+    }
+
+    /// Returns the digest that each voter signs.
+    pub(crate) fn compute_digest(&self) -> Digest {
+        let content = (
+            self.roster.compute_fingerprint(),
+            &self.group_commitments,
+            &self.wallet_key,
+        );
+        hash_tagged("lnquorum/manifest-file/v1", &content)
+    }
+
+    /// `path` is the file that an error names.
+    pub(crate) fn verify(&self, path: &Path) -> Result<(), SetupError> {
+        self.roster.validate()?;
+        let digest = self.compute_digest();
+        for (index, voter) in self.roster.iter_voters().enumerate() {
+            let signature = self.signatures.get(index);
+            if !signature.is_some_and(|signature| voter.identity.verify(&digest, signature)) {
+                let reason = format!("{} did not sign this manifest", voter.name);
+                return Err(SetupError::from_invalid_file(path, reason));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Record for ManifestFile {
+    const KIND: &str = "manifest";
+}

@@ -1,0 +1,236 @@
+//! The roster file: everything that the operator confirms before keys are generated.
+
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+
+use bitcoin::Network;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Digest, Threshold, hash_tagged};
+use lnquorum_protocol::{Limits, Quorums, Roster, Settings};
+
+use crate::file::Record;
+use crate::{Name, Participant, SetupError};
+
+const ROSTER_FILE: &str = "roster.bin";
+
+/// The hash of a [`RosterFile`], displayed as eight groups of eight hex digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint(pub Digest);
+
+/// The operator's choices for a new cluster.
+pub struct RosterOptions {
+    /// K and N.
+    pub threshold: Threshold,
+    /// W.
+    pub witness_count: u8,
+    /// The ledger.
+    pub network: Network,
+    /// The limits of the policy rules.
+    pub limits: Limits,
+    /// Allows several voters on one host. Valid on regtest only.
+    pub is_local: bool,
+}
+
+/// The participants, the threshold and the initial policy.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct RosterFile {
+    /// The ledger's BOLT 0 `chain_hash`.
+    pub chain_hash: [u8; 32],
+    /// K and N.
+    pub threshold: Threshold,
+    /// W.
+    pub witness_count: u8,
+    /// Whether this is a test cluster, whose voters may share a host.
+    pub is_local: bool,
+    /// Sorted by name: devices, witnesses, the node, then watchtower keys.
+    pub participants: Vec<Participant>,
+    /// The limits of the policy rules.
+    pub limits: Limits,
+}
+
+impl RosterFile {
+    /// Builds the roster from the `*.identity` files in `exchange_directory`, and writes it there.
+    pub fn create(exchange_directory: &Path, options: RosterOptions) -> Result<Self, SetupError> {
+        let mut participants = Vec::new();
+        let entries = exchange_directory.read_dir();
+        for entry in entries.map_err(SetupError::from_io(exchange_directory))? {
+            let path = entry
+                .map_err(SetupError::from_io(exchange_directory))?
+                .path();
+            if path
+                .extension()
+                .is_some_and(|extension| extension == Participant::KIND)
+            {
+                participants.push(Participant::read(&path)?);
+            }
+        }
+        participants.sort_by_key(|participant| participant.name);
+        let roster = Self {
+            chain_hash: options.network.chain_hash().to_bytes(),
+            threshold: options.threshold,
+            witness_count: options.witness_count,
+            is_local: options.is_local,
+            participants,
+            limits: options.limits,
+        };
+        roster.validate()?;
+        roster.write(&exchange_directory.join(ROSTER_FILE))?;
+        Ok(roster)
+    }
+
+    /// Reads and validates the roster in `exchange_directory`.
+    pub fn load(exchange_directory: &Path) -> Result<Self, SetupError> {
+        let roster = Self::read(&exchange_directory.join(ROSTER_FILE))?;
+        roster.validate()?;
+        Ok(roster)
+    }
+
+    /// Returns the fingerprint that the operator compares on every console.
+    pub fn compute_fingerprint(&self) -> Fingerprint {
+        Fingerprint(hash_tagged("lnquorum/roster-file/v1", self))
+    }
+
+    /// Returns the quorum sizes.
+    pub fn derive_quorums(&self) -> Result<Quorums, SetupError> {
+        Ok(Quorums::derive(self.threshold, self.witness_count.into())?)
+    }
+
+    /// Iterates over the devices, then the witnesses.
+    pub fn iter_voters(&self) -> impl Iterator<Item = &Participant> {
+        self.participants
+            .iter()
+            .filter(|participant| participant.name.is_voter())
+    }
+
+    /// Returns the protocol's view of the voters.
+    pub fn to_roster(&self) -> Roster {
+        let voters = self.iter_voters().map(|voter| voter.identity).collect();
+        Roster {
+            chain_hash: self.chain_hash,
+            threshold: self.threshold,
+            voters,
+        }
+    }
+
+    pub(crate) fn to_settings(&self) -> Result<Settings, SetupError> {
+        let mut coordinators = self
+            .participants
+            .iter()
+            .filter(|other| !other.name.is_voter());
+        let node = coordinators.next().filter(|first| first.name == Name::Node);
+        let node =
+            node.ok_or_else(|| SetupError::InvalidRoster("node.identity is missing".into()))?;
+        Ok(Settings {
+            version: 0,
+            node_key: node.identity,
+            watchtower_keys: coordinators
+                .map(|coordinator| coordinator.identity)
+                .collect(),
+            suspended: false,
+            limits: self.limits.clone(),
+        })
+    }
+
+    pub(crate) fn check_fingerprint(&self, expected: Fingerprint) -> Result<(), SetupError> {
+        let actual = self.compute_fingerprint();
+        if actual != expected {
+            return Err(SetupError::FingerprintMismatch { expected, actual });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), SetupError> {
+        self.derive_quorums()?;
+        self.check_participants()
+            .map_err(SetupError::InvalidRoster)?;
+        self.to_settings().map(drop)
+    }
+
+    fn check_participants(&self) -> Result<(), String> {
+        let devices = (0..self.threshold.n()).map(Name::Device);
+        let expected: Vec<Name> = devices
+            .chain((0..self.witness_count).map(Name::Witness))
+            .collect();
+        let actual: Vec<Name> = self.iter_voters().map(|voter| voter.name).collect();
+        if let Some(name) = expected.iter().find(|name| !actual.contains(name)) {
+            return Err(format!("{name}.identity is missing"));
+        }
+        if let Some(name) = actual.iter().find(|name| !expected.contains(name)) {
+            let (device_count, witness_count) = (self.threshold.n(), self.witness_count);
+            return Err(format!(
+                "{name} has no index among {device_count} devices and {witness_count} witnesses"
+            ));
+        }
+        match self.to_roster().get_network() {
+            None => return Err("chain_hash is not that of a known network".into()),
+            Some(network) if self.is_local && network != Network::Regtest => {
+                return Err(format!(
+                    "a local test cluster must use regtest, not {network}"
+                ));
+            }
+            Some(_) => {}
+        }
+        for (index, second) in self.participants.iter().enumerate() {
+            self.participants[..index]
+                .iter()
+                .try_for_each(|first| self.check_pair(first, second))?;
+        }
+        let has_listening_node = self
+            .participants
+            .iter()
+            .any(|other| other.name == Name::Node && other.address.is_some());
+        match self.iter_voters().find(|voter| voter.address.is_none()) {
+            Some(voter) if !has_listening_node => Err(format!(
+                "neither {} nor the node has an address for the other to dial",
+                voter.name
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_pair(&self, first: &Participant, second: &Participant) -> Result<(), String> {
+        let (first_name, second_name) = (first.name, second.name);
+        if first_name >= second_name {
+            return Err(format!("{second_name} is listed twice or out of order"));
+        }
+        if first.identity.signing_key == second.identity.signing_key {
+            return Err(format!("{first_name} and {second_name} have the same key"));
+        }
+        if !self.is_local && second_name.is_voter() && first.host_id == second.host_id {
+            return Err(format!(
+                "{first_name} and {second_name} were initialized on the same host, so one \
+                 compromise would count twice; give each voter a host of its own"
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Record for RosterFile {
+    const KIND: &str = "roster";
+}
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(
+            &self
+                .0
+                .chunks(4)
+                .map(hex::encode)
+                .collect::<Vec<_>>()
+                .join("-"),
+        )
+    }
+}
+
+impl FromStr for Fingerprint {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut digest = [0; 32];
+        hex::decode_to_slice(text.trim().replace(['-', ' '], ""), &mut digest)
+            .map_err(|_| format!("expected a fingerprint of 64 hex digits, got {text:?}"))?;
+        Ok(Self(digest))
+    }
+}

@@ -1,0 +1,113 @@
+//! A whole cluster on one machine: real processes, sockets, key generation and `fsync`.
+//!
+//! ```text
+//! DIR/device0 ... witness0 ... node watchtower operator   one directory per participant
+//! DIR/exchange                                            the public files of set-up
+//! DIR/logs/NAME.log                                       each process's output
+//! DIR/cluster.lock                                        locked while the cluster runs
+//! ```
+
+mod child;
+mod directory;
+mod local_cluster;
+mod port;
+mod provision;
+
+use std::io;
+use std::path::PathBuf;
+use std::process::ExitStatus;
+use std::time::Duration;
+
+pub use child::{Child, bind_to_parent_process, read_log_tail};
+pub use directory::{copy_directory, stop_cluster_owner};
+use lnquorum_protocol::{Limits, VoterIndex};
+pub use local_cluster::LocalCluster;
+pub use port::ReservedPort;
+
+/// The shape of a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The `lnquorum` binary.
+    pub executable: PathBuf,
+    /// Where everything is stored. A stopped local cluster in it is replaced.
+    pub directory: PathBuf,
+    /// K.
+    pub threshold: u8,
+    /// N.
+    pub device_count: u8,
+    /// W; `None` means the largest valid count.
+    pub witness_count: Option<u8>,
+    /// The limits of the policy rules.
+    pub limits: Limits,
+    /// Whether [`LocalCluster::start_all`] starts the node.
+    pub starts_node: bool,
+    /// Whether [`LocalCluster::start_all`] starts the watchtower.
+    pub starts_watchtower: bool,
+    /// The ledger mines one block per interval; with `None`, only on request.
+    pub block_interval: Option<Duration>,
+}
+
+impl ClusterOptions {
+    /// Returns the options of a 3-of-5 cluster with two witnesses and a node.
+    pub fn new(executable: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            executable: executable.into(),
+            directory: directory.into(),
+            threshold: 3,
+            device_count: 5,
+            witness_count: None,
+            limits: Limits::default(),
+            starts_node: true,
+            starts_watchtower: false,
+            block_interval: None,
+        }
+    }
+}
+
+/// One process of a [`LocalCluster`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Process {
+    /// The simulated ledger. Its chain is in memory, so it cannot be restarted.
+    Ledger,
+    /// A device or a witness. Devices come first.
+    Voter(VoterIndex),
+    /// The reference node.
+    Node,
+    /// The watchtower.
+    Watchtower,
+    /// A further subcommand, such as the simulated peers, with the name of its log.
+    Other(&'static str),
+}
+
+/// Why a local cluster failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    /// A file, socket or process operation failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The options are invalid, or a participant's directory is.
+    #[error(transparent)]
+    Setup(#[from] lnquorum_setup::SetupError),
+    /// Another process runs a cluster in the directory.
+    #[error("a cluster is running in {}; stop it with `lnquorum cluster down`", .0.display())]
+    DirectoryInUse(PathBuf),
+    /// The directory has an entry that no local cluster created.
+    #[error("{} exists and does not belong to a local cluster; use another directory", .0.display())]
+    ForeignEntry(PathBuf),
+    /// A process ended although nothing stopped it.
+    #[error("{name} ended with {status}; the end of its log:\n{log_tail}")]
+    Exited {
+        /// The process's name.
+        name: String,
+        /// How it ended.
+        status: ExitStatus,
+        /// Its last output.
+        log_tail: String,
+    },
+    /// A process did not become ready, or did not stop.
+    #[error("timed out waiting for {0}")]
+    Timeout(String),
+    /// The operation needs a running process.
+    #[error("{0} is not running")]
+    NotRunning(String),
+}

@@ -31,7 +31,10 @@ mod signing_key;
 mod slot;
 mod terms;
 mod threshold;
+#[cfg(test)]
+mod vectors;
 mod vote_lock;
+pub mod vpss;
 
 pub use attestation::{Attestation, AttestationVerifier};
 pub use commitment::CommitmentSession;

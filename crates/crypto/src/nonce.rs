@@ -8,7 +8,7 @@ use rand::CryptoRng;
 use zeroize::Zeroizing;
 
 use crate::hash::hash_bip340;
-use crate::point::{derive_points, sum_points};
+use crate::point::{derive_point, sum_points};
 use crate::scalar::reduce_scalar;
 use crate::{CryptoError, Point};
 
@@ -40,8 +40,8 @@ impl SecretNonce {
                 &[randomness, &ABSENT_ARGUMENTS, &[index]],
             ))
         }));
-        let points = derive_points(scalars.as_slice());
-        (Self(scalars), PublicNonce([points[0], points[1]]))
+        let points = scalars.each_ref().map(derive_point);
+        (Self(scalars), PublicNonce(points))
     }
 }
 

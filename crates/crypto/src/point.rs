@@ -1,12 +1,13 @@
 //! Curve points and their internal encoding.
 
 use std::io;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::elliptic_curve::ops::LinearCombination;
-use k256::elliptic_curve::point::{AffineCoordinates, BatchNormalize};
+use k256::elliptic_curve::point::AffineCoordinates;
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use secp256k1::PublicKey;
+use secp256k1_029::{Secp256k1, SecretKey, SignOnly};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
@@ -65,10 +66,8 @@ impl Point {
         b: &[u8; 32],
         q: &Self,
     ) -> Result<Self, CryptoError> {
-        Self::from_projective(&ProjectivePoint::lincomb_vartime(&[
-            (p.to_projective(), reduce_scalar(a)),
-            (q.to_projective(), reduce_scalar(b)),
-        ]))
+        let products = [p.multiply(&reduce_scalar(a)), q.multiply(&reduce_scalar(b))];
+        sum_points(products.iter().flatten()).ok_or(CryptoError::PointAtInfinity)
     }
 
     pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
@@ -90,10 +89,7 @@ impl Point {
     }
 
     pub(crate) fn from_projective(point: &ProjectivePoint) -> Result<Self, CryptoError> {
-        Self::from_affine(&point.to_affine())
-    }
-
-    fn from_affine(point: &AffinePoint) -> Result<Self, CryptoError> {
+        let point = point.to_affine();
         let mut encoded = [4; 65];
         encoded[1..33].copy_from_slice(&point.x());
         encoded[33..].copy_from_slice(&point.y());
@@ -111,19 +107,21 @@ pub(crate) fn sum_points<'a>(points: impl IntoIterator<Item = &'a Point>) -> Opt
 
 /// Returns `secret * G`, in constant time.
 pub(crate) fn multiply_generator(secret: &Scalar) -> Result<Point, CryptoError> {
-    Point::from_projective(&ProjectivePoint::mul_by_generator(secret))
+    // secp256k1 0.33 re-randomizes its context on every such call, which doubles the cost, and
+    // takes no other context. See journal/curve-libraries.md.
+    static CONTEXT: LazyLock<Secp256k1<SignOnly>> = LazyLock::new(Secp256k1::signing_only);
+    let mut key = SecretKey::from_slice(Zeroizing::new(encode_scalar(secret)).as_slice())
+        .map_err(|_| CryptoError::PointAtInfinity)?;
+    let encoded = key.public_key(&CONTEXT).serialize_uncompressed();
+    key.non_secure_erase();
+    PublicKey::from_slice(&encoded)
+        .map(Point)
+        .map_err(|_| CryptoError::InvalidPoint)
 }
 
-/// Returns the point of each hash-derived secret, in constant time.
-pub(crate) fn derive_points(secrets: &[Scalar]) -> Vec<Point> {
-    let points: Vec<_> = secrets
-        .iter()
-        .map(ProjectivePoint::mul_by_generator)
-        .collect();
-    ProjectivePoint::batch_normalize(points.as_slice())
-        .iter()
-        .map(|point| Point::from_affine(point).expect("a hash-derived scalar is not zero"))
-        .collect()
+/// Returns the point of a hash-derived `secret`, in constant time.
+pub(crate) fn derive_point(secret: &Scalar) -> Point {
+    multiply_generator(secret).expect("a hash-derived scalar is not zero")
 }
 
 fn convert_scalar(scalar: &Scalar) -> secp256k1::Scalar {

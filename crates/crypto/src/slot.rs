@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 use zeroize::Zeroizing;
 
-use crate::point::derive_points;
+use crate::point::derive_point;
 use crate::{CryptoError, GroupKeys, Point, PublicNonce, SharedKey, Threshold};
 
 const KEY_COUNT: usize = 5;
@@ -67,24 +67,25 @@ pub struct SlotPublicKeys {
 impl GroupKeys {
     /// Returns this device's share point for `label`.
     pub fn compute_share_point(&self, label: KeyLabel) -> Point {
-        derive_points(std::slice::from_ref(&self.derive_key_share(label)))[0]
+        derive_point(&self.derive_key_share(label))
     }
 
     /// Returns this device's share points for `slot`.
     pub fn compute_slot_share_points(&self, slot: u32) -> SlotSharePoints {
         use KeyKind::{DelayedPayment, Funding, Htlc, Payment, Revocation};
         let keys = [Funding, Revocation, Payment, DelayedPayment, Htlc]
-            .map(|kind| self.derive_key_share(KeyLabel::Slot(slot, kind)));
-        let nonces = [0, 1].map(|pair_index| self.derive_base_nonce_shares(slot, pair_index));
-        let shares: Zeroizing<[Scalar; SECRET_COUNT]> =
-            Zeroizing::new(std::array::from_fn(|index| {
-                match index.checked_sub(KEY_COUNT) {
-                    None => *keys[index],
-                    Some(nonce_index) => nonces[nonce_index / 2][nonce_index % 2],
-                }
-            }));
-        let points = derive_points(shares.as_slice());
-        SlotSharePoints(std::array::from_fn(|index| points[index]))
+            .map(|kind| self.compute_share_point(KeyLabel::Slot(slot, kind)));
+        let nonces = [0, 1].map(|pair_index| {
+            self.derive_base_nonce_shares(slot, pair_index)
+                .each_ref()
+                .map(derive_point)
+        });
+        SlotSharePoints(std::array::from_fn(|index| {
+            match index.checked_sub(KEY_COUNT) {
+                None => keys[index],
+                Some(nonce_index) => nonces.as_flattened()[nonce_index],
+            }
+        }))
     }
 
     pub(crate) fn derive_key_share(&self, label: KeyLabel) -> Zeroizing<Scalar> {

@@ -13,7 +13,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::error::check_length;
 use crate::hash::evaluate_prf;
-use crate::point::{derive_points, multiply_generator};
+use crate::point::{derive_point, multiply_generator};
 use crate::scalar::{encode_scalar, reduce_scalar};
 use crate::{CryptoError, DeviceSet, GroupKeys, Point, Threshold, hash_tagged};
 
@@ -51,7 +51,12 @@ pub struct AssembledSecret {
 impl GroupKeys {
     /// Returns this device's term points for state `number` of `slot`.
     pub fn compute_term_points(&self, slot: u32, number: u64) -> TermPoints {
-        TermPoints(derive_points(&self.derive_term_scalars(slot, number)))
+        TermPoints(
+            self.derive_term_scalars(slot, number)
+                .iter()
+                .map(derive_point)
+                .collect(),
+        )
     }
 
     /// Returns this device's secret terms for state `number` of `slot`. Releasing them revokes it.

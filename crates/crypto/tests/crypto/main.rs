@@ -1,0 +1,12 @@
+//! Tests of the public API, with stock libsecp256k1 as the peer.
+
+#![allow(clippy::unwrap_used)]
+
+mod commitment;
+mod fixture;
+mod identity;
+mod setup;
+mod signing;
+mod terms;
+mod vote_lock;
+mod vpss;

@@ -5,4 +5,5 @@ pub mod cluster;
 pub mod ledger;
 pub mod link;
 pub mod load;
+pub mod peers;
 pub mod workload;

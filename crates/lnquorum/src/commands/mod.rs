@@ -6,6 +6,8 @@ mod completions;
 mod setup;
 #[cfg(feature = "sim")]
 mod sim_ledger;
+#[cfg(feature = "sim")]
+mod sim_peers;
 
 use std::future::Future;
 
@@ -25,6 +27,9 @@ pub enum Command {
     /// Run the simulated regtest ledger.
     #[cfg(feature = "sim")]
     SimLedger(sim_ledger::Args),
+    /// Run simulated single-key peers that dial a node.
+    #[cfg(feature = "sim")]
+    SimPeers(sim_peers::Args),
 }
 
 impl Command {
@@ -37,6 +42,8 @@ impl Command {
             Self::Completions(args) => completions::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),
+            #[cfg(feature = "sim")]
+            Self::SimPeers(args) => sim_peers::run(args),
         }
     }
 }

@@ -1,0 +1,65 @@
+//! `lnquorum sim-peers`: runs simulated peers behind a control socket.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use lnquorum_chain::RpcConfig;
+use lnquorum_sim::ledger::LedgerClient;
+use lnquorum_sim::peers::{PeerOptions, PeersConfig, serve_control_socket};
+use tokio::net::TcpListener;
+
+/// Arguments of `lnquorum sim-peers`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Address of the unauthenticated control socket.
+    #[arg(long, default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+    /// Address on which the node accepts peers.
+    #[arg(long)]
+    node: SocketAddr,
+    /// URL of the simulated ledger.
+    #[arg(long)]
+    ledger_url: String,
+    /// File with the ledger's `user:password`.
+    #[arg(long)]
+    ledger_cookie_file: Option<PathBuf>,
+    /// Number of peers, with one connection each.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    peer_count: u32,
+    /// Seed of all keys and preimages.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Derive per-commitment secrets from a shachain instead of independently.
+    #[arg(long)]
+    shachain: bool,
+    /// Do not broadcast the latest commitment when the node sends `error`.
+    #[arg(long)]
+    no_close_on_error: bool,
+}
+
+/// Prints the control socket's address, and runs the peers while one controller is connected.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(async {
+        let ledger = RpcConfig {
+            cookie_file: args.ledger_cookie_file,
+            ..RpcConfig::new(args.ledger_url)
+        };
+        let config = PeersConfig {
+            node_address: args.node,
+            ledger: LedgerClient::new(&ledger)?,
+            peer_count: args.peer_count,
+            options: PeerOptions {
+                uses_shachain: args.shachain,
+                closes_on_error: !args.no_close_on_error,
+                ..PeerOptions::new(args.seed)
+            },
+        };
+        let listener = TcpListener::bind(args.listen).await;
+        let listener = listener.with_context(|| format!("cannot listen on {}", args.listen))?;
+        println!("{}", listener.local_addr()?);
+        serve_control_socket(listener, config)
+            .await
+            .context("the control connection failed")
+    })
+}

@@ -1,0 +1,294 @@
+//! Commands to the simulated peers and the events that they report.
+
+use bitcoin::{OutPoint, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::{Htlc, Side, borsh_adapter, wire::ChannelId};
+
+use crate::clock::Timestamp;
+
+/// The payment id of a received HTLC whose preimage the peers do not know. They fail it.
+pub const UNKNOWN_PAYMENT_ID: u64 = u64::MAX;
+
+/// An instruction to the peers. Its result arrives as an [`Event`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// Opens and funds a channel. [`ChannelEvent::Funded`] repeats `request_id`.
+    OpenChannel {
+        peer_index: u32,
+        request_id: u32,
+        funding_sat: u64,
+        push_msat: u64,
+    },
+    /// Acts on one channel.
+    Channel {
+        channel_id: ChannelId,
+        action: ChannelAction,
+    },
+    /// Acts on the connection of one peer, or of all if `peer_index` is `None`.
+    Connection {
+        peer_index: Option<u32>,
+        action: ConnectionAction,
+    },
+}
+
+/// What a peer does with its connection.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ConnectionAction {
+    /// Drops the connection and dials again at once.
+    Reconnect,
+    /// Drops the connection and stays offline until [`Self::Reconnect`].
+    GoOffline,
+    /// Reconnects once, at the next message of BOLT type `message_type`.
+    DropAtMessage { message_type: u16, point: DropPoint },
+}
+
+/// Where [`ConnectionAction::DropAtMessage`] cuts the connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum DropPoint {
+    /// The peer's message is lost.
+    BeforeSend,
+    /// The peer's message is the last that it writes.
+    AfterSend,
+    /// The node's message is lost.
+    BeforeReceive,
+    /// The peer handles the node's message, and its replies are lost.
+    AfterReceive,
+}
+
+/// What a peer does on one channel.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ChannelAction {
+    /// Offers an HTLC, or reports [`ChannelEvent::HtlcRefused`].
+    AddHtlc(Payment),
+    /// Settles a received HTLC that the peer holds.
+    ResolveHtlc {
+        payment_id: u64,
+        resolution: Resolution,
+    },
+    /// Sends `update_fee`. The peer must be the funder.
+    UpdateFee { feerate_per_kw: u32 },
+    /// Starts a mutual close. With `fee_sat` the peer also acts as closer.
+    Shutdown { fee_sat: Option<u64> },
+    /// Broadcasts one of the peer's commitments, and abandons the channel.
+    Broadcast(CommitmentChoice),
+    /// Claims the HTLC outputs of the confirmed commitment that are spendable now: received ones
+    /// with the preimage, and offered ones after their expiry. On a commitment of the peer,
+    /// revoked or not, this broadcasts second-level transactions.
+    ClaimHtlcs,
+    /// Arms one deviation from the protocol.
+    Misbehave(Misbehavior),
+    /// Reports [`ChannelEvent::Snapshot`].
+    Describe,
+}
+
+/// An HTLC that a peer offers to the node.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    /// Identifies the payment in events, and determines its preimage.
+    pub payment_id: u64,
+    /// Replaces the hash of that preimage, to pay an invoice of the node.
+    pub payment_hash: Option<[u8; 32]>,
+    pub amount_msat: u64,
+    pub cltv_expiry: u32,
+    /// `None` if the node is the recipient.
+    pub forward: Option<Forward>,
+}
+
+/// The outgoing HTLC that a [`Payment`] asks of the node.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Forward {
+    pub channel_id: ChannelId,
+    pub amount_msat: u64,
+    pub cltv_expiry: u32,
+    /// What the receiving peer does once the HTLC is irrevocably committed.
+    pub resolution: Resolution,
+}
+
+/// What a peer does with a received HTLC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Resolution {
+    Fulfill,
+    Fail,
+    /// Keeps it until [`ChannelAction::ResolveHtlc`].
+    Hold,
+}
+
+/// The payload of an HTLC whose recipient is a simulated peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Instruction {
+    pub payment_id: u64,
+    pub resolution: Resolution,
+}
+
+impl Instruction {
+    /// Encodes the instruction as the payload of a next hop.
+    pub fn to_payload(self) -> [u8; 32] {
+        let mut payload = [0; 32];
+        self.serialize(&mut &mut payload[..])
+            .expect("an instruction has 9 bytes");
+        payload
+    }
+
+    /// Decodes the payload of a next hop.
+    pub fn from_payload(payload: &[u8; 32]) -> Option<Self> {
+        Self::deserialize(&mut &payload[..]).ok()
+    }
+}
+
+/// Selects one of a peer's own commitments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CommitmentChoice {
+    /// The newest that the node has signed.
+    Latest,
+    /// The oldest that is not revoked. It differs from the latest under
+    /// [`Misbehavior::WithholdRevocation`].
+    OldestUnrevoked,
+    /// The most recently revoked.
+    NewestRevoked,
+    /// One drawn uniformly from all revoked commitments.
+    RandomRevoked,
+    /// The one that was the latest at [`Misbehavior::SaveCommitment`].
+    Saved,
+}
+
+/// A scripted deviation from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Misbehavior {
+    /// The next `revoke_and_ack` has a secret that does not match its point.
+    WrongSecret,
+    /// The next `commitment_signed` has an invalid partial signature.
+    WrongSignature,
+    /// The peer accepts the next commitment, then stops updating without revoking the previous.
+    WithholdRevocation,
+    /// Keeps the current commitment for [`CommitmentChoice::Saved`].
+    SaveCommitment,
+    /// The next `channel_reestablish` has the right numbers and a false secret.
+    FalseSecretClaim,
+    /// The next `channel_reestablish` is a true one from `state_count` states earlier.
+    OldClaim { state_count: u64 },
+    /// The next `channel_reestablish` claims `state_count` more states, with a false secret.
+    FutureClaim { state_count: u64 },
+}
+
+/// Something that a peer observed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Event {
+    pub time: Timestamp,
+    pub peer_index: u32,
+    pub kind: EventKind,
+}
+
+/// The subject of an [`Event`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum EventKind {
+    /// Both sides have sent `init`.
+    Connected,
+    Disconnected,
+    /// [`Command::OpenChannel`] failed before the channel was funded.
+    OpenFailed {
+        request_id: u32,
+        reason: String,
+    },
+    Channel {
+        channel_id: ChannelId,
+        event: ChannelEvent,
+    },
+}
+
+/// Something that happened on one channel. [`Side::Local`] is the peer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ChannelEvent {
+    /// The peer holds a signed first commitment. `request_id` is `None` if the node opened.
+    Funded {
+        request_id: Option<u32>,
+        #[borsh(
+            serialize_with = "borsh_adapter::serialize",
+            deserialize_with = "borsh_adapter::deserialize"
+        )]
+        funding_outpoint: OutPoint,
+    },
+    /// `channel_ready` or `channel_reestablish` has been exchanged. The node has acknowledged
+    /// `stored_secret_count` of the peer's secrets.
+    Usable {
+        stored_secret_count: u64,
+    },
+    /// The peer has sent or received the last message that commits the change irrevocably. For
+    /// the node it is irrevocable once it has stored the peer's secret number `revoked_number`.
+    HtlcCommitted {
+        payment_id: u64,
+        offerer: Side,
+        change: HtlcChange,
+        revoked_number: u64,
+    },
+    /// As [`Self::HtlcCommitted`], for an `update_fee`.
+    FeeCommitted {
+        revoked_number: u64,
+    },
+    /// The HTLC was not offered, or was dropped unsigned by a reconnection.
+    HtlcRefused {
+        payment_id: u64,
+        reason: String,
+    },
+    /// The node has sent `error`.
+    ErrorReceived {
+        reason: String,
+    },
+    /// The node has broken the protocol; the peer has sent `error`.
+    ViolationDetected {
+        reason: String,
+    },
+    /// The ledger has accepted a transaction of the peer.
+    TransactionAccepted {
+        #[borsh(
+            serialize_with = "borsh_adapter::serialize",
+            deserialize_with = "borsh_adapter::deserialize"
+        )]
+        txid: Txid,
+        kind: TransactionKind,
+    },
+    /// [`ChannelAction::ClaimHtlcs`] has finished, with `accepted_count` transactions accepted.
+    ClaimsFinished {
+        accepted_count: u32,
+    },
+    /// A [`ChannelAction`] cannot be carried out.
+    ActionFailed {
+        reason: String,
+    },
+    Snapshot(Box<ChannelSnapshot>),
+}
+
+/// How an HTLC changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HtlcChange {
+    Added,
+    Fulfilled,
+    Failed,
+}
+
+/// The purpose of a transaction that a peer broadcasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TransactionKind {
+    Commitment { number: u64, is_revoked: bool },
+    Closing,
+    HtlcClaim,
+}
+
+/// A peer's view of one channel. "Local" is the peer, "remote" the node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelSnapshot {
+    /// Ready, connected, reestablished, and neither closing nor failed.
+    pub is_usable: bool,
+    /// No update or revocation is outstanding.
+    pub is_idle: bool,
+    /// The peer's latest commitment. All earlier ones are revoked.
+    pub local_number: u64,
+    /// The node's oldest commitment whose secret the peer has not received.
+    pub remote_number: u64,
+    /// Balances and HTLCs of commitment `local_number`, before the fee and the anchors.
+    pub local_balance_msat: u64,
+    pub remote_balance_msat: u64,
+    pub htlcs: Vec<Htlc>,
+    pub feerate_per_kw: u32,
+    /// HTLC signatures of the node that the peer has verified so far.
+    pub verified_htlc_signature_count: u64,
+}

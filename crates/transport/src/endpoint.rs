@@ -12,7 +12,7 @@ use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::sync::CancellationToken;
 
-use crate::tls::TlsIdentity;
+use crate::tls::{TlsIdentity, parse_public_key};
 use crate::{ConnectError, Connection, Listener, PeerKey};
 
 /// Timeouts and bounds of an endpoint.
@@ -91,7 +91,23 @@ impl Endpoint {
         address: impl ToSocketAddrs,
         expected_key: PeerKey,
     ) -> Result<Connection, ConnectError> {
-        let connector = TlsConnector::from(self.identity.build_client_config(expected_key));
+        self.dial(address, move |key| *key == expected_key).await
+    }
+
+    /// Like [`Self::connect`], but the listener may hold any allowed key.
+    pub async fn connect_to_any_key(
+        &self,
+        address: impl ToSocketAddrs,
+    ) -> Result<Connection, ConnectError> {
+        self.dial(address, self.build_key_filter()).await
+    }
+
+    async fn dial(
+        &self,
+        address: impl ToSocketAddrs,
+        is_expected: impl Fn(&PeerKey) -> bool + Send + Sync + 'static,
+    ) -> Result<Connection, ConnectError> {
+        let connector = TlsConnector::from(self.identity.build_client_config(is_expected));
         let handshake = async {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
@@ -101,23 +117,34 @@ impl Endpoint {
         let stream = tokio::time::timeout(self.limits.handshake_timeout, handshake)
             .await
             .map_err(|_| ConnectError::Timeout)??;
-        self.start_connection(stream.into(), expected_key)
+        self.start_connection(stream.into())
     }
 
     /// Listens on `address` for dialers with an allowed key.
     pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
-        let allowed_keys = self.allowed_keys.clone();
-        let is_allowed = move |key: &PeerKey| allowed_keys.lock().contains_key(key);
-        let acceptor = TlsAcceptor::from(self.identity.build_server_config(is_allowed));
+        let acceptor =
+            TlsAcceptor::from(self.identity.build_server_config(self.build_key_filter()));
         Listener::bind(address, self.clone(), acceptor)
     }
 
-    /// Checks `peer_key` again, because it may have been removed during the handshake.
+    fn build_key_filter(&self) -> impl Fn(&PeerKey) -> bool + use<> {
+        let allowed_keys = self.allowed_keys.clone();
+        move |key| allowed_keys.lock().contains_key(key)
+    }
+
+    /// Checks the peer's key again, because it may have been removed during the handshake.
     pub(crate) fn start_connection(
         &self,
         stream: TlsStream<TcpStream>,
-        peer_key: PeerKey,
     ) -> Result<Connection, ConnectError> {
+        let peer_key = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(|chain| parse_public_key(chain.first()?))
+            .ok_or(ConnectError::Authentication(
+                rustls::Error::NoCertificatesPresented,
+            ))?;
         let token = self
             .allowed_keys
             .lock()

@@ -15,7 +15,6 @@ use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::tls::parse_public_key;
 use crate::{ConnectError, Connection, Endpoint, Limits};
 
 const AUTHENTICATED_QUEUE_LENGTH: usize = 16;
@@ -89,15 +88,9 @@ impl Listener {
 
     /// Moves `stream` from the handshake thread's reactor to the caller's.
     fn adopt_stream(&self, mut stream: TlsStream<TcpStream>) -> Result<Connection, ConnectError> {
-        let (socket, session) = stream.get_mut();
+        let (socket, _) = stream.get_mut();
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        let peer_key = session
-            .peer_certificates()
-            .and_then(|chain| parse_public_key(chain.first()?))
-            .ok_or(ConnectError::Authentication(
-                rustls::Error::NoCertificatesPresented,
-            ))?;
-        self.endpoint.start_connection(stream.into(), peer_key)
+        self.endpoint.start_connection(stream.into())
     }
 }
 

@@ -48,14 +48,17 @@ impl TlsIdentity {
         }
     }
 
-    /// Builds the configuration of a dialer that accepts only `expected_key`.
-    pub(crate) fn build_client_config(&self, expected_key: PeerKey) -> Arc<ClientConfig> {
+    /// Builds the configuration of a dialer that asks `is_allowed` about the listener's key.
+    pub(crate) fn build_client_config(
+        &self,
+        is_allowed: impl Fn(&PeerKey) -> bool + Send + Sync + 'static,
+    ) -> Arc<ClientConfig> {
         let resolver = AlwaysResolvesClientRawPublicKeys::new(self.certified_key.clone());
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect(STATIC_CONFIG)
             .dangerous()
-            .with_custom_certificate_verifier(self.build_verifier(move |key| *key == expected_key))
+            .with_custom_certificate_verifier(self.build_verifier(is_allowed))
             .with_client_cert_resolver(Arc::new(resolver));
         config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
         config.resumption = Resumption::disabled();
@@ -192,7 +195,7 @@ mod tests {
     async fn complete_handshake(client: &TlsIdentity, allowed_key: PeerKey) -> bool {
         let server = TlsIdentity::new(&[1; 32]);
         let (client_io, server_io) = tokio::io::duplex(1 << 16);
-        let connector = TlsConnector::from(client.build_client_config(server.public_key));
+        let connector = TlsConnector::from(client.build_client_config(|_| true));
         let acceptor = TlsAcceptor::from(server.build_server_config(move |k| *k == allowed_key));
         let name = ServerName::try_from("lnquorum").unwrap();
         let (_, accepted) = tokio::join!(

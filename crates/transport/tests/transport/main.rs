@@ -118,6 +118,19 @@ async fn unknown_keys_are_refused_on_both_sides() {
 }
 
 #[tokio::test]
+async fn dialing_any_key_still_needs_an_allowed_one() {
+    let fixture = Fixture::new(Limits::default());
+    let address = fixture.listener.local_address();
+    let connection = fixture.client.connect_to_any_key(address).await.unwrap();
+    assert_eq!(connection.peer_key, fixture.server.public_key());
+    fixture.client.set_allowed_keys([]);
+    assert!(matches!(
+        fixture.client.connect_to_any_key(address).await,
+        Err(ConnectError::Authentication(_))
+    ));
+}
+
+#[tokio::test]
 async fn removing_a_key_closes_only_its_connections() {
     let mut fixture = Fixture::new(Limits::default());
     let other = Endpoint::new(&[3; 32], [fixture.server.public_key()]);

@@ -7,6 +7,7 @@
 //! | the rules of a step | [`Transition`], [`Rule`] |
 //! | what devices sign | [`Subject`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
+//! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
 
 mod approval;
 mod close;
@@ -25,6 +26,7 @@ mod state;
 mod step;
 mod subject;
 mod transition;
+mod voter;
 
 pub use approval::*;
 pub use close::*;
@@ -41,3 +43,4 @@ pub use state::*;
 pub use step::*;
 pub use subject::*;
 pub use transition::*;
+pub use voter::*;

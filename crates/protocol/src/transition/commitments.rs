@@ -60,6 +60,17 @@ impl Draft<'_> {
         next_point: Point,
         proof: Option<&SignatureProof>,
     ) -> Result<(), Violation> {
+        // Voters store the secret when they vote, so certified steps must fix its point and its HTLCs.
+        let certified_count = self
+            .parent
+            .channel
+            .as_ref()
+            .map(|parent| parent.history.count);
+        Rule::CommitmentOrder.require(
+            certified_count == Some(number),
+            "the oldest unrevoked commitment of the parent",
+            number,
+        )?;
         let channel = get_channel(&mut self.state)?;
         Rule::CommitmentOrder.require_equal(
             "revoked peer commitment",

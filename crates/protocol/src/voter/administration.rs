@@ -1,0 +1,225 @@
+//! Approved acts, and the roles that they give to keys.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::PublicIdentity;
+
+use super::Voter;
+use super::records::RecordKey;
+use crate::history::HistoryRequest;
+use crate::{
+    Act, Approval, Cluster, CoordinatorSignature, Freeze, Missing, RecoveryPlan, Refusal, Request,
+    Response, Rule, Settings, Statement, Subject, check_expiry,
+};
+
+/// What a key may do. Each role includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// A voter's own key: reads the status and submits approvals.
+    Console,
+    /// Also reads records, relays, closes, sweeps and punishes.
+    Watchtower,
+    /// Also proposes steps and gets their outputs.
+    Node,
+}
+
+impl Role {
+    pub fn get_required(request: &Request) -> Self {
+        match request {
+            Request::GetStatus
+            | Request::GetAmendments { .. }
+            | Request::SubmitApproval(_)
+            | Request::GetRecord(_)
+            | Request::GetReport(_) => Self::Console,
+            Request::History(HistoryRequest::ListGaps { .. }) => Self::Console,
+            Request::Commit(_)
+            | Request::Adopt(_)
+            | Request::GetNonces { .. }
+            | Request::VoteClose(_)
+            | Request::SignClose(_)
+            | Request::GetReportRequest(_)
+            | Request::DeliverReport(_)
+            | Request::History(_) => Self::Watchtower,
+            Request::Sign { subject, .. } => match **subject {
+                Subject::RemoteCommitment { .. } | Subject::Closing(_) => Self::Node,
+            },
+            Request::Propose { .. }
+            | Request::GetTerms { .. }
+            | Request::GetClosingNonce { .. }
+            | Request::GetTermPoints { .. }
+            | Request::GetSlotPoints { .. }
+            | Request::CheckSecrets(_) => Self::Node,
+        }
+    }
+}
+
+/// The approved acts that a voter has recorded.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Administration {
+    /// Every version, because a step is judged under the one that it names.
+    settings: Vec<Arc<Settings>>,
+    /// The approvals of the versions from 1 on.
+    amendments: Vec<Arc<Approval>>,
+    pub(super) freeze: Option<Freeze>,
+    pub(super) recovery_plan: Option<Arc<RecoveryPlan>>,
+}
+
+impl Administration {
+    pub(super) fn new(settings: Settings) -> Self {
+        Self {
+            settings: vec![Arc::new(settings)],
+            amendments: Vec::new(),
+            freeze: None,
+            recovery_plan: None,
+        }
+    }
+
+    pub(super) fn get_current_settings(&self) -> Arc<Settings> {
+        self.settings[self.amendments.len()].clone()
+    }
+
+    pub(super) fn get_settings(&self, version: u32) -> Result<Arc<Settings>, Missing> {
+        self.settings
+            .get(version as usize)
+            .cloned()
+            .ok_or(Missing::Settings(self.settings.len() as u32))
+    }
+
+    pub(super) fn list_amendments(&self, after_version: u32) -> Vec<Arc<Approval>> {
+        self.amendments
+            .iter()
+            .skip(after_version as usize)
+            .cloned()
+            .collect()
+    }
+
+    pub(super) fn find_role(&self, cluster: &Cluster, key: &PublicIdentity) -> Option<Role> {
+        let settings = &self.settings[self.amendments.len()];
+        if settings.node_key == *key {
+            Some(Role::Node)
+        } else if settings.watchtower_keys.contains(key) || self.is_recovery_coordinator(key) {
+            Some(Role::Watchtower)
+        } else {
+            cluster.find_voter(key).map(|_| Role::Console)
+        }
+    }
+
+    fn is_recovery_coordinator(&self, key: &PublicIdentity) -> bool {
+        self.freeze
+            .as_ref()
+            .is_some_and(|freeze| freeze.coordinator_key == *key)
+    }
+}
+
+impl Voter {
+    /// Lists the keys that may connect. It changes with `SubmitApproval` and `DeliverReport`.
+    pub fn list_allowed_keys(&self) -> Vec<PublicIdentity> {
+        let administration = &self.records.lock().administration;
+        let settings = administration.get_current_settings();
+        let recovery_key = administration
+            .freeze
+            .iter()
+            .map(|freeze| &freeze.coordinator_key);
+        let coordinator_keys = [&settings.node_key]
+            .into_iter()
+            .chain(&settings.watchtower_keys)
+            .chain(recovery_key);
+        coordinator_keys
+            .chain(self.cluster.voters())
+            .copied()
+            .collect()
+    }
+
+    /// Checks that a key which is or was a coordinator's signed a request for `statement`. A
+    /// starting voter may have voted for it before the key was replaced.
+    pub(super) fn verify_coordinator_signature(
+        &self,
+        signature: &CoordinatorSignature,
+        statement: &impl Statement,
+    ) -> Result<(), Refusal> {
+        let key = &signature.key;
+        let is_coordinator = {
+            let administration = &self.records.lock().administration;
+            let has_key = |settings: &Arc<Settings>| {
+                settings.node_key == *key || settings.watchtower_keys.contains(key)
+            };
+            administration.settings.iter().any(has_key)
+                || administration.is_recovery_coordinator(key)
+        };
+        if !is_coordinator {
+            return Err(Refusal::Unauthorized);
+        }
+        signature.verify(&self.cluster, statement)
+    }
+
+    pub(super) fn apply_approval(
+        &self,
+        approval: &Arc<Approval>,
+        now_s: u64,
+    ) -> Result<Response, Refusal> {
+        let act = approval.verify(&self.cluster)?;
+        let rule = Rule::ConsoleApproval;
+        let mut records = self.records.lock();
+        let administration = &mut records.administration;
+        match act {
+            Act::Amend(settings) => {
+                let next_version = administration.settings.len() as u32;
+                if let Some(recorded) = administration.settings.get(settings.version as usize) {
+                    rule.require(
+                        **recorded == *settings,
+                        format_args!("settings version {next_version}"),
+                        settings.version,
+                    )?;
+                    return Ok(Response::Recorded);
+                }
+                if settings.version > next_version {
+                    return Err(Missing::Settings(next_version).into());
+                }
+                administration.settings.push(Arc::new(settings.clone()));
+                administration.amendments.push(approval.clone());
+            }
+            Act::Freeze(freeze) if administration.freeze.as_ref() != Some(freeze) => {
+                check_expiry(approval.proposal.expires_at_s, now_s)?;
+                rule.require_equal(
+                    "frozen device count",
+                    freeze.devices.len(),
+                    self.cluster.threshold().k().into(),
+                )?;
+                let approvers = approval.votes.iter().map(|vote| vote.voter).collect();
+                let is_named = self.cluster.is_device(self.index)
+                    && freeze.devices.contains(self.index)
+                    && freeze.devices.difference(approvers).is_empty();
+                rule.require(
+                    is_named,
+                    "a freeze that names this device, approved by all that it names",
+                    "another one",
+                )?;
+                administration.freeze = Some(freeze.clone());
+                administration.recovery_plan = None;
+            }
+            Act::Recover(plan) if administration.recovery_plan.as_deref() != Some(plan) => {
+                check_expiry(approval.proposal.expires_at_s, now_s)?;
+                let approvers = approval.votes.iter().map(|vote| vote.voter).collect();
+                let is_frozen = administration
+                    .freeze
+                    .as_ref()
+                    .is_some_and(|freeze| freeze.devices == plan.devices);
+                rule.require(
+                    is_frozen && plan.devices.difference(approvers).is_empty(),
+                    "a plan of exactly the frozen devices",
+                    "another one",
+                )?;
+                administration.recovery_plan = Some(Arc::new(plan.clone()));
+            }
+            Act::Freeze(_) | Act::Recover(_) => return Ok(Response::Recorded),
+            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) => {
+                return Err(Refusal::from_invalid(
+                    "this approval belongs in the step or the transaction that it allows",
+                ));
+            }
+        }
+        records.dirty_keys.insert(RecordKey::Administration);
+        Ok(Response::Recorded)
+    }
+}

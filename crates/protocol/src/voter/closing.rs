@@ -1,0 +1,86 @@
+//! A voter's part in a force close.
+
+use std::sync::Arc;
+
+use lnquorum_crypto::SignatureShare;
+
+use super::records::Records;
+use super::slot_record::Output;
+use super::{Context, Reply, Voter};
+use crate::{CloseCertificate, CloseRequest, Missing, Refusal, Response, Slot, StateSource};
+
+impl Voter {
+    /// Votes to close with the certified version of a commitment that this voter has not revoked.
+    pub(super) fn vote_on_close(&self, request: Arc<CloseRequest>) -> Result<Reply, Refusal> {
+        let id = request.commitment;
+        self.verify_coordinator_signature(&request.signature, &id)?;
+        let certified = self.get_certified(id.slot).ok_or(Missing::State(id.slot))?;
+        let held_id = certified
+            .state
+            .get_local_commitment(id.number)
+            .map(|commitment| commitment.compute_id());
+
+        let mut records = self.records.lock();
+        if records.restart.is_starting(&self.cluster) {
+            return Err(Missing::Reports.into());
+        }
+        records.check_signable(id.slot, id.number)?;
+        if held_id.ok_or(Missing::State(id.slot))? != id {
+            return Err(Refusal::from_invalid(
+                "the version is not the certified one",
+            ));
+        }
+        records
+            .modify_votes(id.slot)
+            .votes
+            .record_close_request(request);
+        Ok(Reply::from_vote(
+            self.cluster.hash_statement(&id),
+            Response::CloseVote,
+        ))
+    }
+
+    /// Signs our commitment under a close certificate, unless this device has revoked it.
+    pub(super) fn sign_close(
+        &self,
+        certificate: Arc<CloseCertificate>,
+        context: &Context,
+    ) -> Result<SignatureShare, Refusal> {
+        let keys = self.get_group_keys()?;
+        let (slot, number) = (
+            certificate.commitment.slot,
+            certificate.commitment.content.number,
+        );
+        let state = self.with_facts(context, |facts| {
+            certificate
+                .verify(facts)
+                .and_then(|()| facts.get_state(slot))
+        })?;
+        let (_, session) = certificate.commitment.build_session(&state)?;
+        let share = keys.sign_commitment_share(&session);
+
+        let mut records = self.lock_for_close()?;
+        records.check_signable(slot, number)?;
+        let votes = &mut records.modify_votes(slot).votes;
+        votes.bind_base_nonce(session.base_nonce_index(), session.compute_digest())?;
+        votes.lower_sign_watermark(number);
+        if votes.log_output(Output::Signed { number, share }) {
+            votes.close_certificates.push(certificate);
+        }
+        Ok(share)
+    }
+}
+
+impl Records {
+    /// A voter that has revoked `number` answers with its state, which holds a later commitment.
+    fn check_signable(&self, slot: Slot, number: u64) -> Result<(), Refusal> {
+        let record = self.slots.get(&slot).ok_or(Missing::State(slot))?;
+        if record.votes.is_signable(number) {
+            return Ok(());
+        }
+        Err(record
+            .certified
+            .clone()
+            .map_or(Missing::State(slot).into(), Refusal::Superseded))
+    }
+}

@@ -1,0 +1,329 @@
+//! The voter's state machine.
+//!
+//! A driver calls [`Voter::handle_request`] from any number of threads, with the requests of one
+//! slot in order. No response exists until its writes are durable: the driver collects [`Reply`]
+//! values, then calls [`Voter::take_writes`], syncs those writes, and only then calls
+//! [`Voter::release_replies`].
+
+mod administration;
+mod allowance;
+mod closing;
+mod nonces;
+mod points;
+mod records;
+mod reply;
+mod restart;
+mod signing;
+mod slot_record;
+mod voting;
+
+use std::sync::Arc;
+
+use lnquorum_crypto::{CryptoError, GroupKeys, IdentityKey, PublicIdentity, VoteLockKeys};
+use parking_lot::{Mutex, MutexGuard};
+use rand::CryptoRng;
+
+use self::administration::Role;
+use self::nonces::NoncePools;
+use self::points::TermPointCache;
+use self::records::Records;
+use self::restart::Restart;
+use crate::ledger::LedgerView;
+use crate::{
+    CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, Slot, SlotState,
+    StateSource, VoterIndex, VoterStatus,
+};
+
+pub use self::records::{RecordError, StoredRecord, Writes};
+pub use self::reply::Reply;
+pub use self::slot_record::{Output, VoteRecord};
+
+/// A voter's secrets.
+pub struct VoterKeys {
+    /// The key of its votes and its links.
+    pub identity: IdentityKey,
+    /// The group keys of a device; `None` for a witness.
+    pub group_keys: Option<GroupKeys>,
+}
+
+/// The keys do not belong to the cluster.
+#[derive(Debug, thiserror::Error)]
+pub enum VoterKeyError {
+    /// The identity is not a voter's.
+    #[error("the identity key is not in the manifest's roster")]
+    NotInRoster,
+    /// A device has no group keys or another's, or a witness has some.
+    #[error("the group keys are not those of voter {0} in the manifest")]
+    WrongGroupKeys(VoterIndex),
+    /// A pairwise key cannot be derived.
+    #[error(transparent)]
+    Crypto(#[from] CryptoError),
+}
+
+/// The inputs of a request besides its content.
+pub struct Context<'a> {
+    /// The authenticated key of the link.
+    pub sender: PublicIdentity,
+    /// The Unix time.
+    pub now_s: u64,
+    /// The voter's own view of the ledger.
+    pub ledger: &'a dyn LedgerView,
+    /// The source of nonces.
+    pub rng: &'a mut dyn CryptoRng,
+}
+
+/// A device or a witness.
+pub struct Voter {
+    cluster: Arc<Cluster>,
+    index: VoterIndex,
+    keys: VoterKeys,
+    lock_keys: VoteLockKeys,
+    /// Never held during a curve operation.
+    records: Mutex<Records>,
+    nonces: Mutex<NoncePools>,
+    term_points: Mutex<TermPointCache>,
+}
+
+impl Voter {
+    /// Creates a starting voter without records. Load the stored ones before the first request.
+    pub fn new(
+        keys: VoterKeys,
+        cluster: Arc<Cluster>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Self, VoterKeyError> {
+        let index = cluster
+            .find_voter(&keys.identity.public_identity())
+            .ok_or(VoterKeyError::NotInRoster)?;
+        let threshold = cluster.threshold();
+        let expected = cluster.is_device(index).then(|| {
+            let groups = threshold.iter_device_groups(index);
+            groups
+                .filter_map(|(group_index, _)| {
+                    cluster
+                        .manifest()
+                        .group_commitments
+                        .get(group_index)
+                        .copied()
+                })
+                .collect()
+        });
+        if keys
+            .group_keys
+            .as_ref()
+            .map(|group_keys| group_keys.compute_commitments().0)
+            != expected
+        {
+            return Err(VoterKeyError::WrongGroupKeys(index));
+        }
+        let lock_keys = VoteLockKeys::new(
+            &keys.identity,
+            cluster.id(),
+            cluster.voters(),
+            threshold.n(),
+            cluster.quorums().update as u8,
+        )?;
+        Ok(Self {
+            records: Mutex::new(Records::new(
+                cluster.manifest().settings.clone(),
+                Restart::new(rng),
+            )),
+            nonces: Mutex::new(NoncePools::new(rng)),
+            term_points: Mutex::default(),
+            cluster,
+            index,
+            keys,
+            lock_keys,
+        })
+    }
+
+    /// Returns the voter's index in the roster.
+    pub fn index(&self) -> VoterIndex {
+        self.index
+    }
+
+    /// Returns the cluster.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    /// Returns the voter's identity key.
+    pub fn identity(&self) -> &IdentityKey {
+        &self.keys.identity
+    }
+
+    /// Returns the latest settings.
+    pub fn get_settings(&self) -> Arc<Settings> {
+        self.records.lock().administration.get_current_settings()
+    }
+
+    /// Drops all nonces and waits for fresh reports, as after a start. Call it after a suspend or
+    /// a clock jump, when memory may be as old as a snapshot.
+    pub fn restart(&self, rng: &mut impl CryptoRng) {
+        self.records.lock().restart = Restart::new(rng);
+        *self.nonces.lock() = NoncePools::new(rng);
+    }
+
+    /// Serves one request.
+    pub fn handle_request(&self, request: Request, context: &mut Context) -> Reply {
+        self.dispatch_request(request, context)
+            .unwrap_or_else(|refusal| Response::Refused(refusal).into())
+    }
+
+    /// Checks that `sender` may make `request`. A driver calls it for requests that it serves itself.
+    pub fn authorize_request(
+        &self,
+        sender: &PublicIdentity,
+        request: &Request,
+    ) -> Result<(), Refusal> {
+        let role = self
+            .records
+            .lock()
+            .administration
+            .find_role(&self.cluster, sender);
+        if role < Some(Role::get_required(request)) {
+            return Err(Refusal::Unauthorized);
+        }
+        Ok(())
+    }
+
+    fn dispatch_request(&self, request: Request, context: &mut Context) -> Result<Reply, Refusal> {
+        self.authorize_request(&context.sender, &request)?;
+        let response = match request {
+            Request::Propose { step, outputs } => return self.vote_on_step(step, outputs, context),
+            Request::Commit(certificate) => self.commit_step(&certificate, context)?,
+            Request::Adopt(certified) => self.adopt_state(certified)?,
+            Request::GetTerms { slot, number } => {
+                Response::Terms(self.release_certified_terms(slot, number)?)
+            }
+            Request::Sign { subject, plan } => {
+                Response::Shares(self.sign_subject(&subject, &plan, context)?)
+            }
+            Request::GetNonces { count } => self.generate_nonces(count, context)?,
+            Request::GetClosingNonce { slot, signers } => {
+                self.generate_closing_nonce(slot, signers, context)?
+            }
+            Request::GetTermPoints {
+                slot,
+                first_number,
+                count,
+            } => return self.state_term_points(slot, first_number, count),
+            Request::GetSlotPoints { first_slot, count } => {
+                return self.state_slot_points(first_slot, count);
+            }
+            Request::CheckSecrets(claims) => Response::Verdicts(self.check_secrets(&claims)?),
+            Request::VoteClose(request) => return self.vote_on_close(request),
+            Request::SignClose(certificate) => {
+                Response::CloseShare(self.sign_close(certificate, context)?)
+            }
+            Request::GetRecord(slot) => Response::Record(Box::new(self.read_record(slot))),
+            Request::GetReport(request) => return Ok(self.build_report(request)),
+            Request::GetReportRequest(reporter) => {
+                Response::ReportRequest(self.build_report_request(reporter))
+            }
+            Request::DeliverReport(report) => self.adopt_report(&report, context)?,
+            Request::SubmitApproval(approval) => self.apply_approval(&approval, context.now_s)?,
+            Request::GetAmendments { after_version } => Response::Amendments(
+                self.records
+                    .lock()
+                    .administration
+                    .list_amendments(after_version),
+            ),
+            Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
+            Request::History(_) => {
+                return Err(Refusal::from_invalid(
+                    "history requests are served from disk",
+                ));
+            }
+        };
+        Ok(response.into())
+    }
+
+    /// Returns a summary of the voter.
+    pub fn get_status(&self, ledger: &dyn LedgerView) -> VoterStatus {
+        let ledger_height = ledger.get_height();
+        let records = self.records.lock();
+        let administration = &records.administration;
+        VoterStatus {
+            challenge: records.restart.challenge,
+            reporters: records
+                .restart
+                .is_starting(&self.cluster)
+                .then(|| records.restart.list_reporters()),
+            settings_version: administration.get_current_settings().version,
+            freeze: administration.freeze.clone(),
+            has_recovery_plan: administration.recovery_plan.is_some(),
+            slot_count: records.slots.len() as u64,
+            step_count: records.step_count,
+            ledger_height,
+        }
+    }
+
+    /// Lists the latest certified state of every slot.
+    pub fn list_certified(&self) -> Vec<Arc<CertifiedState>> {
+        self.records
+            .lock()
+            .slots
+            .values()
+            .filter_map(|record| record.certified.clone())
+            .collect()
+    }
+
+    fn get_group_keys(&self) -> Result<&GroupKeys, Refusal> {
+        self.keys
+            .group_keys
+            .as_ref()
+            .ok_or_else(|| Refusal::from_invalid("a witness holds no key share"))
+    }
+
+    /// Locks the records for an update: the voter has caught up and is not frozen.
+    fn lock_for_update(&self) -> Result<MutexGuard<'_, Records>, Refusal> {
+        let records = self.lock_for_close()?;
+        if records.administration.freeze.is_some() {
+            return Err(Refusal::Frozen);
+        }
+        Ok(records)
+    }
+
+    /// Locks the records for a close or a sweep: the voter has caught up, or is in recovery.
+    fn lock_for_close(&self) -> Result<MutexGuard<'_, Records>, Refusal> {
+        let records = self.records.lock();
+        if records.restart.is_starting(&self.cluster) && records.administration.freeze.is_none() {
+            return Err(Missing::Reports.into());
+        }
+        Ok(records)
+    }
+
+    /// Calls `check` with the current settings.
+    fn with_facts<T>(&self, context: &Context, check: impl FnOnce(&Facts) -> T) -> T {
+        let (settings, plan) = {
+            let administration = &self.records.lock().administration;
+            (
+                administration.get_current_settings(),
+                administration.recovery_plan.clone(),
+            )
+        };
+        check(&Facts {
+            cluster: &self.cluster,
+            settings: &settings,
+            recovery_plan: plan.as_deref(),
+            states: self,
+            ledger: context.ledger,
+            now_s: context.now_s,
+        })
+    }
+}
+
+impl StateSource for Voter {
+    fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
+        self.records.lock().slots.get(&slot)?.certified.clone()
+    }
+
+    fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>> {
+        let report = self.read_record(slot);
+        let transitions = report.pending.iter().filter_map(|signed| {
+            self.compute_transition(&signed.step, report.certified.as_deref())
+                .ok()
+        });
+        transitions.map(|transition| transition.state).collect()
+    }
+}

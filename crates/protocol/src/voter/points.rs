@@ -1,0 +1,101 @@
+//! A device's statements on public points, and its check of claimed secrets.
+
+use std::collections::BTreeMap;
+
+use lnquorum_crypto::{GroupKeys, TermPoints};
+
+use super::{Reply, Voter};
+use crate::{
+    MAX_CLAIM_COUNT, MAX_SLOT_POINT_COUNT, MAX_TERM_POINT_COUNT, Refusal, Response, Rule,
+    SecretClaim, Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
+};
+
+/// The most term points that are cached for later votes. A miss costs only their computation.
+const TERM_POINT_CACHE_CAPACITY: usize = 262_144;
+
+pub(super) type TermPointCache = BTreeMap<(Slot, u64), TermPoints>;
+
+impl Voter {
+    pub(super) fn state_term_points(
+        &self,
+        slot: Slot,
+        first_number: u64,
+        count: u8,
+    ) -> Result<Reply, Refusal> {
+        let keys = self.get_group_keys()?;
+        Rule::CommitmentPoint.require_at_most("count", count, MAX_TERM_POINT_COUNT)?;
+        let statements = (first_number..first_number.saturating_add(count.into())).map(|number| {
+            let cached = self.term_points.lock().get(&(slot, number)).cloned();
+            let points = cached.unwrap_or_else(|| keys.compute_term_points(slot, number));
+            let mut cache = self.term_points.lock();
+            if cache.len() >= TERM_POINT_CACHE_CAPACITY {
+                cache.pop_first();
+            }
+            cache.insert((slot, number), points.clone());
+            TermStatement {
+                slot,
+                number,
+                points,
+            }
+        });
+        Ok(self.attest_statements(statements.collect(), Response::TermPoints))
+    }
+
+    /// Returns this device's term points, and evicts them and the slot's earlier ones from the cache.
+    pub(super) fn take_term_points(&self, keys: &GroupKeys, slot: Slot, number: u64) -> TermPoints {
+        let latest = self
+            .term_points
+            .lock()
+            .extract_if((slot, 0)..=(slot, number), |_, _| true)
+            .last();
+        match latest {
+            Some((key, points)) if key == (slot, number) => points,
+            _ => keys.compute_term_points(slot, number),
+        }
+    }
+
+    pub(super) fn state_slot_points(&self, first_slot: Slot, count: u32) -> Result<Reply, Refusal> {
+        let keys = self.get_group_keys()?;
+        Rule::KeySlot.require_at_most("count", count, MAX_SLOT_POINT_COUNT)?;
+        let slots = first_slot..first_slot.saturating_add(count);
+        let statements = slots.map(|slot| SlotStatement {
+            slot,
+            points: keys.compute_slot_share_points(slot),
+        });
+        Ok(self.attest_statements(statements.collect(), Response::SlotPoints))
+    }
+
+    /// Checks each claim against a certified point, never by producing the secret.
+    pub(super) fn check_secrets(&self, claims: &[SecretClaim]) -> Result<Vec<Verdict>, Refusal> {
+        drop(self.lock_for_update()?);
+        if claims.len() > MAX_CLAIM_COUNT {
+            return Err(Refusal::Invalid(format!(
+                "claim count {} exceeds {MAX_CLAIM_COUNT}",
+                claims.len()
+            )));
+        }
+        let check_claim = |claim: &SecretClaim| {
+            self.get_certified(claim.slot)
+                .map_or(Verdict::Future, |certified| {
+                    judge_claim(&certified.state, claim)
+                })
+        };
+        Ok(claims.iter().map(check_claim).collect())
+    }
+}
+
+fn judge_claim(state: &SlotState, claim: &SecretClaim) -> Verdict {
+    let earlier_point = state
+        .earlier_point
+        .filter(|_| state.revoked_count.checked_sub(2) == Some(claim.number));
+    match state
+        .get_point(claim.number)
+        .map(|point| point.point)
+        .or(earlier_point)
+    {
+        Some(point) if point.matches_secret(&claim.secret.0) => Verdict::Valid,
+        Some(_) => Verdict::Invalid,
+        None if claim.number < state.revoked_count => Verdict::Old,
+        None => Verdict::Future,
+    }
+}

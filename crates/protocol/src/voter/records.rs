@@ -1,0 +1,212 @@
+//! A voter's durable records in memory, and their stored format.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::{io, mem};
+
+use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Voter;
+use super::administration::Administration;
+use super::allowance::Allowance;
+use super::restart::Restart;
+use super::slot_record::{SlotRecord, VoteRecord};
+use crate::history::{HistoryEntry, HistoryHead};
+use crate::{CertifiedState, Settings, Slot};
+
+/// The first byte of every stored value.
+const RECORD_FORMAT_VERSION: u8 = 1;
+
+/// What must be durable before the replies that were collected earlier are released.
+#[derive(Debug, Default)]
+pub struct Writes {
+    /// Keys and values to store atomically, each replacing the key's earlier value.
+    pub records: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Peer secrets to append, each with the head before it.
+    pub history: Vec<(Slot, HistoryHead, HistoryEntry)>,
+    /// Funding outputs that the ledger view must watch from now on, including the loaded ones.
+    pub funding_outpoints: Vec<OutPoint>,
+}
+
+/// A stored record cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// A later release wrote it.
+    #[error(
+        "record format version {0} is not supported; this release reads version {RECORD_FORMAT_VERSION}"
+    )]
+    UnsupportedVersion(u8),
+    /// It is corrupt.
+    #[error("corrupt record: {0}")]
+    Corrupt(#[from] io::Error),
+}
+
+/// One stored value.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum StoredRecord {
+    /// A slot's latest certified state.
+    Certified(Arc<CertifiedState>),
+    /// A slot's lock, watermarks and outputs.
+    Votes(Slot, VoteRecord),
+    /// The approved acts.
+    Administration(Administration),
+    /// The payments under the daily limit.
+    Allowance(Allowance),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
+pub(super) enum RecordKey {
+    Certified(Slot),
+    Votes(Slot),
+    Administration,
+    Allowance,
+}
+
+impl StoredRecord {
+    /// Parses a stored value.
+    pub fn decode(mut value: &[u8]) -> Result<Self, RecordError> {
+        match u8::deserialize(&mut value)? {
+            RECORD_FORMAT_VERSION => Ok(borsh::from_slice(value)?),
+            version => Err(RecordError::UnsupportedVersion(version)),
+        }
+    }
+
+    /// Returns the key and the value to store.
+    pub fn encode(&self) -> (Vec<u8>, Vec<u8>) {
+        let key = match self {
+            Self::Certified(certified) => RecordKey::Certified(certified.state.slot),
+            Self::Votes(slot, _) => RecordKey::Votes(*slot),
+            Self::Administration(_) => RecordKey::Administration,
+            Self::Allowance(_) => RecordKey::Allowance,
+        };
+        (
+            encode_value(&key),
+            encode_value(&(RECORD_FORMAT_VERSION, self)),
+        )
+    }
+}
+
+/// Returns the Borsh encoding of `value`.
+pub(super) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("Borsh fails only on a collection of 2^32 items")
+}
+
+pub(super) struct Records {
+    pub slots: BTreeMap<Slot, SlotRecord>,
+    pub administration: Administration,
+    pub allowance: Allowance,
+    pub restart: Restart,
+    /// The number of certified steps over all slots.
+    pub step_count: u64,
+    pub dirty_keys: BTreeSet<RecordKey>,
+    pub new_history: Vec<(Slot, HistoryHead, HistoryEntry)>,
+    new_funding_outpoints: Vec<OutPoint>,
+}
+
+impl Records {
+    pub fn new(settings: Settings, restart: Restart) -> Self {
+        Self {
+            slots: BTreeMap::new(),
+            administration: Administration::new(settings),
+            allowance: Allowance::default(),
+            restart,
+            step_count: 0,
+            dirty_keys: BTreeSet::new(),
+            new_history: Vec::new(),
+            new_funding_outpoints: Vec::new(),
+        }
+    }
+
+    pub fn count_steps(&self, slot: Slot) -> u64 {
+        self.slots.get(&slot).map_or(0, SlotRecord::count_steps)
+    }
+
+    /// Returns the record of `slot` for a change to its votes.
+    pub fn modify_votes(&mut self, slot: Slot) -> &mut SlotRecord {
+        self.dirty_keys.insert(RecordKey::Votes(slot));
+        self.slots.entry(slot).or_default()
+    }
+
+    /// Takes over a verified state if it is later than the slot's, and tells whether it was.
+    pub fn install_state(&mut self, certified: Arc<CertifiedState>) -> bool {
+        let slot = certified.state.slot;
+        let record = self.slots.entry(slot).or_default();
+        let step_count = record.count_steps();
+        if certified.state.sequence < step_count {
+            return false;
+        }
+        if record
+            .certified
+            .as_ref()
+            .is_none_or(|old| old.state.channel.is_none())
+        {
+            self.new_funding_outpoints.extend(
+                certified
+                    .state
+                    .channel
+                    .as_ref()
+                    .map(|channel| channel.parameters().funding_outpoint),
+            );
+        }
+        record.certified = Some(certified);
+        record.reconcile_votes();
+        self.step_count += record.count_steps() - step_count;
+        self.dirty_keys.insert(RecordKey::Certified(slot));
+        true
+    }
+
+    fn read_record(&self, key: RecordKey) -> Option<StoredRecord> {
+        Some(match key {
+            RecordKey::Certified(slot) => {
+                StoredRecord::Certified(self.slots.get(&slot)?.certified.clone()?)
+            }
+            RecordKey::Votes(slot) => {
+                StoredRecord::Votes(slot, self.slots.get(&slot)?.votes.clone())
+            }
+            RecordKey::Administration => StoredRecord::Administration(self.administration.clone()),
+            RecordKey::Allowance => StoredRecord::Allowance(self.allowance.clone()),
+        })
+    }
+}
+
+impl Voter {
+    /// Loads one value of [`Writes::records`] from an earlier run. The order does not matter.
+    pub fn load_record(&self, value: &[u8]) -> Result<(), RecordError> {
+        let stored = StoredRecord::decode(value)?;
+        let mut records = self.records.lock();
+        match stored {
+            StoredRecord::Certified(certified) => {
+                let key = RecordKey::Certified(certified.state.slot);
+                records.install_state(certified);
+                records.dirty_keys.remove(&key);
+            }
+            StoredRecord::Votes(slot, votes) => {
+                let record = records.slots.entry(slot).or_default();
+                record.votes = votes;
+                record.reconcile_votes();
+            }
+            StoredRecord::Administration(administration) => records.administration = administration,
+            StoredRecord::Allowance(allowance) => records.allowance = allowance,
+        }
+        Ok(())
+    }
+
+    /// Takes the changes since the last call. Several changes to one record make one write.
+    pub fn take_writes(&self) -> Writes {
+        let mut records = self.records.lock();
+        let dirty_keys = mem::take(&mut records.dirty_keys);
+        let changed: Vec<_> = dirty_keys
+            .into_iter()
+            .filter_map(|key| records.read_record(key))
+            .collect();
+        let history = mem::take(&mut records.new_history);
+        let funding_outpoints = mem::take(&mut records.new_funding_outpoints);
+        drop(records);
+        Writes {
+            records: changed.iter().map(StoredRecord::encode).collect(),
+            history,
+            funding_outpoints,
+        }
+    }
+}

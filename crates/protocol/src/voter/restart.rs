@@ -1,0 +1,270 @@
+//! Reports, and the catch-up of a voter that cannot know whether its disk is old.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::CryptoRng;
+use rayon::prelude::*;
+
+use super::slot_record::SlotRecord;
+use super::{Context, Reply, Voter};
+use crate::{
+    Attested, Cluster, REPORT_SLOT_COUNT, Refusal, Report, ReportRequest, Response, SignedStep,
+    Slot, SlotReport, StateSource, VoterIndex,
+};
+
+/// A report ends with the slot that takes it past this size.
+const REPORT_SIZE_BYTES: usize = 2 << 20;
+
+/// Reported slots that are worth a task of their own.
+const SLOTS_PER_TASK: usize = 64;
+
+/// The progress of the catch-up since the voter's start.
+pub(super) struct Restart {
+    pub challenge: [u8; 32],
+    /// For each reporter, the start of its next page, or `None` after its last.
+    next_slots: BTreeMap<VoterIndex, Option<Slot>>,
+}
+
+impl Restart {
+    pub fn new(rng: &mut impl CryptoRng) -> Self {
+        let mut challenge = [0; 32];
+        rng.fill_bytes(&mut challenge);
+        Self {
+            challenge,
+            next_slots: BTreeMap::new(),
+        }
+    }
+
+    /// With this voter, the reporters must form a close quorum.
+    pub fn is_starting(&self, cluster: &Cluster) -> bool {
+        self.next_slots
+            .values()
+            .filter(|next_slot| next_slot.is_none())
+            .count()
+            + 1
+            < cluster.quorums().close
+    }
+
+    pub fn list_reporters(&self) -> Vec<VoterIndex> {
+        self.next_slots
+            .iter()
+            .filter(|(_, next_slot)| next_slot.is_none())
+            .map(|(reporter, _)| *reporter)
+            .collect()
+    }
+
+    fn get_next_slot(&self, reporter: VoterIndex) -> Option<Slot> {
+        self.next_slots.get(&reporter).copied().unwrap_or(Some(0))
+    }
+}
+
+impl SlotRecord {
+    fn build_report(&self, slot: Slot, known_step_count: u64) -> SlotReport {
+        SlotReport {
+            slot,
+            certified: self
+                .certified
+                .clone()
+                .filter(|_| self.count_steps() > known_step_count),
+            pending: self.votes.pending.clone(),
+            close_request: self.votes.close_request.clone(),
+            close_certificates: Vec::new(),
+        }
+    }
+}
+
+impl Voter {
+    pub(super) fn read_record(&self, slot: Slot) -> SlotReport {
+        let (records, unknown) = (self.records.lock(), SlotRecord::default());
+        let record = records.slots.get(&slot).unwrap_or(&unknown);
+        SlotReport {
+            close_certificates: record.votes.close_certificates.clone(),
+            ..record.build_report(slot, 0)
+        }
+    }
+
+    pub(super) fn build_report(&self, mut request: ReportRequest) -> Reply {
+        request.step_counts.truncate(REPORT_SLOT_COUNT as usize);
+        let records = self.records.lock();
+        let amendments = records
+            .administration
+            .list_amendments(request.settings_version);
+        let (mut slots, mut next_slot) = (Vec::new(), None);
+        for (&slot, record) in records.slots.range(request.first_slot..) {
+            let index = slot - request.first_slot;
+            if index >= REPORT_SLOT_COUNT {
+                next_slot = Some(slot);
+                break;
+            }
+            let report = record.build_report(
+                slot,
+                request
+                    .step_counts
+                    .get(index as usize)
+                    .copied()
+                    .unwrap_or(0),
+            );
+            if report.certified.is_some()
+                || !report.pending.is_empty()
+                || report.close_request.is_some()
+            {
+                slots.push(report);
+            }
+        }
+        drop(records);
+
+        let mut size_bytes = 0;
+        let is_past_size = |report: &SlotReport| {
+            let is_full = size_bytes > REPORT_SIZE_BYTES;
+            size_bytes += borsh::object_length(report).unwrap_or(REPORT_SIZE_BYTES);
+            is_full
+        };
+        if let Some(index) = slots.iter().position(is_past_size) {
+            next_slot = Some(slots[index].slot);
+            slots.truncate(index);
+        }
+        let report = Report {
+            request,
+            amendments,
+            slots,
+            next_slot,
+        };
+        Reply::from_vote(self.cluster.hash_statement(&report), |vote| {
+            Response::Report(Arc::new(Attested {
+                statement: report,
+                vote,
+            }))
+        })
+    }
+
+    pub(super) fn build_report_request(&self, reporter: VoterIndex) -> Option<ReportRequest> {
+        let records = self.records.lock();
+        let restart = &records.restart;
+        let first_slot = restart
+            .get_next_slot(reporter)
+            .filter(|_| restart.is_starting(&self.cluster) && reporter != self.index)?;
+        let mut step_counts = Vec::new();
+        for (slot, record) in records
+            .slots
+            .range(first_slot..first_slot.saturating_add(REPORT_SLOT_COUNT))
+        {
+            step_counts.resize((slot - first_slot) as usize, 0);
+            step_counts.push(record.count_steps());
+        }
+        let settings_version = records.administration.get_current_settings().version;
+        Some(ReportRequest {
+            challenge: restart.challenge,
+            settings_version,
+            first_slot,
+            step_counts,
+        })
+    }
+
+    pub(super) fn adopt_report(
+        &self,
+        attested: &Attested<Report>,
+        context: &Context,
+    ) -> Result<Response, Refusal> {
+        let (report, reporter) = (&attested.statement, attested.vote.voter);
+        if !self.is_report_due(&report.request, reporter)? {
+            return Ok(Response::Recorded);
+        }
+        self.cluster.verify_attested(attested)?;
+        for amendment in &report.amendments {
+            if matches!(amendment.proposal.act, crate::Act::Amend(_)) {
+                self.apply_approval(amendment, context.now_s)?;
+            }
+        }
+        report
+            .slots
+            .par_iter()
+            .with_min_len(SLOTS_PER_TASK)
+            .try_for_each(|slot_report| self.adopt_slot_report(slot_report))?;
+
+        let restart = &mut self.records.lock().restart;
+        if restart.challenge == report.request.challenge
+            && restart.get_next_slot(reporter) == Some(report.request.first_slot)
+        {
+            restart.next_slots.insert(reporter, report.next_slot);
+        }
+        Ok(Response::Recorded)
+    }
+
+    /// Tells whether `request` is for the reporter's next page. The coordinator could have changed
+    /// it, so it must not claim a state that this voter lacks.
+    fn is_report_due(
+        &self,
+        request: &ReportRequest,
+        reporter: VoterIndex,
+    ) -> Result<bool, Refusal> {
+        let records = self.records.lock();
+        let is_truthful = request.challenge == records.restart.challenge
+            && reporter != self.index
+            && request.settings_version <= records.administration.get_current_settings().version
+            && (request.first_slot..=Slot::MAX)
+                .zip(&request.step_counts)
+                .all(|(slot, &count)| count <= records.count_steps(slot));
+        if !is_truthful {
+            return Err(Refusal::from_invalid(
+                "the report does not answer this voter's request",
+            ));
+        }
+        Ok(records.restart.is_starting(&self.cluster)
+            && records.restart.get_next_slot(reporter) == Some(request.first_slot))
+    }
+
+    /// Assumes that this voter cast every vote that the reporter did.
+    fn adopt_slot_report(&self, report: &SlotReport) -> Result<(), Refusal> {
+        if let Some(certified) = &report.certified {
+            self.adopt_state(certified.clone())?;
+        }
+        for signed in report.pending.iter().take(2) {
+            // An honest witness may be locked on a step that devices refuse, so that is no lie.
+            let _ = self.adopt_pending_step(signed);
+        }
+        if let Some(request) = &report.close_request
+            && self
+                .verify_coordinator_signature(&request.signature, &request.commitment)
+                .is_ok()
+        {
+            self.records
+                .lock()
+                .modify_votes(request.commitment.slot)
+                .votes
+                .record_close_request(request.clone());
+        }
+        Ok(())
+    }
+
+    /// Locks on a valid step. The checks that span slots can only say "not yet", so they are left
+    /// for the vote.
+    fn adopt_pending_step(&self, signed: &Arc<SignedStep>) -> Result<(), Refusal> {
+        let header = &signed.step.header;
+        let is_locked = |record: &SlotRecord| {
+            record
+                .votes
+                .pending
+                .iter()
+                .any(|locked| locked.step.header == *header)
+        };
+        if self
+            .records
+            .lock()
+            .slots
+            .get(&header.slot)
+            .is_some_and(|record| is_locked(record) || record.count_steps() > header.sequence)
+        {
+            return Ok(());
+        }
+        self.verify_coordinator_signature(&signed.signature, header)?;
+        let transition =
+            self.compute_transition(&signed.step, self.get_certified(header.slot).as_deref())?;
+        self.check_cryptography(&transition)?;
+        let mut records = self.records.lock();
+        if records.count_steps(header.slot) == header.sequence {
+            records.lock_on_step(signed.clone(), &transition);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! A device's shares for transactions that it has built and checked itself.
+
+use lnquorum_channel::Side;
+use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
+use rayon::prelude::*;
+
+use super::{Context, Voter};
+use crate::{Missing, Refusal, SigningPlan, SlotState, StateSource, Subject, run_sign_checks};
+
+/// Jobs that are worth a task of their own.
+const JOBS_PER_TASK: usize = 32;
+
+impl Voter {
+    pub(super) fn sign_subject(
+        &self,
+        subject: &Subject,
+        plan: &SigningPlan,
+        context: &Context,
+    ) -> Result<Vec<SignatureShare>, Refusal> {
+        drop(self.lock_for_close()?);
+        match subject {
+            &Subject::RemoteCommitment {
+                slot,
+                sequence,
+                number,
+                peer_nonce,
+            } => {
+                let certified = self
+                    .get_certified(slot)
+                    .filter(|certified| certified.state.sequence >= sequence)
+                    .ok_or(Missing::State(slot))?;
+                self.sign_remote_commitment(&certified.state, number, peer_nonce, plan, context)
+            }
+            Subject::Closing(closing) => {
+                let (_, job) = self.with_facts(context, |facts| closing.build_job(facts))?;
+                let nonces = match closing.proposal.closer {
+                    Side::Local => self.nonces.lock().take_nonces(&plan.nonce_ids, context)?,
+                    Side::Remote => vec![
+                        self.nonces
+                            .lock()
+                            .take_closing_nonce(closing.slot, plan.signers)?,
+                    ],
+                };
+                self.sign_jobs(&[job], plan, nonces)
+            }
+        }
+    }
+
+    /// `state` is certified, or the shares leave the device locked to the votes on it.
+    pub(super) fn sign_remote_commitment(
+        &self,
+        state: &SlotState,
+        number: u64,
+        peer_nonce: PublicNonce,
+        plan: &SigningPlan,
+        context: &Context,
+    ) -> Result<Vec<SignatureShare>, Refusal> {
+        drop(self.lock_for_update()?);
+        self.with_facts(context, |facts| {
+            run_sign_checks(state, facts, |live| {
+                self.charge_allowance(state.slot, live, facts)
+            })
+        })?;
+        let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
+        self.sign_jobs(
+            &state.build_remote_commitment_jobs(number, peer_nonce)?,
+            plan,
+            nonces,
+        )
+    }
+
+    fn sign_jobs(
+        &self,
+        jobs: &[SigningJob],
+        plan: &SigningPlan,
+        nonces: Vec<SecretNonce>,
+    ) -> Result<Vec<SignatureShare>, Refusal> {
+        let keys = self.get_group_keys()?;
+        if nonces.len() != jobs.len() || plan.aggregate_nonces.len() != jobs.len() {
+            return Err(Refusal::Invalid(format!(
+                "the plan does not have one nonce for each of {} jobs",
+                jobs.len()
+            )));
+        }
+        let inputs = jobs
+            .iter()
+            .zip(plan.aggregate_nonces.iter())
+            .zip(nonces)
+            .map(|((job, sum), nonce)| (job, sum, nonce));
+        if jobs.len() <= JOBS_PER_TASK {
+            return Ok(keys.sign_shares(plan.signers, inputs)?);
+        }
+        let chunks = inputs
+            .collect::<Vec<_>>()
+            .into_par_iter()
+            .chunks(JOBS_PER_TASK);
+        let shares: Vec<_> = chunks
+            .map(|chunk| keys.sign_shares(plan.signers, chunk))
+            .collect::<Result<_, _>>()?;
+        Ok(shares.concat())
+    }
+}

@@ -1,0 +1,160 @@
+//! What a voter has promised and output on one slot. The watermark rules are here.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Digest, SignatureShare, Terms};
+
+use crate::{CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, Transition};
+
+/// Releases that the output log keeps. An earlier one precedes them, and is of a lower number.
+const LOGGED_RELEASE_COUNT: usize = 2;
+
+#[derive(Default)]
+pub(super) struct SlotRecord {
+    pub certified: Option<Arc<CertifiedState>>,
+    pub votes: VoteRecord,
+    /// The result of the pending step, if this process has validated it.
+    pub validated: Option<Arc<Transition>>,
+}
+
+/// The part of a slot's record that only this voter can vouch for.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct VoteRecord {
+    /// The step that the voter is locked on. With two, it votes for neither.
+    pub pending: Vec<Arc<SignedStep>>,
+    /// The revoke watermark plus one: no commitment below this number is ever signed.
+    pub revoked_count: u64,
+    /// The sign watermark: no commitment from this number on is ever revoked.
+    pub sign_watermark: Option<u64>,
+    /// The close request with the lowest number.
+    pub close_request: Option<Arc<CloseRequest>>,
+    /// The one session that each base nonce pair may sign.
+    pub base_sessions: [Option<Digest>; 2],
+    /// The certificates under which the device signed, at most one for each base nonce pair.
+    pub close_certificates: Vec<Arc<CloseCertificate>>,
+    /// Every share of our commitments' signatures and the latest terms, in the order of output.
+    pub outputs: Vec<Output>,
+}
+
+/// Something that left a device, for the audit.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Output {
+    /// Terms of a secret.
+    Released {
+        /// The commitment number.
+        number: u64,
+        /// The terms.
+        terms: Terms,
+    },
+    /// A share of the signature on our commitment.
+    Signed {
+        /// The commitment number.
+        number: u64,
+        /// The share.
+        share: SignatureShare,
+    },
+}
+
+impl SlotRecord {
+    /// Returns the number of certified steps, which is the sequence number of the next one.
+    pub fn count_steps(&self) -> u64 {
+        self.certified
+            .as_ref()
+            .map_or(0, |certified| certified.state.sequence + 1)
+    }
+
+    /// Drops the steps that the certified state makes obsolete, and takes over its revocations.
+    pub fn reconcile_votes(&mut self) {
+        let step_count = self.count_steps();
+        self.votes
+            .pending
+            .retain(|signed| signed.step.header.sequence >= step_count);
+        if self.votes.pending.is_empty() {
+            self.votes.pending = Vec::new();
+            self.validated = None;
+        }
+        if let Some(certified) = &self.certified {
+            self.votes
+                .raise_revoke_watermark(certified.state.revoked_count);
+        }
+    }
+}
+
+impl VoteRecord {
+    /// A voter votes for at most one step a sequence number.
+    pub(super) fn check_lock(&self, signed: &SignedStep) -> Result<(), Refusal> {
+        if self
+            .pending
+            .iter()
+            .any(|locked| locked.step.header != signed.step.header)
+        {
+            return Err(Refusal::Conflict);
+        }
+        Ok(())
+    }
+
+    /// Neither a vote to revoke `number` nor a term of it, once it or an earlier one may be signed.
+    pub(super) fn check_revocable(&self, number: u64) -> Result<(), Refusal> {
+        match self.sign_watermark {
+            Some(sign_watermark) if sign_watermark <= number => {
+                Err(Refusal::Closing { sign_watermark })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Neither a vote to close with `number` nor a share of its signature, once it may be revoked.
+    pub(super) fn is_signable(&self, number: u64) -> bool {
+        number >= self.revoked_count
+    }
+
+    pub(super) fn raise_revoke_watermark(&mut self, revoked_count: u64) {
+        self.revoked_count = self.revoked_count.max(revoked_count);
+    }
+
+    pub(super) fn lower_sign_watermark(&mut self, number: u64) {
+        self.sign_watermark = Some(
+            self.sign_watermark
+                .map_or(number, |watermark| watermark.min(number)),
+        );
+    }
+
+    pub(super) fn record_close_request(&mut self, request: Arc<CloseRequest>) {
+        let number = request.commitment.number;
+        self.lower_sign_watermark(number);
+        if self
+            .close_request
+            .as_ref()
+            .is_none_or(|recorded| number < recorded.commitment.number)
+        {
+            self.close_request = Some(request);
+        }
+    }
+
+    /// Binds a base nonce pair to `session` for good. More sessions would reveal the funding key.
+    pub(super) fn bind_base_nonce(&mut self, index: u8, session: Digest) -> Result<(), Refusal> {
+        if *self.base_sessions[usize::from(index)].get_or_insert(session) != session {
+            return Err(Refusal::Conflict);
+        }
+        Ok(())
+    }
+
+    /// Appends `output` to the log unless it is a repetition, and tells whether it did.
+    pub(super) fn log_output(&mut self, output: Output) -> bool {
+        if self.outputs.contains(&output) {
+            return false;
+        }
+        self.outputs.reserve_exact(1);
+        self.outputs.push(output);
+        let mut releases = self
+            .outputs
+            .iter()
+            .enumerate()
+            .filter(|(_, output)| matches!(output, Output::Released { .. }));
+        if let Some((oldest_index, _)) = releases.nth_back(LOGGED_RELEASE_COUNT) {
+            self.outputs.remove(oldest_index);
+        }
+        true
+    }
+}

@@ -1,0 +1,288 @@
+//! Votes on steps, certificates, and the release of terms.
+
+use std::sync::Arc;
+
+use lnquorum_crypto::Terms;
+
+use super::records::{RecordKey, Records, encode_value};
+use super::slot_record::Output;
+use super::{Context, Reply, Voter};
+use crate::{
+    Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule,
+    SignedStep, Slot, StateSource, Step, StepOutputs, StepVote, Transition,
+};
+
+impl Voter {
+    pub(super) fn vote_on_step(
+        &self,
+        signed: Arc<SignedStep>,
+        outputs: Option<OutputRequest>,
+        context: &mut Context,
+    ) -> Result<Reply, Refusal> {
+        let header = signed.step.header;
+        if signed.signature.key != context.sender {
+            return Err(Refusal::Unauthorized);
+        }
+        signed.signature.verify(&self.cluster, &header)?;
+        let (parent, validated) = {
+            let records = self.lock_for_update()?;
+            check_vote(&records, &signed)?;
+            records
+                .slots
+                .get(&header.slot)
+                .map_or((None, None), |record| {
+                    (record.certified.clone(), record.validated.clone())
+                })
+        };
+        let transition = match validated.filter(|transition| transition.header == header) {
+            Some(transition) => transition,
+            None => {
+                let transition = self.compute_transition(&signed.step, parent.as_deref())?;
+                self.check_cryptography(&transition)?;
+                self.check_links(&transition, context)?;
+                let transition = Arc::new(transition);
+                self.record_vote(signed, &transition)?;
+                transition
+            }
+        };
+
+        let digest = self.cluster.hash_statement(&header);
+        let outputs = outputs
+            .map(|request| self.produce_outputs(&transition, &request, context))
+            .transpose()?;
+        let outputs = outputs.map(|outputs| {
+            self.lock_keys
+                .lock_output(&digest, &encode_value(&outputs), &mut context.rng)
+        });
+        let masks = self.lock_keys.derive_masks(&digest);
+        Ok(Reply::from_vote(digest, |vote| {
+            Response::StepVote(Box::new(StepVote {
+                vote,
+                masks,
+                outputs,
+            }))
+        }))
+    }
+
+    /// Checks the lock and the sign watermark, and records the vote, in one critical section.
+    fn record_vote(
+        &self,
+        signed: Arc<SignedStep>,
+        transition: &Arc<Transition>,
+    ) -> Result<(), Refusal> {
+        let slot = transition.header.slot;
+        let mut records = self.lock_for_update()?;
+        check_vote(&records, &signed)?;
+        if let Some((record, number)) = records
+            .slots
+            .get(&slot)
+            .zip(transition.effects.revoked_number)
+        {
+            record.votes.check_revocable(number)?;
+        }
+        records.lock_on_step(signed, transition);
+        records.modify_votes(slot).validated = Some(transition.clone());
+        Ok(())
+    }
+
+    /// Applies `step` to `parent`, and requires the header that follows from that.
+    pub(super) fn compute_transition(
+        &self,
+        step: &Step,
+        parent: Option<&CertifiedState>,
+    ) -> Result<Transition, Refusal> {
+        let settings = self
+            .records
+            .lock()
+            .administration
+            .get_settings(step.header.settings_version)?;
+        let parent = parent.map(|parent| (&*parent.state, parent.certificate.header.state));
+        let transition = Transition::compute(
+            &self.cluster,
+            &settings,
+            step.header.slot,
+            parent,
+            &step.operations,
+        )?;
+        if transition.header != step.header {
+            return Err(Refusal::from_invalid(
+                "the header does not follow from the parent and the operations",
+            ));
+        }
+        Ok(transition)
+    }
+
+    pub(super) fn check_cryptography(&self, transition: &Transition) -> Result<(), Refusal> {
+        let Some(keys) = &self.keys.group_keys else {
+            return Ok(());
+        };
+        transition.check_cryptography(&self.cluster, keys, |number| {
+            self.take_term_points(keys, transition.header.slot, number)
+        })
+    }
+
+    fn check_links(&self, transition: &Transition, context: &Context) -> Result<(), Refusal> {
+        let settings = self
+            .records
+            .lock()
+            .administration
+            .get_settings(transition.header.settings_version)?;
+        self.with_facts(context, |facts| {
+            transition.check_links(&Facts {
+                settings: &settings,
+                ..*facts
+            })
+        })
+    }
+
+    /// Produces the outputs of a step that this device has just voted for. They leave it locked.
+    fn produce_outputs(
+        &self,
+        transition: &Transition,
+        request: &OutputRequest,
+        context: &Context,
+    ) -> Result<StepOutputs, Refusal> {
+        let revoked_number = transition.effects.revoked_number.filter(|_| request.terms);
+        let terms = revoked_number
+            .map(|number| self.release_terms(transition.header.slot, number))
+            .transpose()?;
+        let shares = request.signing.as_ref().map(|(peer_nonce, plan)| {
+            let number = transition
+                .state
+                .get_channel()?
+                .next_remote_number
+                .saturating_sub(1);
+            self.sign_remote_commitment(&transition.state, number, *peer_nonce, plan, context)
+        });
+        Ok(StepOutputs { terms, shares })
+    }
+
+    pub(super) fn commit_step(
+        &self,
+        certificate: &Certificate,
+        context: &Context,
+    ) -> Result<Response, Refusal> {
+        let header = &certificate.header;
+        let (parent, validated, pending) = {
+            let records = self.records.lock();
+            let record = records
+                .slots
+                .get(&header.slot)
+                .ok_or(Missing::State(header.slot))?;
+            if header.sequence < record.count_steps() {
+                return Ok(Response::Recorded);
+            }
+            let pending = record
+                .votes
+                .pending
+                .iter()
+                .find(|signed| signed.step.header == *header)
+                .ok_or(Missing::State(header.slot))?;
+            (
+                record.certified.clone(),
+                record.validated.clone(),
+                pending.clone(),
+            )
+        };
+        certificate.verify(&self.cluster)?;
+        let transition = match validated.filter(|transition| transition.header == *header) {
+            Some(transition) => transition,
+            None => Arc::new(self.compute_transition(&pending.step, parent.as_deref())?),
+        };
+        let certified = Arc::new(CertifiedState {
+            certificate: certificate.clone(),
+            state: transition.state.clone(),
+        });
+        if self.records.lock().install_state(certified) {
+            self.credit_allowance(&transition, context);
+        }
+        Ok(Response::Recorded)
+    }
+
+    pub(super) fn adopt_state(&self, certified: Arc<CertifiedState>) -> Result<Response, Refusal> {
+        if certified.state.sequence >= self.records.lock().count_steps(certified.state.slot) {
+            certified.verify(&self.cluster)?;
+            self.records.lock().install_state(certified);
+        }
+        Ok(Response::Recorded)
+    }
+
+    /// Terms leave a device in the clear only for a revocation that it has certified.
+    pub(super) fn release_certified_terms(
+        &self,
+        slot: Slot,
+        number: u64,
+    ) -> Result<Terms, Refusal> {
+        let revoked_count = self
+            .get_certified(slot)
+            .map_or(0, |certified| certified.state.revoked_count);
+        if number >= revoked_count {
+            return Err(Missing::State(slot).into());
+        }
+        Rule::CommitmentOrder.require_equal(
+            "last revoked commitment",
+            number,
+            revoked_count - 1,
+        )?;
+        self.release_terms(slot, number)
+    }
+
+    fn release_terms(&self, slot: Slot, number: u64) -> Result<Terms, Refusal> {
+        let terms = self.get_group_keys()?.derive_terms(slot, number);
+        let mut records = self.lock_for_update()?;
+        let votes = &mut records
+            .slots
+            .get_mut(&slot)
+            .ok_or(Missing::State(slot))?
+            .votes;
+        votes.check_revocable(number)?;
+        if votes.log_output(Output::Released {
+            number,
+            terms: terms.clone(),
+        }) {
+            records.dirty_keys.insert(RecordKey::Votes(slot));
+        }
+        Ok(terms)
+    }
+}
+
+impl Records {
+    /// Records a step as pending, with the revocation and the peer's secret in it.
+    pub(super) fn lock_on_step(&mut self, signed: Arc<SignedStep>, transition: &Transition) {
+        let slot = transition.header.slot;
+        let votes = &mut self.modify_votes(slot).votes;
+        votes.raise_revoke_watermark(transition.state.revoked_count);
+        // Two conflicting steps already exclude every vote, so a third need not be kept.
+        if votes.pending.len() < 2
+            && votes
+                .pending
+                .iter()
+                .all(|locked| locked.step.header != transition.header)
+        {
+            votes.pending.push(signed);
+        }
+        self.new_history.extend(
+            transition
+                .effects
+                .history
+                .iter()
+                .map(|(previous, entry)| (slot, *previous, entry.clone())),
+        );
+    }
+}
+
+/// A vote needs the certified parent, and no lock on another step.
+fn check_vote(records: &Records, signed: &SignedStep) -> Result<(), Refusal> {
+    let header = &signed.step.header;
+    let record = records.slots.get(&header.slot);
+    if let Some(certified) = record
+        .and_then(|record| record.certified.as_ref())
+        .filter(|certified| certified.state.sequence >= header.sequence)
+    {
+        return Err(Refusal::Superseded(certified.clone()));
+    }
+    if header.sequence > records.count_steps(header.slot) {
+        return Err(Missing::State(header.slot).into());
+    }
+    record.map_or(Ok(()), |record| record.votes.check_lock(signed))
+}

@@ -1,1 +1,3 @@
 //! Reference routing node, on-chain resolution and watchtower.
+
+pub mod control;

@@ -1,0 +1,256 @@
+//! Requests, responses and events of the control socket.
+
+use bitcoin::Txid;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_protocol::Slot;
+use serde::{Deserialize, Serialize};
+
+/// What the operator asks of the node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Answered with a [`NodeInfo`].
+    GetInfo,
+    /// Answered with a list of [`ChannelSummary`], in slot order.
+    ListChannels,
+    /// Answered with a [`ChannelSummary`].
+    ShowChannel {
+        /// The channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+    },
+    /// Answered with a slot that an approved push can name.
+    ReserveSlot,
+    /// Answered with an [`OpenedChannel`] once the funding transaction is broadcast.
+    OpenChannel(OpenRequest),
+    /// Answered with the [`Txid`] of the closing transaction once it is broadcast.
+    CloseChannel {
+        /// The channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+        /// Whether to broadcast our commitment instead of negotiating.
+        force: bool,
+    },
+    /// Answered with an [`Invoice`].
+    CreateInvoice {
+        /// The least amount that the node accepts.
+        amount_msat: u64,
+    },
+    /// Answered with a [`PaymentReceipt`] once the payment is fulfilled.
+    Pay(PayRequest),
+    /// Answered with the [`Txid`] of an approved withdrawal.
+    Withdraw {
+        /// The Borsh encoding of the approval.
+        #[serde(with = "hex")]
+        approval: Vec<u8>,
+    },
+    /// Starts the stream of [`Event`] values on this connection. Answered with `null`.
+    Subscribe,
+}
+
+/// A channel that we fund.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenRequest {
+    /// The node id of a connected peer.
+    #[serde(with = "hex")]
+    pub peer_id: [u8; 33],
+    /// The capacity.
+    pub funding_sat: u64,
+    /// The Borsh encoding of an approved push, which names the slot and the amount; or empty.
+    #[serde(default, with = "hex")]
+    pub push_approval: Vec<u8>,
+}
+
+/// A payment from our own funds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PayRequest {
+    /// The node id of the recipient, with which we have channels.
+    #[serde(with = "hex")]
+    pub peer_id: [u8; 33],
+    /// The hash to pay.
+    #[serde(with = "hex")]
+    pub payment_hash: [u8; 32],
+    /// The total amount.
+    pub amount_msat: u64,
+    /// The payload for the recipient.
+    #[serde(with = "hex")]
+    pub payload: [u8; 32],
+    /// The Borsh encoding of the approval; empty to pay under the daily limit.
+    #[serde(default, with = "hex")]
+    pub approval: Vec<u8>,
+}
+
+/// The state of the whole node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The wallet's deposit address.
+    pub wallet_address: String,
+    /// The wallet's confirmed balance.
+    pub wallet_balance_sat: u64,
+    /// The ledger's height, unless the node's view is stale.
+    pub height: Option<u32>,
+    /// Connected peers.
+    pub peer_count: usize,
+    /// Channels that are not resolved.
+    pub channel_count: usize,
+    /// Channels that can forward now.
+    pub usable_channel_count: usize,
+    /// The lowest expiry of a pending HTLC.
+    pub nearest_htlc_expiry: Option<u32>,
+    /// The coordinator's health snapshot.
+    pub health: serde_json::Value,
+}
+
+/// The stage of a channel's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChannelPhase {
+    /// The funding output is not at depth, or `channel_ready` is not exchanged.
+    Opening,
+    /// Updates are possible while the peer is connected.
+    Ready,
+    /// A mutual close is in progress.
+    ShuttingDown,
+    /// The channel is being closed or resolved on chain.
+    Closing,
+    /// Every output is resolved at depth.
+    Closed,
+}
+
+/// The certified state of one channel.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChannelSummary {
+    /// The channel.
+    #[serde(with = "channel_id_text")]
+    pub channel_id: ChannelId,
+    /// Its key slot.
+    pub slot: Slot,
+    /// The peer's node id.
+    #[serde(with = "hex")]
+    pub peer_id: [u8; 33],
+    /// The funding output.
+    pub funding_outpoint: bitcoin::OutPoint,
+    /// The capacity.
+    pub funding_sat: u64,
+    /// The stage of its life.
+    pub phase: ChannelPhase,
+    /// Whether it is ready, connected and reestablished.
+    pub is_usable: bool,
+    /// Our oldest unrevoked commitment.
+    pub local_number: u64,
+    /// The peer's oldest unrevoked commitment, which is the number of stored secrets.
+    pub remote_number: u64,
+    /// Our balance in commitment `local_number`, before the fee and the anchors.
+    pub local_balance_msat: u64,
+    /// The peer's balance, likewise.
+    pub remote_balance_msat: u64,
+    /// HTLCs whose removal is not irrevocably committed.
+    pub pending_htlc_count: usize,
+    /// The lowest expiry among them.
+    pub nearest_htlc_expiry: Option<u32>,
+    /// Why the channel is closing.
+    pub close_reason: Option<String>,
+    /// The progress of on-chain resolution, only in the answer to `ShowChannel`.
+    pub resolution: Option<serde_json::Value>,
+}
+
+/// A channel whose funding transaction is broadcast.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenedChannel {
+    /// The channel.
+    #[serde(with = "channel_id_text")]
+    pub channel_id: ChannelId,
+    /// The funding transaction.
+    pub funding_txid: Txid,
+}
+
+/// A request for a payment to the node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invoice {
+    /// The hash to pay.
+    #[serde(with = "hex")]
+    pub payment_hash: [u8; 32],
+    /// The least total amount.
+    pub amount_msat: u64,
+}
+
+/// The proof of a payment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PaymentReceipt {
+    /// The preimage.
+    #[serde(with = "hex")]
+    pub preimage: [u8; 32],
+    /// The HTLCs that were offered, including failed ones.
+    pub attempt_count: usize,
+}
+
+/// Something that happened on a channel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// The step that stores the peer's secret `commitment_number` is certified.
+    RemoteRevocationStored {
+        /// The channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+        /// The revoked commitment.
+        commitment_number: u64,
+    },
+    /// `channel_ready` or `channel_reestablish` has been exchanged.
+    ChannelUsable {
+        /// The channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+    },
+    /// The channel takes no more updates.
+    ChannelClosing {
+        /// The channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+        /// Why.
+        reason: String,
+    },
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum ControlError {
+    /// The same request can succeed later.
+    #[error("{0} (retry later)")]
+    Unavailable(String),
+    /// The request will not succeed.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// A line from the client.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RequestLine {
+    pub id: u64,
+    pub request: Request,
+}
+
+/// A line from the node.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ResponseLine {
+    Response {
+        id: u64,
+        result: Result<serde_json::Value, ControlError>,
+    },
+    Event(Event),
+}
+
+mod channel_id_text {
+    use lnquorum_channel::wire::ChannelId;
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(id: &ChannelId, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(id.0, serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ChannelId, D::Error> {
+        hex::deserialize(deserializer).map(ChannelId)
+    }
+}

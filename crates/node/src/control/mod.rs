@@ -1,0 +1,13 @@
+//! The operator's control socket.
+//!
+//! It speaks one JSON object a line over loopback TCP. The first line of a client is the content
+//! of the private token file; after that, requests may be pipelined and are answered in any order.
+
+mod client;
+mod message;
+
+pub use client::ControlClient;
+pub use message::*;
+
+/// The name of the token file in the node's directory.
+pub const TOKEN_FILE: &str = "control.token";

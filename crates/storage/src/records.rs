@@ -127,6 +127,23 @@ impl RecordDatabase {
         Ok(())
     }
 
+    /// Shrinks the file if most of it is free pages.
+    pub fn compact_file(&self) -> Result<()> {
+        let compact = || {
+            let is_mostly_free = self.connection.query_row(
+                "SELECT 2 * freelist_count > page_count
+                 FROM pragma_freelist_count, pragma_page_count",
+                [],
+                |row| row.get(0),
+            )?;
+            if is_mostly_free {
+                self.connection.execute_batch("VACUUM")?;
+            }
+            Ok::<_, rusqlite::Error>(())
+        };
+        compact().with_path(&self.path)
+    }
+
     pub fn read_record(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let row: Option<(i64, Vec<u8>)> = self
             .connection

@@ -252,7 +252,8 @@ impl StoreState {
         // No handle remains, so no commit can intervene.
         let mut records = self.records.lock();
         self.access_history(|_| records.clear_journal())?;
-        self.watermark.sync_file()
+        self.watermark.sync_file()?;
+        records.compact_file()
     }
 }
 

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "sim")]
 mod cluster;
+mod bench_storage;
 mod completions;
 mod setup;
 #[cfg(feature = "sim")]
@@ -22,6 +23,8 @@ pub enum Command {
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
+    /// Measure the peer secret store on this disk.
+    BenchStorage(bench_storage::Args),
     /// Print a completion script for a shell.
     Completions(completions::Args),
     /// Run the simulated regtest ledger.
@@ -39,6 +42,7 @@ impl Command {
             Self::Setup(args) => setup::run(args),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
+            Self::BenchStorage(args) => bench_storage::run(args),
             Self::Completions(args) => completions::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),

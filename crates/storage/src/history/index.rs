@@ -1,5 +1,5 @@
-//! The history's database: one row for each channel, and one for each page that is incomplete or
-//! has HTLC records.
+//! The history's database: a row for each channel, for each incomplete page, and for each sealed
+//! page that has HTLC records.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -20,14 +20,13 @@ const LAYOUT: &str = "PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL;";
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS channels (slot INTEGER PRIMARY KEY, value BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS pages (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
+    CREATE TABLE IF NOT EXISTS runs (key INTEGER PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS htlcs (key INTEGER PRIMARY KEY, value BLOB NOT NULL);";
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum PageRow {
-    Incomplete(Vec<Run>),
-    /// A sealed page without HTLC records has no row.
-    Sealed(RunHtlcs),
-}
+/// The two tables keyed by slot and page. They are separate so that the B-tree of incomplete
+/// pages stays shallow however many HTLC records there are.
+const RUNS: &str = "runs";
+const HTLCS: &str = "htlcs";
 
 /// Writes join one open transaction, which [`Index::commit_writes`] makes durable.
 pub(super) struct Index {
@@ -39,7 +38,10 @@ impl Index {
     pub fn open(directory: &Path) -> Result<Self> {
         let path = directory.join("index.db");
         let connection = open_database(&path, LAYOUT, SCHEMA)?;
-        Ok(Self { connection, path })
+        let index = Self { connection, path };
+        // This caches the root of the B-tree, so that the first lookup takes at most two reads.
+        index.read_runs(0, 0)?;
+        Ok(index)
     }
 
     /// Returns each slot with its row, or with `None` if the row is corrupt.
@@ -58,23 +60,16 @@ impl Index {
         read_rows().with_path(&self.path)
     }
 
-    /// Returns `None` if the row is absent or corrupt. The caller detects a lost row from the
-    /// channel's stored ranges or the running hash.
-    pub fn read_page(&self, slot: u32, page: u64) -> Result<Option<PageRow>> {
-        let key = encode_page_key(slot, page);
-        let read_row = || {
-            let mut select = self
-                .connection
-                .prepare_cached("SELECT value FROM pages WHERE key = ?1")?;
-            let row = select.query_row([key], |row| {
-                Ok(decode_row(
-                    key,
-                    row.get_ref(0)?.as_blob().unwrap_or_default(),
-                ))
-            });
-            row.optional()
-        };
-        Ok(read_row().with_path(&self.path)?.flatten())
+    /// Returns the runs of an incomplete page, or none if its row is absent or corrupt. The
+    /// caller detects a lost row from the channel's stored ranges.
+    pub fn read_runs(&self, slot: u32, page: u64) -> Result<Vec<Run>> {
+        self.read_page_row(RUNS, slot, page)
+    }
+
+    /// Returns the HTLC records of a sealed page, or none if its row is absent or corrupt. The
+    /// caller detects a lost row from the running hash.
+    pub fn read_htlcs(&self, slot: u32, page: u64) -> Result<RunHtlcs> {
+        self.read_page_row(HTLCS, slot, page)
     }
 
     pub fn write_channel(&self, slot: u32, channel: &ChannelHistory) -> Result<()> {
@@ -85,23 +80,22 @@ impl Index {
         )
     }
 
-    pub fn write_page(&self, slot: u32, page: u64, row: &PageRow) -> Result<()> {
-        let key = encode_page_key(slot, page);
-        if matches!(row, PageRow::Sealed(htlcs) if htlcs.is_empty()) {
-            return self.execute_write("DELETE FROM pages WHERE key = ?1", [key]);
-        }
-        let value = encode_row(key, row).with_path(&self.path)?;
-        self.execute_write(
-            "INSERT INTO pages VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2",
-            (key, value),
-        )
+    pub fn write_runs(&self, slot: u32, page: u64, runs: &[Run]) -> Result<()> {
+        self.write_page_row(RUNS, slot, page, runs)
+    }
+
+    /// Replaces the runs of the page of the complete `run` with its HTLC records.
+    pub fn seal_page(&self, slot: u32, run: &Run) -> Result<()> {
+        self.write_runs(slot, run.get_page(), &[])?;
+        self.write_page_row(HTLCS, slot, run.get_page(), &run.collect_htlcs())
     }
 
     pub fn delete_pages(&self, slot: u32, pages: Range<u64>) -> Result<()> {
-        self.execute_write(
-            "DELETE FROM pages WHERE key >= ?1 AND key < ?2",
-            [pages.start, pages.end].map(|page| encode_page_key(slot, page)),
-        )
+        let keys = [pages.start, pages.end].map(|page| encode_page_key(slot, page));
+        [RUNS, HTLCS].into_iter().try_for_each(|table| {
+            let sql = format!("DELETE FROM {table} WHERE key >= ?1 AND key < ?2");
+            self.execute_write(&sql, keys)
+        })
     }
 
     pub fn delete_channel(&self, slot: u32) -> Result<()> {
@@ -116,6 +110,46 @@ impl Index {
         self.connection
             .execute_batch("COMMIT")
             .with_path(&self.path)
+    }
+
+    fn read_page_row<T: BorshDeserialize>(
+        &self,
+        table: &str,
+        slot: u32,
+        page: u64,
+    ) -> Result<Vec<T>> {
+        let key = encode_page_key(slot, page);
+        let read_row = || {
+            let sql = format!("SELECT value FROM {table} WHERE key = ?1");
+            let row = self
+                .connection
+                .prepare_cached(&sql)?
+                .query_row([key], |row| {
+                    let bytes = row.get_ref(0)?.as_blob().unwrap_or_default();
+                    Ok(decode_row(key, bytes))
+                });
+            row.optional()
+        };
+        let row = read_row().with_path(&self.path)?;
+        Ok(row.flatten().unwrap_or_default())
+    }
+
+    /// An empty `items` deletes the row.
+    fn write_page_row<T: BorshSerialize>(
+        &self,
+        table: &str,
+        slot: u32,
+        page: u64,
+        items: &[T],
+    ) -> Result<()> {
+        let key = encode_page_key(slot, page);
+        if items.is_empty() {
+            return self.execute_write(&format!("DELETE FROM {table} WHERE key = ?1"), [key]);
+        }
+        let value = encode_row(key, &items).with_path(&self.path)?;
+        let sql =
+            format!("INSERT INTO {table} VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2");
+        self.execute_write(&sql, (key, value))
     }
 
     fn execute_write(&self, sql: &str, parameters: impl Params) -> Result<()> {

@@ -8,8 +8,7 @@ use lnquorum_protocol::history::{
 
 use super::History;
 use super::channel::PageLocation;
-use super::index::PageRow;
-use super::page::{Run, RunHtlcs, SECRETS_PER_PAGE, get_page_range};
+use super::page::{Run, SECRETS_PER_PAGE, get_page_range};
 use crate::error::Result;
 
 impl History {
@@ -88,7 +87,7 @@ impl History {
             Some(PageLocation::SecretFile) => {
                 if let Some(sealed) = self.secret_files.read_page(slot, page)? {
                     let secrets = sealed.get_secrets().iter().copied();
-                    let htlcs = self.read_sealed_htlcs(slot, page)?;
+                    let htlcs = self.index.read_htlcs(slot, page)?;
                     let run = Run::assemble(sealed.previous, secrets, htlcs);
                     if run.end == sealed.end {
                         return Ok(vec![run]);
@@ -107,11 +106,11 @@ impl History {
         if !channel.is_some_and(|channel| channel.stored.overlaps(&range)) {
             return Ok(Vec::new());
         }
-        if let Some(PageRow::Incomplete(runs)) = self.index.read_page(slot, page)? {
-            return Ok(runs);
+        let runs = self.index.read_runs(slot, page)?;
+        if runs.is_empty() {
+            self.discard_corrupt_range(slot, range)?;
         }
-        self.discard_corrupt_range(slot, range)?;
-        Ok(Vec::new())
+        Ok(runs)
     }
 
     /// Rebuilds the shachain pages between the two checkpoints around entry `last`, verifies them
@@ -125,7 +124,7 @@ impl History {
         let mut head = before;
         for page in before.count / SECRETS_PER_PAGE..after.count / SECRETS_PER_PAGE {
             let secrets = get_page_range(page).map(|number| channel.shachain.derive_secret(number));
-            let run = Run::assemble(head, secrets, self.read_sealed_htlcs(slot, page)?);
+            let run = Run::assemble(head, secrets, self.index.read_htlcs(slot, page)?);
             head = run.end;
             if run.end.count > first && run.previous.count <= last {
                 runs.push(run);
@@ -136,13 +135,6 @@ impl History {
             runs.clear();
         }
         Ok(runs)
-    }
-
-    fn read_sealed_htlcs(&self, slot: u32, page: u64) -> Result<RunHtlcs> {
-        Ok(match self.index.read_page(slot, page)? {
-            Some(PageRow::Sealed(htlcs)) => htlcs,
-            _ => RunHtlcs::new(),
-        })
     }
 
     fn locate_entry(&self, slot: u32, number: u64) -> Option<PageLocation> {

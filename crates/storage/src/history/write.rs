@@ -5,7 +5,6 @@ use std::borrow::Cow;
 
 use super::History;
 use super::channel::PageLocation;
-use super::index::PageRow;
 use super::page::{HashedChunk, Run, SECRETS_PER_PAGE, merge_runs};
 use crate::batch::{HistoryChange, HistoryOperation};
 use crate::error::Result;
@@ -118,14 +117,11 @@ impl History {
                 channel.stored.insert(run.get_range());
                 channel.advance_head(run.end);
             }
-            let page = runs[0].get_page();
             if !runs[0].is_complete() {
-                let row = PageRow::Incomplete(runs.into_owned());
-                self.index.write_page(slot, page, &row)?;
+                self.index.write_runs(slot, runs[0].get_page(), &runs)?;
                 continue;
             }
-            let row = PageRow::Sealed(runs[0].collect_htlcs());
-            self.index.write_page(slot, page, &row)?;
+            self.index.seal_page(slot, &runs[0])?;
             if !channel.absorb_page(&runs[0]) {
                 sealed_runs.push(match runs {
                     Cow::Borrowed(runs) => Cow::Borrowed(&runs[0]),

@@ -5,7 +5,7 @@
 //! | who votes, and how many | [`Cluster`], [`Quorums`] |
 //! | what is certified | [`SlotState`], [`Step`], [`Operation`] |
 //! | the rules of a step | [`Transition`], [`Rule`] |
-//! | what devices sign | [`Subject`], [`CloseCertificate`], [`run_sign_checks`] |
+//! | what devices sign | [`Subject`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
 
@@ -22,6 +22,7 @@ mod refusal;
 mod rule;
 mod settings;
 mod sign_checks;
+pub mod spend;
 mod state;
 mod step;
 mod subject;

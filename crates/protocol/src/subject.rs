@@ -7,6 +7,7 @@ use lnquorum_crypto::{
     Derivation, KeyKind, KeyLabel, PublicNonce, SigningJob, SigningKey, SigningMode,
 };
 
+use crate::spend::SpendRequest;
 use crate::{Facts, Missing, Phase, Refusal, Rule, Slot, SlotState};
 
 /// A request for signatures.
@@ -26,6 +27,8 @@ pub enum Subject {
     },
     /// One closing transaction, as one MuSig2 job.
     Closing(Box<Closing>),
+    /// A funding transaction, a claim or a withdrawal, as one job for each input.
+    Spend(Box<SpendRequest>),
 }
 
 /// A mutual close. If we are the closee, the job uses the nonces of `GetClosingNonce`.
@@ -155,6 +158,7 @@ impl Subject {
         match self {
             Self::RemoteCommitment { slot, .. } => Some(*slot),
             Self::Closing(closing) => Some(closing.slot),
+            Self::Spend(request) => request.list_slots().first().copied(),
         }
     }
 }

@@ -41,8 +41,10 @@ impl Role {
             | Request::GetReportRequest(_)
             | Request::DeliverReport(_)
             | Request::History(_) => Self::Watchtower,
-            Request::Sign { subject, .. } => match **subject {
+            Request::Sign { subject, .. } => match &**subject {
                 Subject::RemoteCommitment { .. } | Subject::Closing(_) => Self::Node,
+                Subject::Spend(request) if request.is_node_only() => Self::Node,
+                Subject::Spend(_) => Self::Watchtower,
             },
             Request::Propose { .. }
             | Request::GetTerms { .. }

@@ -1,0 +1,243 @@
+//! Sweeps, penalties, anchor spends and HTLC transactions.
+
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::{
+    Basepoint, Claim, Commitment, KeyDerivation, Side, SpendPlan, borsh_adapter,
+};
+use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotPublicKeys};
+
+use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT};
+use crate::{CloseCertificate, Facts, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState};
+
+/// The weight that a commitment's witness adds: marker, flag, element count and one signature.
+const FUNDING_WITNESS_WEIGHT: u64 = 68;
+
+/// Outputs that descend from one commitment.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelClaims {
+    /// The channel.
+    pub slot: Slot,
+    /// What the commitment's keys derive from.
+    pub key: CommitmentKey,
+    /// The claimed outputs.
+    pub inputs: Vec<ClaimInput>,
+}
+
+/// What the keys of a commitment derive from.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum CommitmentKey {
+    /// Nothing, which suffices for our balance on a commitment of the peer.
+    Unknown,
+    /// The per-commitment point, which suffices for sweeps.
+    Point(Point),
+    /// The peer's per-commitment secret, which penalties need.
+    Secret(RemoteSecret),
+    /// Our closed commitment, which its anchor and its HTLC transactions need. The wallet pays the
+    /// fee of these, and of no other claims.
+    Close(Arc<CloseCertificate>),
+}
+
+/// One claimed output.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ClaimInput {
+    /// The outpoint.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub outpoint: OutPoint,
+    /// Its value.
+    pub value_sat: u64,
+    /// How it is spent.
+    pub claim: Claim,
+}
+
+/// What a coordinator needs to choose the fee of [`ChannelClaims`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClaimTerms {
+    /// An upper bound on the transaction's weight without wallet inputs.
+    pub weight: u64,
+    /// For an anchor spend, the weight of the signed commitment; else 0.
+    pub parent_weight: u64,
+    /// For an anchor spend, the fee of the commitment; else 0.
+    pub parent_fee_sat: u64,
+    /// The largest fee that devices sign.
+    pub max_fee_sat: u64,
+}
+
+impl ChannelClaims {
+    /// Returns the weights and the fee cap of these claims on the channel with `state`.
+    pub fn compute_terms(&self, state: &SlotState, limits: &Limits) -> Result<ClaimTerms, Refusal> {
+        Ok(self.draft_inputs(state, limits)?.1)
+    }
+
+    fn draft_inputs(
+        &self,
+        state: &SlotState,
+        limits: &Limits,
+    ) -> Result<(Draft, ClaimTerms), Refusal> {
+        let context = &state.get_channel()?.setup.context;
+        let (keys, point) = (state.keys.to_public_keys(), self.key.compute_point()?);
+        let has_close_certificate = matches!(self.key, CommitmentKey::Close(_));
+        let mut draft = Draft::new();
+        let mut stake_sat = 0u64;
+        for input in &self.inputs {
+            Rule::ClaimDestination.require(
+                needs_close_certificate(&input.claim) == has_close_certificate,
+                "a close certificate exactly for our anchor and our HTLC transactions",
+                format_args!("a mismatch at input {}", input.outpoint),
+            )?;
+            let plan = input
+                .claim
+                .resolve(context, point)
+                .map_err(Refusal::from_invalid)?;
+            let key = self.key.build_signing_key(&keys, &plan)?;
+            draft.add_channel_input(input.outpoint, input.value_sat, plan, key);
+            stake_sat = stake_sat.saturating_add(input.value_sat);
+        }
+        let mut terms = ClaimTerms {
+            weight: draft.compute_channel_weight(),
+            parent_weight: 0,
+            parent_fee_sat: 0,
+            max_fee_sat: 0,
+        };
+        let mut wallet_paid_weight = None;
+        if let CommitmentKey::Close(certificate) = &self.key {
+            let content = &certificate.commitment.content;
+            let commitment = context
+                .build_commitment(content)
+                .map_err(Refusal::from_invalid)?;
+            self.check_outpoints(&commitment)?;
+            if self
+                .inputs
+                .iter()
+                .any(|input| input.claim == Claim::LocalCommitmentAnchor)
+            {
+                let htlc_msat: u64 = commitment
+                    .htlcs
+                    .iter()
+                    .map(|output| output.htlc.amount_msat)
+                    .sum();
+                let output_sat: u64 = commitment
+                    .transaction
+                    .output
+                    .iter()
+                    .map(|output| output.value.to_sat())
+                    .sum();
+                stake_sat = (content.get_balance_msat(Side::Local) + htlc_msat) / 1000;
+                terms.parent_weight =
+                    commitment.transaction.weight().to_wu() + FUNDING_WITNESS_WEIGHT;
+                terms.parent_fee_sat = context.parameters().funding_sat - output_sat;
+            }
+            wallet_paid_weight = Some(terms.weight + terms.parent_weight + WALLET_INPUT_WEIGHT);
+        }
+        terms.max_fee_sat = compute_max_fee_sat(limits, stake_sat, wallet_paid_weight);
+        Ok((draft, terms))
+    }
+
+    /// Requires that every input is an output of `commitment`. Otherwise a hostile node could
+    /// create outputs with the claimed scripts, and have the wallet pay fees for each.
+    fn check_outpoints(&self, commitment: &Commitment) -> Result<(), Refusal> {
+        for input in &self.inputs {
+            Rule::ClaimDestination.require_equal(
+                "input txid",
+                input.outpoint.txid,
+                commitment.txid,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl CommitmentKey {
+    /// Returns the per-commitment point, if the key determines one.
+    pub fn compute_point(&self) -> Result<Option<Point>, Refusal> {
+        Ok(match self {
+            Self::Unknown => None,
+            Self::Point(point) => Some(*point),
+            Self::Secret(secret) => {
+                Some(Point::from_secret(&secret.0).map_err(Refusal::from_invalid)?)
+            }
+            Self::Close(certificate) => Some(certificate.commitment.content.per_commitment_point),
+        })
+    }
+
+    fn build_signing_key(
+        &self,
+        keys: &SlotPublicKeys,
+        plan: &SpendPlan,
+    ) -> Result<SigningKey, Refusal> {
+        let kind = match plan.signing_key.basepoint {
+            Basepoint::Revocation => KeyKind::Revocation,
+            Basepoint::Payment => KeyKind::Payment,
+            Basepoint::DelayedPayment => KeyKind::DelayedPayment,
+            Basepoint::Htlc => KeyKind::Htlc,
+        };
+        let derivation = match (plan.signing_key.derivation, self) {
+            (KeyDerivation::Identity, _) => Derivation::None,
+            (KeyDerivation::Additive { tweak }, _) => Derivation::Tweak(tweak),
+            (KeyDerivation::Revocation { .. }, Self::Secret(secret)) => {
+                Derivation::Revocation(secret.0)
+            }
+            (KeyDerivation::Revocation { .. }, _) => {
+                return Err(Refusal::from_invalid("a penalty needs the peer's secret"));
+            }
+        };
+        let key = SigningKey::from_slot(keys, kind).with_derivation(derivation);
+        Ok(match plan.signing_key.key_path_tweak {
+            Some(tweak) => key.with_taproot_tweak(Some(tweak.merkle_root)),
+            None => key,
+        })
+    }
+}
+
+fn needs_close_certificate(claim: &Claim) -> bool {
+    matches!(
+        claim,
+        Claim::LocalCommitmentAnchor | Claim::HtlcSuccess { .. } | Claim::HtlcTimeout { .. }
+    )
+}
+
+/// Returns the fee cap for `stake_sat`. A fee that the wallet pays has a feerate cap too, because
+/// a hostile peer can make the stake as large as it likes with HTLCs that return to it.
+pub(super) fn compute_max_fee_sat(
+    limits: &Limits,
+    stake_sat: u64,
+    wallet_paid_weight: Option<u64>,
+) -> u64 {
+    let stake_cap_sat = stake_sat.saturating_mul(limits.max_claim_fee_percent.into()) / 100;
+    let compute_feerate_cap_sat =
+        |weight: u64| weight.saturating_mul(limits.max_bump_feerate_per_kw.into()) / 1000;
+    stake_cap_sat.min(wallet_paid_weight.map_or(u64::MAX, compute_feerate_cap_sat))
+}
+
+pub(super) fn draft_claims(
+    request: &SpendRequest,
+    claims: &ChannelClaims,
+    facts: &Facts,
+) -> Result<Draft, Refusal> {
+    Rule::ClaimDestination.require_at_least("claimed output count", claims.inputs.len(), 1)?;
+    match &claims.key {
+        CommitmentKey::Close(certificate) => {
+            certificate.verify(facts)?;
+            Rule::ClaimDestination.require_equal(
+                "slot of the close certificate",
+                certificate.commitment.slot,
+                claims.slot,
+            )?;
+        }
+        _ => Rule::ClaimFee.require_equal(
+            "wallet input count of a sweep",
+            request.wallet_inputs.len(),
+            0,
+        )?,
+    }
+    let (mut draft, terms) =
+        claims.draft_inputs(&*facts.get_state(claims.slot)?, &facts.settings.limits)?;
+    Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, terms.max_fee_sat)?;
+    draft.complete(facts.cluster, &request.wallet_inputs, request.fee_sat, None)?;
+    Ok(draft)
+}

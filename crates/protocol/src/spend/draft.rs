@@ -1,0 +1,204 @@
+//! Assembly of a transaction, its signing jobs and its witnesses.
+
+use bitcoin::{
+    Amount, OutPoint, ScriptBuf, Sequence, TapSighashType, Transaction, TxIn, TxOut, Witness,
+    absolute::LockTime,
+    hashes::Hash,
+    sighash::{Prevouts, SighashCache},
+    transaction::Version,
+};
+use lnquorum_channel::SpendPlan;
+use lnquorum_crypto::{SigningJob, SigningKey, SigningMode};
+
+use super::WalletInput;
+use crate::{Cluster, Refusal};
+
+/// The weight of a signed key path input.
+pub const WALLET_INPUT_WEIGHT: u64 = 230;
+/// Version, lock time, both counts at their 3-byte size, and the segwit marker and flag.
+const TRANSACTION_OVERHEAD_WEIGHT: u64 = 4 * (4 + 4 + 3 + 3) + 2;
+const TAPROOT_OUTPUT_WEIGHT: u64 = 172;
+
+/// Returns an upper bound on the weight of a transaction with `input_count` wallet inputs and
+/// `output_count` taproot outputs.
+pub fn compute_wallet_spend_weight(input_count: usize, output_count: usize) -> u64 {
+    TRANSACTION_OVERHEAD_WEIGHT
+        + WALLET_INPUT_WEIGHT * input_count as u64
+        + TAPROOT_OUTPUT_WEIGHT * output_count as u64
+}
+
+/// A transaction that passed the policy rules.
+#[derive(Clone, Debug)]
+pub struct PreparedSpend {
+    /// One BIP 340 job for each input, in input order.
+    pub jobs: Vec<SigningJob>,
+    /// The unsigned transaction.
+    pub transaction: Transaction,
+    /// The output that each input spends.
+    pub prevouts: Vec<TxOut>,
+    /// The plans of the channel inputs, which come first.
+    plans: Vec<SpendPlan>,
+}
+
+impl PreparedSpend {
+    /// Returns the transaction with witnesses. `signatures` has the result of each job.
+    pub fn attach_signatures(&self, signatures: &[[u8; 64]]) -> Transaction {
+        let mut transaction = self.transaction.clone();
+        for (index, (input, signature)) in transaction.input.iter_mut().zip(signatures).enumerate()
+        {
+            input.witness = match self.plans.get(index) {
+                Some(plan) => plan.build_witness(signature),
+                None => Witness::from_slice(&[signature]),
+            };
+        }
+        transaction
+    }
+}
+
+/// A transaction under construction: channel inputs, wallet inputs, outputs, then the remainder.
+pub(super) struct Draft {
+    pub transaction: Transaction,
+    prevouts: Vec<TxOut>,
+    keys: Vec<SigningKey>,
+    plans: Vec<SpendPlan>,
+}
+
+impl Draft {
+    pub fn new() -> Self {
+        let transaction = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: Vec::new(),
+            output: Vec::new(),
+        };
+        Self {
+            transaction,
+            prevouts: Vec::new(),
+            keys: Vec::new(),
+            plans: Vec::new(),
+        }
+    }
+
+    /// Adds a channel input, and the second-level output that its plan requires.
+    pub fn add_channel_input(
+        &mut self,
+        outpoint: OutPoint,
+        value_sat: u64,
+        plan: SpendPlan,
+        key: SigningKey,
+    ) {
+        let value = Amount::from_sat(value_sat);
+        let lock_time = plan.lock_time.get_minimum();
+        if lock_time.to_consensus_u32() > self.transaction.lock_time.to_consensus_u32() {
+            self.transaction.lock_time = lock_time;
+        }
+        self.transaction.input.push(plan.build_input(outpoint));
+        self.transaction
+            .output
+            .extend(plan.second_level_script.clone().map(|script_pubkey| TxOut {
+                value,
+                script_pubkey,
+            }));
+        self.prevouts.push(TxOut {
+            value,
+            script_pubkey: plan.script_pubkey.clone(),
+        });
+        self.keys.push(key);
+        self.plans.push(plan);
+    }
+
+    /// Returns an upper bound on the weight with the channel inputs and the remainder.
+    pub fn compute_channel_weight(&self) -> u64 {
+        let input_weight: u64 = self.plans.iter().map(SpendPlan::compute_input_weight).sum();
+        input_weight + compute_wallet_spend_weight(0, self.transaction.output.len() + 1)
+    }
+
+    /// Adds `wallet_inputs`, then pays what the outputs and `fee_sat` leave to `destination`, by
+    /// default the wallet. Returns that remainder; if it is zero, it gets no output.
+    pub fn complete(
+        &mut self,
+        cluster: &Cluster,
+        wallet_inputs: &[WalletInput],
+        fee_sat: u64,
+        destination: Option<&ScriptBuf>,
+    ) -> Result<u64, Refusal> {
+        let wallet_script = cluster.wallet_script();
+        for input in wallet_inputs {
+            let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+            self.transaction.input.push(TxIn {
+                previous_output: input.outpoint,
+                sequence,
+                ..TxIn::default()
+            });
+            self.prevouts.push(TxOut {
+                value: Amount::from_sat(input.value_sat),
+                script_pubkey: wallet_script.clone(),
+            });
+            self.keys.push(cluster.get_wallet_key());
+        }
+        let sum_values = |outputs: &[TxOut]| {
+            outputs
+                .iter()
+                .map(|output| u128::from(output.value.to_sat()))
+                .sum::<u128>()
+        };
+        let (input_sat, spent_sat) = (
+            sum_values(&self.prevouts),
+            sum_values(&self.transaction.output) + u128::from(fee_sat),
+        );
+        let remainder_sat = (input_sat
+            .checked_sub(spent_sat)
+            .and_then(|remainder| u64::try_from(remainder).ok()))
+        .ok_or_else(|| {
+            Refusal::Invalid(format!(
+                "inputs of {input_sat} sat do not fit outputs and fee of {spent_sat} sat"
+            ))
+        })?;
+        if remainder_sat > 0 {
+            let script_pubkey = destination.unwrap_or(wallet_script).clone();
+            self.transaction.output.push(TxOut {
+                value: Amount::from_sat(remainder_sat),
+                script_pubkey,
+            });
+        }
+        Ok(remainder_sat)
+    }
+
+    /// Computes the sighash of every input.
+    pub fn prepare(self) -> Result<PreparedSpend, Refusal> {
+        let Self {
+            transaction,
+            prevouts,
+            keys,
+            plans,
+        } = self;
+        let mut cache = SighashCache::new(&transaction);
+        let mut jobs = Vec::with_capacity(keys.len());
+        for (index, key) in keys.into_iter().enumerate() {
+            let message = match plans.get(index) {
+                Some(plan) => plan
+                    .compute_sighash_cached(&mut cache, index, &prevouts)
+                    .map_err(Refusal::from_invalid)?,
+                None => cache
+                    .taproot_key_spend_signature_hash(
+                        index,
+                        &Prevouts::All(&prevouts),
+                        TapSighashType::Default,
+                    )
+                    .map_err(Refusal::from_invalid)?
+                    .to_byte_array(),
+            };
+            jobs.push(SigningJob {
+                key,
+                message,
+                mode: SigningMode::Bip340,
+            });
+        }
+        Ok(PreparedSpend {
+            jobs,
+            transaction,
+            prevouts,
+            plans,
+        })
+    }
+}

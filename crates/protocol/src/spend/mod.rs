@@ -1,0 +1,102 @@
+//! Transactions that devices sign without a vote: funding, claims and withdrawals.
+//!
+//! A [`SpendRequest`] has no scripts and no outputs. Devices and the coordinator derive both in
+//! [`SpendRequest::prepare`], which keeps no state. Input values need no ledger either: a taproot
+//! signature commits to the value and script of every input, so a false one yields an invalid
+//! transaction.
+
+mod claims;
+mod draft;
+mod wallet;
+
+use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::borsh_adapter;
+
+pub use self::claims::{ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey};
+use self::draft::Draft;
+pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
+pub use self::wallet::build_funding_transaction;
+use crate::{Approval, Facts, Refusal, Slot};
+
+/// The most inputs of one transaction.
+pub const MAX_SPEND_INPUT_COUNT: usize = 256;
+
+/// A transaction that a coordinator asks the devices to sign.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SpendRequest {
+    /// Determines the channel inputs, and all outputs but the last, which takes the remainder.
+    pub purpose: Purpose,
+    /// The wallet outputs to spend, after the channel inputs.
+    pub wallet_inputs: Vec<WalletInput>,
+    /// The fee.
+    pub fee_sat: u64,
+}
+
+/// What a transaction does.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Purpose {
+    /// Pays the funding outputs of these slots, in this order.
+    Funding(Vec<Slot>),
+    /// Spends outputs of one commitment or of its second-level transactions.
+    Claims(Box<ChannelClaims>),
+    /// Pays an approved withdrawal.
+    Withdrawal(Box<Approval>),
+    /// Pays everything to the destination of the active recovery plan.
+    Drain,
+}
+
+/// An output of the wallet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletInput {
+    /// The outpoint.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub outpoint: OutPoint,
+    /// Its value.
+    pub value_sat: u64,
+}
+
+impl SpendRequest {
+    /// Returns the slots whose certified states [`Self::prepare`] reads.
+    pub fn list_slots(&self) -> &[Slot] {
+        match &self.purpose {
+            Purpose::Funding(slots) => slots,
+            Purpose::Claims(claims) => std::slice::from_ref(&claims.slot),
+            Purpose::Withdrawal(_) | Purpose::Drain => &[],
+        }
+    }
+
+    /// Tells whether the transaction moves funds out of the wallet for the node, which a watchtower
+    /// may not request.
+    pub fn is_node_only(&self) -> bool {
+        matches!(self.purpose, Purpose::Funding(_) | Purpose::Withdrawal(_))
+    }
+
+    /// Returns the number of signatures, which is the number of inputs.
+    pub fn count_jobs(&self) -> usize {
+        match &self.purpose {
+            Purpose::Claims(claims) => claims.inputs.len() + self.wallet_inputs.len(),
+            _ => self.wallet_inputs.len(),
+        }
+    }
+
+    /// Builds the transaction and applies the policy rules of its purpose.
+    pub fn prepare(&self, facts: &Facts) -> Result<PreparedSpend, Refusal> {
+        let input_count = self.count_jobs();
+        if !(1..=MAX_SPEND_INPUT_COUNT).contains(&input_count) {
+            return Err(Refusal::Invalid(format!(
+                "expected 1 to {MAX_SPEND_INPUT_COUNT} inputs, got {input_count}"
+            )));
+        }
+        let draft: Draft = match &self.purpose {
+            Purpose::Funding(slots) => wallet::draft_funding(self, slots, facts)?,
+            Purpose::Claims(claims) => claims::draft_claims(self, claims, facts)?,
+            Purpose::Withdrawal(approval) => wallet::draft_withdrawal(self, approval, facts)?,
+            Purpose::Drain => wallet::draft_drain(self, facts)?,
+        };
+        draft.prepare()
+    }
+}

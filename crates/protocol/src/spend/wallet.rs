@@ -1,0 +1,142 @@
+//! The wallet's key, and the transactions that pay out of the wallet.
+
+use bitcoin::{Amount, OutPoint, Transaction, TxOut};
+use lnquorum_channel::Side;
+
+use super::{Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
+use crate::{Act, Approval, Cluster, Facts, Missing, Refusal, Rule, Slot, check_expiry};
+
+/// The most channels that one transaction funds.
+const MAX_FUNDED_CHANNEL_COUNT: usize = 1024;
+
+/// Returns the unsigned transaction that [`super::Purpose::Funding`] signs once the channels with
+/// `funding_outputs` are open. Output `i` is `funding_outputs[i]`, and the change is last.
+pub fn build_funding_transaction(
+    cluster: &Cluster,
+    funding_outputs: Vec<TxOut>,
+    wallet_inputs: &[WalletInput],
+    fee_sat: u64,
+) -> Result<Transaction, Refusal> {
+    Ok(
+        draft_payment(cluster, funding_outputs, wallet_inputs, fee_sat)?
+            .0
+            .transaction,
+    )
+}
+
+/// Returns the draft and the amount of its change.
+fn draft_payment(
+    cluster: &Cluster,
+    outputs: Vec<TxOut>,
+    wallet_inputs: &[WalletInput],
+    fee_sat: u64,
+) -> Result<(Draft, u64), Refusal> {
+    let mut draft = Draft::new();
+    draft.transaction.output = outputs;
+    let change_sat = draft.complete(cluster, wallet_inputs, fee_sat, None)?;
+    Ok((draft, change_sat))
+}
+
+pub(super) fn draft_funding(
+    request: &SpendRequest,
+    slots: &[Slot],
+    facts: &Facts,
+) -> Result<Draft, Refusal> {
+    let limits = &facts.settings.limits;
+    Rule::Funding.require_within("channel count", slots.len(), 1..=MAX_FUNDED_CHANNEL_COUNT)?;
+    Rule::Funding.require_at_most(
+        "fee_sat",
+        request.fee_sat,
+        limits
+            .max_funding_fee_sat
+            .saturating_mul(slots.len() as u64),
+    )?;
+    let (mut outputs, mut outpoints) = (Vec::new(), Vec::new());
+    for &slot in slots {
+        let state = facts.get_state(slot)?;
+        let channel = state.get_channel()?;
+        Rule::Funding.require(
+            channel.parameters().funder == Side::Local,
+            "a channel that we fund",
+            format_args!("slot {slot}"),
+        )?;
+        if state.get_next_local_number() == 0 {
+            // Without a certified commitment the peer could hold the funds forever.
+            return Err(Missing::State(slot).into());
+        }
+        outputs.push(channel.setup.context.build_funding_output());
+        outpoints.push(channel.parameters().funding_outpoint);
+    }
+    let (draft, change_sat) = draft_payment(
+        facts.cluster,
+        outputs,
+        &request.wallet_inputs,
+        request.fee_sat,
+    )?;
+    Rule::Funding.require_at_least("change_sat", change_sat, limits.anchor_reserve_sat)?;
+    let txid = draft.transaction.compute_txid();
+    for (vout, certified_outpoint) in (0..).zip(outpoints) {
+        Rule::Funding.require_equal(
+            "funding outpoint",
+            OutPoint::new(txid, vout),
+            certified_outpoint,
+        )?;
+    }
+    Ok(draft)
+}
+
+pub(super) fn draft_withdrawal(
+    request: &SpendRequest,
+    approval: &Approval,
+    facts: &Facts,
+) -> Result<Draft, Refusal> {
+    let Act::Withdraw(withdrawal) = approval.verify(facts.cluster)? else {
+        return Err(Rule::Withdrawal
+            .build_violation("the approval of a withdrawal", "another act")
+            .into());
+    };
+    check_expiry(approval.proposal.expires_at_s, facts.now_s)?;
+    Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, withdrawal.max_fee_sat)?;
+    let has_required_input = request
+        .wallet_inputs
+        .iter()
+        .any(|input| input.outpoint == withdrawal.required_input);
+    Rule::Withdrawal.require(
+        has_required_input,
+        format_args!("input {}", withdrawal.required_input),
+        "only other inputs",
+    )?;
+    let output = TxOut {
+        value: Amount::from_sat(withdrawal.amount_sat),
+        script_pubkey: withdrawal.script_pubkey.clone(),
+    };
+    Ok(draft_payment(
+        facts.cluster,
+        vec![output],
+        &request.wallet_inputs,
+        request.fee_sat,
+    )?
+    .0)
+}
+
+pub(super) fn draft_drain(request: &SpendRequest, facts: &Facts) -> Result<Draft, Refusal> {
+    let plan = facts
+        .recovery_plan
+        .ok_or_else(|| Rule::ClaimDestination.build_violation("an active recovery plan", "none"))?;
+    let limits = &facts.settings.limits;
+    let mut draft = Draft::new();
+    let remainder_sat = draft.complete(
+        facts.cluster,
+        &request.wallet_inputs,
+        request.fee_sat,
+        Some(&plan.destination),
+    )?;
+    let weight = compute_wallet_spend_weight(request.wallet_inputs.len(), 1);
+    let max_fee_sat = super::claims::compute_max_fee_sat(
+        limits,
+        remainder_sat.saturating_add(request.fee_sat),
+        Some(weight),
+    );
+    Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, max_fee_sat)?;
+    Ok(draft)
+}

@@ -12,5 +12,5 @@ mod synchronizer;
 
 pub use follower::{Follower, FollowerConfig};
 pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
-pub use methods::{ChainTip, UnspentOutput};
+pub use methods::{ChainTip, MempoolEntry, MempoolFees, UnspentOutput};
 pub use rpc::{RpcClient, RpcConfig, RpcError, error_code};

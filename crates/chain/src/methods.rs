@@ -5,7 +5,7 @@ use std::{collections::HashMap, time::Duration};
 use bitcoin::{
     Amount, Block, BlockHash, FeeRate, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid,
     amount::serde::as_btc,
-    consensus::encode::{deserialize, serialize_hex},
+    consensus::encode::{deserialize, deserialize_hex, serialize_hex},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -38,6 +38,47 @@ pub struct UnspentOutput {
     pub depth: u32,
     /// The server's best block when it answered.
     pub tip_hash: BlockHash,
+}
+
+/// A transaction in the server's mempool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct MempoolEntry {
+    /// The height of the tip when the transaction entered the mempool.
+    pub height: u32,
+    /// The virtual size of the transaction.
+    pub vsize: u64,
+    /// The virtual size of the transaction and its unconfirmed ancestors.
+    #[serde(rename = "ancestorsize")]
+    pub ancestor_vsize: u64,
+    /// The fees.
+    pub fees: MempoolFees,
+}
+
+/// The fees of a [`MempoolEntry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct MempoolFees {
+    /// The fee of the transaction.
+    #[serde(with = "as_btc")]
+    pub base: Amount,
+    /// The fees of the transaction and its unconfirmed ancestors.
+    #[serde(with = "as_btc")]
+    pub ancestor: Amount,
+    /// The fees of the transaction and its descendants, which a replacement must exceed.
+    #[serde(with = "as_btc")]
+    pub descendant: Amount,
+}
+
+impl MempoolEntry {
+    /// Returns the feerate at which a miner ranks the transaction: the lower of its own and that
+    /// of its package with its ancestors.
+    pub fn compute_feerate(&self) -> FeeRate {
+        let compute_per_kwu =
+            |fee: Amount, vsize: u64| fee.to_sat().saturating_mul(250) / vsize.max(1);
+        let own_per_kwu = compute_per_kwu(self.fees.base, self.vsize);
+        FeeRate::from_sat_per_kwu(
+            own_per_kwu.min(compute_per_kwu(self.fees.ancestor, self.ancestor_vsize)),
+        )
+    }
 }
 
 /// The unspent outputs of one script, each with its block height, as of the block `tip_hash`.
@@ -191,6 +232,17 @@ impl RpcClient {
             .into_iter()
             .map(|entry| entry.spendingtxid)
             .collect())
+    }
+
+    /// Returns the mempool entry of `txid` (`getmempoolentry`).
+    pub async fn get_mempool_entry(&self, txid: Txid) -> Result<MempoolEntry, RpcError> {
+        self.call("getmempoolentry", json!([txid])).await
+    }
+
+    /// Returns the mempool or confirmed transaction `txid` (`getrawtransaction`).
+    pub async fn get_transaction(&self, txid: Txid) -> Result<Transaction, RpcError> {
+        let encoded: String = self.call("getrawtransaction", json!([txid, false])).await?;
+        deserialize_hex(&encoded).map_err(RpcError::from_malformed)
     }
 
     /// Broadcasts `transaction` (`sendrawtransaction`). Succeeds too if it is already in the

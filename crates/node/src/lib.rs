@@ -1,3 +1,4 @@
 //! Reference routing node, on-chain resolution and watchtower.
 
 pub mod control;
+pub mod onchain;

@@ -62,6 +62,8 @@ pub(super) struct Candidate {
     pub spent_outputs: Vec<TxOut>,
     pub fee: Amount,
     pub weight: Weight,
+    /// The height of the tip when the transaction entered the mempool.
+    pub entry_height: u32,
 }
 
 impl Candidate {
@@ -85,6 +87,7 @@ impl Candidate {
             txid: transaction.compute_txid(),
             fee: fee.ok_or(Rejection::NegativeFee)?,
             weight: transaction.weight(),
+            entry_height: 0,
             transaction,
             spent_outputs,
         })

@@ -62,6 +62,7 @@ pub(super) fn mine_initial_blocks(chain: &mut Chain) -> OutPoint {
         spent_outputs,
         fee: Amount::ZERO,
         weight,
+        entry_height: 0,
     }]);
     OutPoint::new(txid, 0)
 }

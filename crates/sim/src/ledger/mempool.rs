@@ -50,6 +50,22 @@ impl Mempool {
         self.spenders.get(outpoint).copied()
     }
 
+    /// Returns the total fee and weight of `txid` and its unconfirmed ancestors.
+    pub fn sum_ancestors(&self, txid: Txid) -> (Amount, Weight) {
+        sum_package(self.collect_ancestors(txid).into_values())
+    }
+
+    /// Returns the total fee of `txid` and its descendants.
+    pub fn sum_descendant_fees(&self, txid: Txid) -> Amount {
+        let descendants = self.collect_descendants(vec![txid]);
+        sum_package(
+            descendants
+                .iter()
+                .filter_map(|txid| self.get_candidate(txid)),
+        )
+        .0
+    }
+
     pub fn into_candidates(self) -> impl Iterator<Item = Candidate> {
         self.candidates.into_values()
     }

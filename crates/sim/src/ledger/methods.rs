@@ -192,6 +192,24 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                 .map(describe)
                 .collect()
         }
+        "getmempoolentry" => {
+            let txid = parse_param(params, 0)?;
+            let candidate = state.mempool.get_candidate(&txid);
+            let candidate = candidate.ok_or_else(|| {
+                CallError::new(error_code::NOT_FOUND, "Transaction not in mempool")
+            })?;
+            let (ancestor_fee, ancestor_weight) = state.mempool.sum_ancestors(txid);
+            json!({
+                "height": candidate.entry_height,
+                "vsize": candidate.weight.to_vbytes_ceil(),
+                "ancestorsize": ancestor_weight.to_vbytes_ceil(),
+                "fees": {
+                    "base": candidate.fee.to_btc(),
+                    "ancestor": ancestor_fee.to_btc(),
+                    "descendant": state.mempool.sum_descendant_fees(txid).to_btc(),
+                },
+            })
+        }
         "scantxoutset" => {
             let [descriptor]: [String; 1] = parse_param(params, 1)?;
             let script = (descriptor

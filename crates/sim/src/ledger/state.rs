@@ -106,7 +106,8 @@ impl State {
             }
         }
         self.mempool.replace_conflicts(&package)?;
-        for candidate in package {
+        for mut candidate in package {
+            candidate.entry_height = self.chain.get_height();
             self.record_acceptance(candidate.txid);
             self.mempool.insert(candidate);
         }

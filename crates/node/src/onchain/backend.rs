@@ -1,0 +1,89 @@
+//! What on-chain resolution needs from the voters.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bitcoin::Transaction;
+use lnquorum_chain::RpcError;
+use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
+use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Refusal, Slot, VoterIndex};
+
+use super::ChannelRecord;
+
+/// Why an on-chain operation failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum OnChainError {
+    /// Too few voters answered, or the ledger view is stale; retry later.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// The wallet's usable outputs are worth too little; retry after a deposit or a block.
+    #[error("the wallet has no usable outputs for {required_sat} sat")]
+    InsufficientFunds {
+        /// The amount needed, including the fee and the change.
+        required_sat: u64,
+    },
+    /// The ledger is unreachable or rejected a transaction.
+    #[error(transparent)]
+    Ledger(#[from] RpcError),
+    /// The request breaks a rule, and repeating it cannot succeed.
+    #[error("refused: {0}")]
+    Refused(String),
+}
+
+impl From<Refusal> for OnChainError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotYet(_) => Self::Unavailable(refusal.to_string()),
+            _ => Self::Refused(refusal.to_string()),
+        }
+    }
+}
+
+impl From<lnquorum_channel::ChannelError> for OnChainError {
+    fn from(error: lnquorum_channel::ChannelError) -> Self {
+        Self::Refused(error.to_string())
+    }
+}
+
+/// A fully signed commitment of ours.
+#[derive(Clone, Debug)]
+pub struct SignedCommitment {
+    /// The transaction with its witness.
+    pub transaction: Transaction,
+    /// The authorization of its anchor spend and its HTLC transactions.
+    pub certificate: Arc<CloseCertificate>,
+}
+
+/// Access to the voters. Every call can be repeated, and fails after a bounded time.
+#[async_trait]
+pub trait Backend: Send + Sync {
+    /// Returns the manifest.
+    fn get_cluster(&self) -> &Cluster;
+
+    /// Returns the current limits.
+    fn get_limits(&self) -> Limits;
+
+    /// Has K devices sign `request`.
+    async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError>;
+
+    /// Certifies a close with our newest commitment, and has K devices sign it.
+    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError>;
+
+    /// Returns the close certificate of our commitment `number`, which has confirmed.
+    async fn certify_close(
+        &self,
+        slot: Slot,
+        number: u64,
+    ) -> Result<Arc<CloseCertificate>, OnChainError>;
+
+    /// Reads one slot's record from a close quorum.
+    async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError>;
+
+    /// Sends `request` to one voter. The response is not authenticated.
+    async fn request_history(
+        &self,
+        voter: VoterIndex,
+        request: HistoryRequest,
+    ) -> Result<HistoryResponse, OnChainError>;
+}

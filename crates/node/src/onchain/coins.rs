@@ -1,0 +1,327 @@
+//! Selection of wallet outputs, so that concurrent transactions never share one.
+//!
+//! A lease excludes an output within this process. The mempool excludes it across processes and
+//! restarts: each candidate is checked against the ledger after it is leased.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use lnquorum_chain::{Follower, LedgerView};
+use lnquorum_protocol::spend::WalletInput;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::OnChainError;
+
+/// The most wallet inputs that selection gives one transaction.
+const MAX_SELECTED_COUNT: usize = 128;
+/// Below bitcoind's limit of 25 unconfirmed ancestors.
+const MAX_UNCONFIRMED_DEPTH: u32 = 20;
+
+/// Which unconfirmed change a transaction may spend when confirmed outputs do not suffice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Unconfirmed {
+    /// None: a package may have only one unconfirmed parent.
+    Never,
+    /// That of transactions which are never replaced, so that the child's txid stays valid.
+    Stable,
+    /// Any; the child is rebuilt if it is evicted.
+    Any,
+}
+
+/// The wallet's outputs that are not leased.
+pub(super) struct Coins {
+    follower: Follower,
+    pool: Mutex<Pool>,
+}
+
+struct Pool {
+    changes: watch::Receiver<()>,
+    height: Option<u32>,
+    /// Ordered by value, then by a hash that differs between processes.
+    confirmed: BTreeSet<(u64, u64, OutPoint)>,
+    hasher: RandomState,
+    /// The change of the transactions that this process broadcast at the current height.
+    unconfirmed: HashMap<OutPoint, Change>,
+    leased: HashSet<OutPoint>,
+}
+
+#[derive(Clone, Copy)]
+struct Change {
+    value_sat: u64,
+    /// An input of the transaction, by which the mempool shows whether it still has it.
+    parent_input: OutPoint,
+    depth: u32,
+    is_stable: bool,
+}
+
+/// Outputs that no other transaction of this process selects until the lease is dropped.
+pub(super) struct Lease {
+    coins: Arc<Coins>,
+    pub inputs: Vec<WalletInput>,
+    unconfirmed: HashMap<OutPoint, Change>,
+}
+
+impl Coins {
+    pub fn new(follower: Follower) -> Arc<Self> {
+        let mut changes = follower.subscribe_changes();
+        changes.mark_changed();
+        let pool = Pool {
+            changes,
+            height: None,
+            confirmed: BTreeSet::new(),
+            hasher: RandomState::new(),
+            unconfirmed: HashMap::new(),
+            leased: HashSet::new(),
+        };
+        Arc::new(Self {
+            follower,
+            pool: Mutex::new(pool),
+        })
+    }
+
+    /// Leases those of `inputs` that are not leased, without any check.
+    pub fn lease_inputs(self: &Arc<Self>, inputs: impl IntoIterator<Item = WalletInput>) -> Lease {
+        let mut pool = self.pool.lock();
+        let inputs: Vec<_> = inputs
+            .into_iter()
+            .filter(|input| pool.leased.insert(input.outpoint))
+            .collect();
+        for input in &inputs {
+            let key = pool.build_key(input);
+            pool.confirmed.remove(&key);
+        }
+        Lease {
+            coins: self.clone(),
+            inputs,
+            unconfirmed: HashMap::new(),
+        }
+    }
+
+    /// Leases the wallet outputs that the mempool transaction `txid` spends, for its replacement.
+    pub async fn lease_inputs_of(
+        self: &Arc<Self>,
+        txid: Txid,
+        wallet_script: &bitcoin::Script,
+    ) -> Result<Lease, OnChainError> {
+        let transaction = self.follower.get_rpc().get_transaction(txid).await?;
+        let inputs = transaction.input.iter().filter_map(|input| {
+            let output = self
+                .follower
+                .get_unspent_output(&input.previous_output)?
+                .output;
+            (output.script_pubkey == *wallet_script).then(|| WalletInput {
+                outpoint: input.previous_output,
+                value_sat: output.value.to_sat(),
+            })
+        });
+        Ok(self.lease_inputs(Vec::from_iter(inputs)))
+    }
+
+    /// Leases the smallest output of at least `value_sat`, else the largest.
+    fn take_candidate(
+        &self,
+        value_sat: u64,
+        unconfirmed: Unconfirmed,
+    ) -> Option<(WalletInput, Option<Change>)> {
+        let mut pool = self.pool.lock();
+        pool.refresh(&self.follower);
+        let sufficient = pool
+            .confirmed
+            .range((value_sat, 0, OutPoint::null())..)
+            .next()
+            .copied();
+        let confirmed = sufficient.or(pool.confirmed.last().copied());
+        let is_usable = |change: &Change| {
+            change.depth < MAX_UNCONFIRMED_DEPTH
+                && (unconfirmed == Unconfirmed::Any
+                    || unconfirmed == Unconfirmed::Stable && change.is_stable)
+        };
+        let change = sufficient
+            .is_none()
+            .then(|| {
+                pool.unconfirmed
+                    .iter()
+                    .filter(|(_, change)| is_usable(change))
+                    .max_by_key(|(_, change)| change.value_sat)
+            })
+            .flatten();
+        let candidate = match change.map(|(outpoint, change)| (*outpoint, *change)) {
+            Some((outpoint, change))
+                if confirmed.is_none_or(|(largest_sat, ..)| change.value_sat > largest_sat) =>
+            {
+                pool.unconfirmed.remove(&outpoint);
+                (
+                    WalletInput {
+                        outpoint,
+                        value_sat: change.value_sat,
+                    },
+                    Some(change),
+                )
+            }
+            _ => {
+                let (value_sat, _, outpoint) = pool.confirmed.take(&confirmed?)?;
+                (
+                    WalletInput {
+                        outpoint,
+                        value_sat,
+                    },
+                    None,
+                )
+            }
+        };
+        pool.leased.insert(candidate.0.outpoint);
+        Some(candidate)
+    }
+
+    /// Tells whether the ledger has `outpoint` unspent. The mempool is asked first, so a spend that
+    /// confirms between the two calls is seen by one of them.
+    async fn is_spendable(
+        &self,
+        outpoint: OutPoint,
+        change: Option<Change>,
+    ) -> Result<bool, OnChainError> {
+        let rpc = self.follower.get_rpc();
+        let outpoints = Vec::from_iter(
+            [outpoint]
+                .into_iter()
+                .chain(change.map(|change| change.parent_input)),
+        );
+        Ok(match rpc.get_mempool_spenders(&outpoints).await?[..] {
+            [None, parent] if parent == Some(outpoint.txid) => true,
+            [None, ..] => rpc
+                .get_unspent_outputs(&[outpoint])
+                .await?
+                .iter()
+                .all(Option::is_some),
+            _ => false,
+        })
+    }
+}
+
+impl Pool {
+    fn build_key(&self, input: &WalletInput) -> (u64, u64, OutPoint) {
+        (
+            input.value_sat,
+            self.hasher.hash_one(input.outpoint),
+            input.outpoint,
+        )
+    }
+
+    fn refresh(&mut self, follower: &Follower) {
+        if !self.changes.has_changed().unwrap_or(false) {
+            return;
+        }
+        self.changes.mark_unchanged();
+        let height = follower.get_height();
+        if std::mem::replace(&mut self.height, height) != height {
+            self.unconfirmed.clear();
+        }
+        let outputs = follower
+            .list_wallet_outputs()
+            .into_iter()
+            .filter(|(outpoint, _)| {
+                !self.leased.contains(outpoint) && !self.unconfirmed.contains_key(outpoint)
+            });
+        self.confirmed = outputs
+            .map(|(outpoint, value)| {
+                self.build_key(&WalletInput {
+                    outpoint,
+                    value_sat: value.to_sat(),
+                })
+            })
+            .collect();
+    }
+}
+
+impl Lease {
+    pub fn sum_values_sat(&self) -> u64 {
+        self.inputs.iter().map(|input| input.value_sat).sum()
+    }
+
+    /// Adds outputs until there is at least one, and their total is at least
+    /// `compute_required_sat(input_count)`.
+    pub async fn select_inputs(
+        &mut self,
+        unconfirmed: Unconfirmed,
+        compute_required_sat: impl Fn(usize) -> u64,
+    ) -> Result<(), OnChainError> {
+        while self.inputs.is_empty()
+            || self.sum_values_sat() < compute_required_sat(self.inputs.len())
+        {
+            let required_sat = compute_required_sat(self.inputs.len() + 1);
+            let candidate = (self.inputs.len() < MAX_SELECTED_COUNT).then(|| {
+                self.coins.take_candidate(
+                    required_sat.saturating_sub(self.sum_values_sat()),
+                    unconfirmed,
+                )
+            });
+            let (input, change) = candidate
+                .flatten()
+                .ok_or(OnChainError::InsufficientFunds { required_sat })?;
+            self.inputs.push(input);
+            self.unconfirmed
+                .extend(change.map(|change| (input.outpoint, change)));
+            if !self.coins.is_spendable(input.outpoint, change).await? {
+                self.inputs.pop();
+                self.coins.pool.lock().leased.remove(&input.outpoint);
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the lease of the inputs of the accepted `transaction`, and offers its last output, the
+    /// change, to later transactions. `is_stable` promises that it is never replaced.
+    pub fn record_broadcast(mut self, transaction: &Transaction, is_stable: bool) {
+        let mut pool = self.coins.pool.lock();
+        for input in self.inputs.drain(..) {
+            pool.leased.remove(&input.outpoint);
+        }
+        if let (Some(input), Some(output)) = (transaction.input.first(), transaction.output.last())
+        {
+            let change = Change {
+                value_sat: output.value.to_sat(),
+                parent_input: input.previous_output,
+                depth: 1 + self
+                    .unconfirmed
+                    .values()
+                    .map(|parent| parent.depth)
+                    .sum::<u32>(),
+                is_stable,
+            };
+            pool.unconfirmed.insert(
+                OutPoint::new(
+                    transaction.compute_txid(),
+                    transaction.output.len() as u32 - 1,
+                ),
+                change,
+            );
+        }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        let mut pool = self.coins.pool.lock();
+        for input in &self.inputs {
+            pool.leased.remove(&input.outpoint);
+            let key = pool.build_key(input);
+            match self.unconfirmed.get(&input.outpoint) {
+                Some(change)
+                    if self
+                        .coins
+                        .follower
+                        .get_unspent_output(&input.outpoint)
+                        .is_none() =>
+                {
+                    pool.unconfirmed.insert(input.outpoint, *change);
+                }
+                _ => {
+                    pool.confirmed.insert(key);
+                }
+            }
+        }
+    }
+}

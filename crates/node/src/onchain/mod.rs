@@ -1,0 +1,213 @@
+//! On-chain resolution and the wallet, shared by the node, the watchtower and recovery.
+//!
+//! The resolver stores nothing. At every block it derives what to do from the voters' records, its
+//! ledger view and the mempool, so a restart, a reorganization and a second resolver on the same
+//! channels need no special handling.
+
+mod backend;
+mod broadcast;
+mod closing;
+mod coins;
+mod deadlines;
+mod fees;
+mod outputs;
+mod record;
+mod resolver;
+mod scheduler;
+mod wallet;
+
+use std::sync::Arc;
+
+use bitcoin::Txid;
+use lnquorum_chain::Follower;
+use lnquorum_protocol::{Backing, Evidence, Slot, SlotState, Ticket};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::backend::{Backend, OnChainError, SignedCommitment};
+pub use self::record::ChannelRecord;
+use self::scheduler::Scheduler;
+pub use self::wallet::{FundingPlan, Wallet};
+
+const EVENT_QUEUE_CAPACITY: usize = 4096;
+
+/// When a resolver closes a channel for an HTLC.
+#[derive(Clone, Copy, Debug)]
+pub struct OnChainConfig {
+    /// Blocks after the expiry of an offered HTLC.
+    pub timeout_grace_blocks: u32,
+    /// Distance before the expiry of an incoming HTLC whose preimage is known, in percent of
+    /// `min_expiry_gap_blocks`.
+    pub fulfill_margin_percent: u32,
+}
+
+impl OnChainConfig {
+    /// Returns the margins of a node.
+    pub fn for_node() -> Self {
+        Self {
+            timeout_grace_blocks: 2,
+            fulfill_margin_percent: 50,
+        }
+    }
+
+    /// Returns narrower margins, so that a working node acts first.
+    pub fn for_watchtower() -> Self {
+        Self {
+            timeout_grace_blocks: 4,
+            fulfill_margin_percent: 40,
+        }
+    }
+}
+
+/// What the resolver tells the node. Each event is sent once per process, and again after a restart.
+#[derive(Clone, Debug, PartialEq)]
+pub enum OnChainEvent {
+    /// The channel is closing on the ledger and takes no more updates.
+    Closing {
+        /// The channel.
+        slot: Slot,
+        /// Why.
+        reason: CloseReason,
+    },
+    /// The peer of a closed channel has revealed the preimage of an offered HTLC.
+    HtlcFulfilled {
+        /// The outgoing channel.
+        slot: Slot,
+        /// The HTLC's ticket.
+        ticket: Ticket,
+        /// What pays for the HTLC.
+        backing: Backing,
+        /// The preimage.
+        preimage: [u8; 32],
+    },
+    /// An offered HTLC is, at depth, timed out, punished or absent from the confirmed commitment.
+    HtlcFailed {
+        /// The outgoing channel.
+        slot: Slot,
+        /// The HTLC's ticket.
+        ticket: Ticket,
+        /// What pays for the HTLC.
+        backing: Backing,
+        /// The evidence for `UnrouteHtlc`.
+        evidence: Evidence,
+    },
+    /// Every output of ours that is worth its fee is spent at depth.
+    Resolved {
+        /// The channel.
+        slot: Slot,
+        /// The evidence for `ForgetPreimage` of the channel's incoming HTLCs.
+        evidence: Evidence,
+    },
+}
+
+/// Why a channel closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CloseReason {
+    /// This or another coordinator requested a force close.
+    Requested,
+    /// An HTLC has reached its deadline.
+    HtlcDeadline,
+    /// A confirmed transaction spends the funding output.
+    FundingSpent,
+}
+
+/// The kind of transaction that closed a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClosingType {
+    /// A mutual close.
+    Mutual,
+    /// Our commitment.
+    Local,
+    /// An unrevoked commitment of the peer.
+    Remote,
+    /// A revoked commitment of the peer.
+    Breach,
+}
+
+/// The progress of a channel whose funding output is spent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResolutionStatus {
+    /// The transaction that spent the funding output.
+    pub closing_txid: Txid,
+    /// Its kind.
+    pub closing_type: ClosingType,
+    /// The total of the unspent outputs that are or may become ours, without `abandoned_sat`.
+    pub pending_sat: u64,
+    /// The total of our outputs that are worth less than their fee. They are tried at each block.
+    pub abandoned_sat: u64,
+    /// The number of outputs that no record explains.
+    pub unknown_output_count: usize,
+    /// Whether nothing is pending or unknown, and every spend is at depth.
+    pub is_resolved: bool,
+}
+
+/// The handle to a resolver and its wallet. The last clone's drop stops the resolver.
+#[derive(Clone)]
+pub struct OnChain {
+    scheduler: Arc<Scheduler>,
+    _task: Arc<AbortOnDropHandle<()>>,
+}
+
+impl OnChain {
+    /// Starts a resolver on the current Tokio runtime. `follower` must track the wallet's script.
+    /// The caller reads the events promptly, or drops their receiver.
+    pub fn start(
+        backend: Arc<dyn Backend>,
+        follower: Follower,
+        config: OnChainConfig,
+    ) -> (Self, mpsc::Receiver<OnChainEvent>) {
+        let (events, receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let scheduler = Arc::new(Scheduler::new(backend, follower, config, events));
+        let task = AbortOnDropHandle::new(tokio::spawn(scheduler.clone().run()));
+        (
+            Self {
+                scheduler,
+                _task: Arc::new(task),
+            },
+            receiver,
+        )
+    }
+
+    /// Returns the wallet.
+    pub fn get_wallet(&self) -> &Wallet {
+        &self.scheduler.wallet
+    }
+
+    /// Records a certified state. A state older than the recorded one is ignored.
+    pub fn update_state(&self, state: Arc<SlotState>) {
+        self.update_record(ChannelRecord::new(state));
+    }
+
+    /// Records what the voters report, and finishes the close that the record shows, if any.
+    pub fn update_record(&self, record: ChannelRecord) {
+        self.scheduler.update_record(record);
+    }
+
+    /// Records the preimage of an incoming HTLC of `slot`.
+    pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {
+        self.scheduler.add_preimage(slot, preimage);
+    }
+
+    /// Closes `slot` with our newest commitment, and returns the id of the transaction that spends
+    /// the funding output once the mempool has one. After an error the resolver keeps trying.
+    /// Concurrent closes are served in order of their HTLC deadlines.
+    pub async fn force_close(&self, slot: Slot) -> Result<Txid, OnChainError> {
+        let reply = self.scheduler.request_close(slot)?;
+        reply
+            .await
+            .unwrap_or_else(|_| Err(OnChainError::Unavailable("the resolver has stopped".into())))
+    }
+
+    /// Returns the progress of `slot`, if a confirmed transaction spends its funding output.
+    pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
+        self.scheduler.get_resolution(slot)
+    }
+
+    /// Checks every channel now, as a new block does.
+    pub fn check_channels(&self) {
+        self.scheduler.check_channels();
+    }
+}

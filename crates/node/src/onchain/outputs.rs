@@ -1,0 +1,334 @@
+//! The outputs of a closed channel that are ours or may become ours: a pure function of the closing
+//! transaction, the ledger view and the known preimages.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::{OutPoint, ScriptBuf};
+use lnquorum_chain::{ConfirmedSpend, LedgerView};
+use lnquorum_channel::{Claim, Htlc, OutputKind, Side, extract_preimage};
+use lnquorum_protocol::spend::ClaimInput;
+use lnquorum_protocol::{Channel, Limits};
+
+use super::OnChainError;
+use super::closing::{Closing, ClosingKind};
+
+/// Claims of one class can share a transaction, and the peer can conflict with only some classes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ClaimClass {
+    /// The peer's delayed outputs on a revoked commitment or its second-level transactions.
+    DelayedPenalty,
+    /// Outputs that the peer can spend at any time.
+    Contested,
+    /// Our HTLC transactions with this lock time, which the peer's signatures fix.
+    SecondLevel(u32),
+    /// Outputs that only we can spend.
+    Uncontested,
+}
+
+/// An output that the next block can spend.
+#[derive(Clone, Debug)]
+pub(super) struct Claimable {
+    pub input: ClaimInput,
+    pub class: ClaimClass,
+    /// The height from which a delay can lose the output.
+    pub deadline: Option<u32>,
+}
+
+/// The state of a closed channel's outputs.
+#[derive(Debug, Default)]
+pub(super) struct Outputs {
+    pub claimable: Vec<Claimable>,
+    /// The total of the outputs that wait for a timelock or a preimage.
+    pub waiting_sat: u64,
+    /// The depth of the newest transaction that spends the funding output or one of the outputs.
+    pub min_spend_depth: u32,
+    /// The preimages that spends of offered HTLCs revealed, by payment hash.
+    pub revealed_preimages: HashMap<[u8; 32], [u8; 32]>,
+    /// The payment hashes of the HTLC outputs that are not spent at depth.
+    pub unsettled_hashes: HashSet<[u8; 32]>,
+}
+
+/// The inputs of [`Self::survey_outputs`].
+pub(super) struct Survey<'a> {
+    pub channel: &'a Channel,
+    pub closing: &'a Closing,
+    pub closing_depth: u32,
+    pub ledger: &'a dyn LedgerView,
+    pub height: u32,
+    pub limits: &'a Limits,
+    /// The preimages of incoming HTLCs, by payment hash.
+    pub preimages: &'a HashMap<[u8; 32], [u8; 32]>,
+}
+
+/// How one unspent output is claimed.
+struct Action {
+    claim: Claim,
+    class: ClaimClass,
+    min_depth: u32,
+    min_height: u32,
+    deadline: Option<u32>,
+}
+
+impl Action {
+    fn new(claim: Claim, class: ClaimClass) -> Self {
+        Self {
+            claim,
+            class,
+            min_depth: 1,
+            min_height: 0,
+            deadline: None,
+        }
+    }
+}
+
+impl Survey<'_> {
+    pub fn survey_outputs(&self) -> Result<Outputs, OnChainError> {
+        let mut outputs = Outputs {
+            min_spend_depth: self.closing_depth,
+            ..Outputs::default()
+        };
+        let mut second_level = SecondLevelScan::default();
+        let mut htlc_index = 0;
+        for ((vout, kind), output) in (0..)
+            .zip(&self.closing.output_kinds)
+            .zip(&self.closing.transaction.output)
+        {
+            let outpoint = OutPoint::new(self.closing.txid, vout);
+            let action = match (kind, &self.closing.kind) {
+                (OutputKind::ToLocal, ClosingKind::Local(_)) => {
+                    Some(self.plan_delayed_sweep(Claim::ToLocal))
+                }
+                (OutputKind::ToLocal, ClosingKind::Revoked { .. }) => {
+                    Some(self.plan_delayed_penalty(Claim::RevokedToLocal, self.closing_depth))
+                }
+                (
+                    OutputKind::ToRemote,
+                    ClosingKind::Remote { .. } | ClosingKind::Revoked { .. },
+                ) => Some(Action::new(Claim::ToRemote, ClaimClass::Uncontested)),
+                (OutputKind::Htlc(htlc), _) => {
+                    htlc_index += 1;
+                    self.plan_htlc(htlc, htlc_index - 1)
+                }
+                // An anchor is worth little more than its fee, and anyone can spend it after 16 blocks.
+                _ => continue,
+            };
+            let spend = self.visit_output(
+                &mut outputs,
+                outpoint,
+                output.value.to_sat(),
+                self.closing_depth,
+                action,
+            );
+            if let OutputKind::Htlc(htlc) = kind {
+                if spend
+                    .as_ref()
+                    .is_none_or(|spend| spend.depth < self.limits.confirmation_depth)
+                {
+                    outputs.unsettled_hashes.insert(htlc.payment_hash);
+                }
+                if let Some(spend) = spend {
+                    self.visit_htlc_spend(&mut outputs, &mut second_level, htlc, outpoint, &spend)?;
+                }
+            }
+        }
+        Ok(outputs)
+    }
+
+    /// Records one output as claimable or waiting, or returns its spend.
+    fn visit_output(
+        &self,
+        outputs: &mut Outputs,
+        outpoint: OutPoint,
+        value_sat: u64,
+        depth: u32,
+        action: Option<Action>,
+    ) -> Option<ConfirmedSpend> {
+        if let Some(spend) = self.ledger.get_spend(&outpoint) {
+            outputs.min_spend_depth = outputs.min_spend_depth.min(spend.depth);
+            return Some(spend);
+        }
+        match action.filter(|action| depth >= action.min_depth && self.height >= action.min_height)
+        {
+            Some(Action {
+                claim,
+                class,
+                deadline,
+                ..
+            }) => outputs.claimable.push(Claimable {
+                input: ClaimInput {
+                    outpoint,
+                    value_sat,
+                    claim,
+                },
+                class,
+                deadline,
+            }),
+            None => outputs.waiting_sat += value_sat,
+        }
+        None
+    }
+
+    /// Extracts the preimage from the spend of an HTLC, and visits its second-level output.
+    fn visit_htlc_spend(
+        &self,
+        outputs: &mut Outputs,
+        scan: &mut SecondLevelScan,
+        htlc: &Htlc,
+        outpoint: OutPoint,
+        spend: &ConfirmedSpend,
+    ) -> Result<(), OnChainError> {
+        let transaction = &spend.transaction;
+        let Some(index) = transaction
+            .input
+            .iter()
+            .position(|input| input.previous_output == outpoint)
+        else {
+            return Ok(());
+        };
+        if htlc.offerer == Side::Local
+            && let Some(preimage) =
+                extract_preimage(&transaction.input[index].witness, &htlc.payment_hash)
+        {
+            outputs
+                .revealed_preimages
+                .insert(htlc.payment_hash, preimage);
+        }
+        let (owner, point, action) = match &self.closing.kind {
+            ClosingKind::Local(local) => (
+                Side::Local,
+                local.content.per_commitment_point,
+                self.plan_delayed_sweep(Claim::SecondLevel),
+            ),
+            ClosingKind::Revoked { point, .. } => (
+                Side::Remote,
+                *point,
+                self.plan_delayed_penalty(Claim::RevokedSecondLevel, spend.depth),
+            ),
+            _ => return Ok(()),
+        };
+        if scan.script.is_none() {
+            scan.script = Some(
+                self.channel
+                    .setup
+                    .context
+                    .build_second_level_script(owner, &point)?,
+            );
+        }
+        // `SIGHASH_SINGLE` puts the second-level output at the index of its input.
+        if let Some(output) = transaction
+            .output
+            .get(index)
+            .filter(|output| scan.script.as_ref() == Some(&output.script_pubkey))
+        {
+            let txid = *scan
+                .txids
+                .entry(transaction.input[0].previous_output)
+                .or_insert_with(|| transaction.compute_txid());
+            self.visit_output(
+                outputs,
+                OutPoint::new(txid, index as u32),
+                output.value.to_sat(),
+                spend.depth,
+                Some(action),
+            );
+        }
+        Ok(())
+    }
+
+    fn plan_delayed_sweep(&self, claim: Claim) -> Action {
+        Action {
+            min_depth: self
+                .channel
+                .parameters()
+                .get_contest_delay(Side::Local)
+                .into(),
+            ..Action::new(claim, ClaimClass::Uncontested)
+        }
+    }
+
+    fn plan_delayed_penalty(&self, claim: Claim, depth: u32) -> Action {
+        let delay = u32::from(self.channel.parameters().get_contest_delay(Side::Remote));
+        Action {
+            deadline: Some((self.height + delay).saturating_sub(depth)),
+            ..Action::new(claim, ClaimClass::DelayedPenalty)
+        }
+    }
+
+    /// Returns `None` for an incoming HTLC whose preimage is unknown. `htlc_index` counts the
+    /// commitment's HTLC outputs.
+    fn plan_htlc(&self, htlc: &Htlc, htlc_index: usize) -> Option<Action> {
+        let Htlc {
+            payment_hash,
+            cltv_expiry,
+            ..
+        } = *htlc;
+        let remote_signature = match &self.closing.kind {
+            ClosingKind::Revoked { .. } => {
+                return Some(Action::new(
+                    Claim::from_revoked_htlc(htlc),
+                    ClaimClass::Contested,
+                ));
+            }
+            ClosingKind::Local(local) => Some(local.signatures.htlc_signatures.get(htlc_index)?.0),
+            _ => None,
+        };
+        Some(if htlc.offerer == Side::Local {
+            let action = match remote_signature {
+                Some(remote_signature) => Action::new(
+                    Claim::HtlcTimeout {
+                        payment_hash,
+                        cltv_expiry,
+                        remote_signature,
+                    },
+                    ClaimClass::SecondLevel(cltv_expiry),
+                ),
+                None => Action::new(
+                    Claim::RemoteHtlcTimeout {
+                        payment_hash,
+                        cltv_expiry,
+                    },
+                    ClaimClass::Contested,
+                ),
+            };
+            Action {
+                min_height: cltv_expiry,
+                deadline: Some(compute_timeout_deadline(cltv_expiry, self.limits)),
+                ..action
+            }
+        } else {
+            let preimage = *self.preimages.get(&payment_hash)?;
+            let action = match remote_signature {
+                Some(remote_signature) => Action::new(
+                    Claim::HtlcSuccess {
+                        preimage,
+                        cltv_expiry,
+                        remote_signature,
+                    },
+                    ClaimClass::SecondLevel(0),
+                ),
+                None => Action::new(
+                    Claim::RemoteHtlcPreimage { preimage },
+                    ClaimClass::Contested,
+                ),
+            };
+            Action {
+                deadline: Some(cltv_expiry),
+                ..action
+            }
+        })
+    }
+}
+
+/// Values that all HTLC spends of one commitment share.
+#[derive(Default)]
+struct SecondLevelScan {
+    script: Option<ScriptBuf>,
+    /// The id of each spending transaction, by its first input.
+    txids: HashMap<OutPoint, bitcoin::Txid>,
+}
+
+/// Returns the height by which the timeout of an offered HTLC should confirm. The other half of the
+/// expiry gap is left for settling the incoming HTLC.
+pub(super) fn compute_timeout_deadline(cltv_expiry: u32, limits: &Limits) -> u32 {
+    cltv_expiry.saturating_add(limits.min_expiry_gap_blocks / 2)
+}

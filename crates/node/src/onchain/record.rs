@@ -1,0 +1,204 @@
+//! What the voters know about a channel, including steps that may have a hidden certificate.
+
+use std::sync::Arc;
+
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
+use lnquorum_crypto::Point;
+use lnquorum_protocol::{
+    Backing, Channel, LiveHtlc, Operation, Outcome, RemoteSecret, SignedStep, SlotState, Ticket,
+    Update,
+};
+
+/// The record of one slot.
+#[derive(Clone, Debug)]
+pub struct ChannelRecord {
+    /// The latest certified state.
+    pub state: Arc<SlotState>,
+    /// Steps after `state` that some voter reported. A hostile node may hold their certificates,
+    /// and a lying voter may have made them up, so they only supply values that prove themselves:
+    /// preimages, and points, secrets and HTLCs that match a transaction on the ledger.
+    pub pending_steps: Vec<Arc<SignedStep>>,
+    /// Whether a current coordinator key has requested a force close.
+    pub is_close_requested: bool,
+}
+
+/// An HTLC that we offered in some version of some unrevoked commitment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct OfferedHtlc {
+    pub payment_hash: [u8; 32],
+    pub ticket: Ticket,
+    pub backing: Backing,
+}
+
+impl ChannelRecord {
+    /// Returns a record without pending steps or a close request.
+    pub fn new(state: Arc<SlotState>) -> Self {
+        Self {
+            state,
+            pending_steps: Vec::new(),
+            is_close_requested: false,
+        }
+    }
+
+    /// Lists the HTLCs of the certified state, including those of replaced versions.
+    pub(super) fn list_live_htlcs(&self) -> impl Iterator<Item = &LiveHtlc> {
+        self.state
+            .channel
+            .iter()
+            .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
+    }
+
+    /// Lists a superset of the HTLCs in the peer's unrevoked commitments.
+    pub(super) fn list_candidate_htlcs(&self) -> Vec<Htlc> {
+        let mut htlcs: Vec<Htlc> = self.list_live_htlcs().map(|live| live.htlc).collect();
+        for operation in self.list_pending_operations() {
+            match operation {
+                Operation::SignRemote { updates, .. } => htlcs.extend(
+                    updates
+                        .iter()
+                        .filter_map(|update| convert_addition(Side::Local, update)),
+                ),
+                Operation::HoldLocal { updates, .. } => htlcs.extend(
+                    updates
+                        .iter()
+                        .filter_map(|update| convert_addition(Side::Remote, update)),
+                ),
+                _ => {}
+            }
+        }
+        htlcs
+    }
+
+    /// Lists the offered HTLCs of the certified state and of the pending steps.
+    pub(super) fn list_offered_htlcs(&self) -> impl Iterator<Item = OfferedHtlc> {
+        let certified = self.list_live_htlcs().filter_map(|live| {
+            let (ticket, backing) = live.get_backing()?;
+            Some(OfferedHtlc {
+                payment_hash: live.htlc.payment_hash,
+                ticket,
+                backing,
+            })
+        });
+        let pending_updates =
+            self.list_pending_operations()
+                .flat_map(|operation| match operation {
+                    Operation::SignRemote { updates, .. } => &updates[..],
+                    _ => &[],
+                });
+        certified.chain(pending_updates.filter_map(|update| match *update {
+            Update::Add {
+                payment_hash,
+                funding: (ticket, backing),
+                ..
+            } => Some(OfferedHtlc {
+                payment_hash,
+                ticket,
+                backing,
+            }),
+            _ => None,
+        }))
+    }
+
+    /// Returns the preimage of `payment_hash` if the state or a pending step has it.
+    pub(super) fn find_preimage(&self, payment_hash: &[u8; 32]) -> Option<[u8; 32]> {
+        let channel = self.state.channel.as_ref()?;
+        let same_hash = self
+            .list_live_htlcs()
+            .filter(|live| live.htlc.payment_hash == *payment_hash);
+        let mut candidates: Vec<[u8; 32]> = same_hash
+            .filter_map(|live| match live.removal?.0 {
+                Outcome::Fulfilled(preimage) => Some(preimage),
+                Outcome::Failed => None,
+            })
+            .collect();
+        candidates.extend(
+            channel
+                .tickets
+                .fulfilled
+                .iter()
+                .map(|fulfillment| fulfillment.preimage),
+        );
+        for operation in self.list_pending_operations() {
+            match operation {
+                Operation::SignRemote { updates, .. } => {
+                    candidates.extend(updates.iter().filter_map(get_preimage))
+                }
+                Operation::HoldLocal { updates, .. } => {
+                    candidates.extend(updates.iter().filter_map(get_preimage))
+                }
+                _ => {}
+            }
+        }
+        candidates
+            .into_iter()
+            .find(|preimage| compute_payment_hash(preimage) == *payment_hash)
+    }
+
+    /// Lists the secrets of the peer's commitment `number` in pending steps.
+    pub(super) fn list_pending_secrets(&self, number: u64) -> impl Iterator<Item = RemoteSecret> {
+        self.list_pending_operations()
+            .filter_map(move |operation| match operation {
+                Operation::StoreRemoteSecret {
+                    number: revoked,
+                    secret,
+                    ..
+                } if *revoked == number => Some(*secret),
+                _ => None,
+            })
+    }
+
+    /// Lists the possible points of the peer's unrevoked commitment `number`.
+    pub(super) fn list_remote_points(&self, channel: &Channel, number: u64) -> Vec<Point> {
+        let index = number
+            .checked_sub(channel.history.count)
+            .and_then(|index| usize::try_from(index).ok());
+        let pending = self
+            .list_pending_operations()
+            .filter_map(|operation| match operation {
+                Operation::StoreRemoteSecret {
+                    number: revoked,
+                    next_point,
+                    ..
+                } if number.checked_sub(2) == Some(*revoked) => Some(*next_point),
+                Operation::Ready { remote_point } if number == 1 => Some(*remote_point),
+                _ => None,
+            });
+        index
+            .and_then(|index| channel.remote_points.get(index).copied())
+            .into_iter()
+            .chain(pending)
+            .collect()
+    }
+
+    fn list_pending_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.pending_steps
+            .iter()
+            .flat_map(|signed| &signed.step.operations)
+    }
+}
+
+/// The id is left at 0, because no script depends on it.
+fn convert_addition<F>(offerer: Side, update: &Update<F>) -> Option<Htlc> {
+    match *update {
+        Update::Add {
+            amount_msat,
+            payment_hash,
+            cltv_expiry,
+            ..
+        } => Some(Htlc {
+            offerer,
+            id: 0,
+            amount_msat,
+            payment_hash,
+            cltv_expiry,
+        }),
+        _ => None,
+    }
+}
+
+fn get_preimage<F>(update: &Update<F>) -> Option<[u8; 32]> {
+    match update {
+        Update::Fulfill { preimage, .. } => Some(*preimage),
+        _ => None,
+    }
+}

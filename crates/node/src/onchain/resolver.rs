@@ -1,0 +1,421 @@
+//! One pass over one closing channel: look at the ledger, then broadcast what is missing.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Txid};
+use futures::future::join_all;
+use lnquorum_chain::{ConfirmedSpend, LedgerView};
+use lnquorum_channel::OutputKind;
+use lnquorum_protocol::spend::CommitmentKey;
+use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticket};
+
+use super::broadcast::Broadcaster;
+use super::closing::{Closing, ClosingKind};
+use super::outputs::{ClaimClass, Claimable, Outputs, Survey};
+use super::scheduler::Scheduler;
+use super::{
+    ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus,
+    SignedCommitment,
+};
+
+/// BOLT 5's depth at which an output is irrevocably resolved.
+const FINAL_DEPTH: u32 = 100;
+
+/// Results of earlier passes. Losing them costs time and repeats events, nothing else.
+#[derive(Default)]
+pub(super) struct Memo {
+    pub status: Option<ResolutionStatus>,
+    signed_commitment: Option<SignedCommitment>,
+    certificate: Option<Arc<CloseCertificate>>,
+    closing: Option<Closing>,
+    sent_events: HashSet<EventKey>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum EventKey {
+    Closing,
+    HtlcFulfilled(Ticket),
+    HtlcFailed(Ticket),
+    Resolved,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Progress {
+    /// The mempool or confirmed transaction that spends the funding output.
+    pub spending_txid: Txid,
+    pub has_unconfirmed_transactions: bool,
+    pub is_final: bool,
+}
+
+pub(super) struct Pass<'a> {
+    pub scheduler: &'a Scheduler,
+    pub slot: Slot,
+    pub reason: CloseReason,
+    /// The height by which the channel's most urgent HTLC claim should confirm.
+    pub deadline: Option<u32>,
+    pub memo: &'a mut Memo,
+}
+
+impl<'a> Pass<'a> {
+    pub async fn run(mut self) -> Result<Progress, OnChainError> {
+        self.send_event(
+            EventKey::Closing,
+            OnChainEvent::Closing {
+                slot: self.slot,
+                reason: self.reason,
+            },
+        )
+        .await;
+        let follower = &self.scheduler.follower;
+        let height = follower
+            .get_height()
+            .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
+        let (record, limits) = (self.get_record()?, self.scheduler.backend.get_limits());
+        let funding_outpoint = record.state.get_channel()?.parameters().funding_outpoint;
+        match follower.get_spend(&funding_outpoint) {
+            Some(spend) => self.resolve_closing(record, &spend, &limits, height).await,
+            None => {
+                self.memo.status = None;
+                let spending_txid = self
+                    .close_channel(
+                        &self.build_broadcaster(&record, &limits, height),
+                        funding_outpoint,
+                    )
+                    .await?;
+                Ok(Progress {
+                    spending_txid,
+                    has_unconfirmed_transactions: true,
+                    is_final: false,
+                })
+            }
+        }
+    }
+
+    fn get_record(&self) -> Result<ChannelRecord, OnChainError> {
+        self.scheduler
+            .get_record(self.slot)
+            .ok_or_else(|| OnChainError::Refused(format!("slot {} is unknown", self.slot)))
+    }
+
+    fn build_broadcaster<'b>(
+        &self,
+        record: &'b ChannelRecord,
+        limits: &'b Limits,
+        height: u32,
+    ) -> Broadcaster<'b>
+    where
+        'a: 'b,
+    {
+        let Scheduler {
+            backend,
+            follower,
+            wallet,
+            fee_estimator,
+            ..
+        } = self.scheduler;
+        Broadcaster {
+            backend: backend.as_ref(),
+            rpc: follower.get_rpc(),
+            wallet,
+            fee_estimator,
+            state: &record.state,
+            limits,
+            height,
+        }
+    }
+
+    /// Makes sure that the mempool has a spend of the funding output that will confirm in time.
+    async fn close_channel(
+        &mut self,
+        broadcaster: &Broadcaster<'_>,
+        funding_outpoint: OutPoint,
+    ) -> Result<Txid, OnChainError> {
+        let spender = broadcaster
+            .rpc
+            .get_mempool_spenders(&[funding_outpoint])
+            .await?
+            .pop()
+            .flatten();
+        if let Some(txid) = spender
+            && broadcaster
+                .compute_fee_target(spender, self.deadline)
+                .await?
+                .is_none()
+        {
+            return Ok(txid);
+        }
+        let signed = match &self.memo.signed_commitment {
+            Some(signed) => signed,
+            None => {
+                let signed = self.scheduler.backend.force_close(self.slot).await?;
+                tracing::info!(slot = self.slot, txid = %signed.transaction.compute_txid(), reason = ?self.reason, "force closing");
+                self.memo.certificate = Some(signed.certificate.clone());
+                self.memo.signed_commitment.insert(signed)
+            }
+        };
+        broadcaster
+            .broadcast_commitment(signed, spender, self.deadline)
+            .await?;
+        Ok(signed.transaction.compute_txid())
+    }
+
+    async fn resolve_closing(
+        &mut self,
+        mut record: ChannelRecord,
+        spend: &ConfirmedSpend,
+        limits: &Limits,
+        height: u32,
+    ) -> Result<Progress, OnChainError> {
+        // Whatever is known is claimed even if a later look-up fails.
+        let identification = self.identify_closing(&mut record, spend).await;
+        let mut closing =
+            self.memo.closing.clone().ok_or_else(|| {
+                OnChainError::Refused("the closing transaction is unreadable".into())
+            })?;
+        let mut progress = self
+            .resolve_outputs(&record, &closing, spend.depth, limits, height)
+            .await;
+        if !closing.is_complete() && matches!(closing.kind, ClosingKind::Revoked { .. }) {
+            closing = closing
+                .fetch_htlcs(self.scheduler.backend.as_ref(), &record)
+                .await?;
+            self.memo.closing = Some(closing.clone());
+            progress = self
+                .resolve_outputs(&record, &closing, spend.depth, limits, height)
+                .await;
+        }
+        identification.and(progress)
+    }
+
+    /// Updates `memo.closing`, and `record` if it does not explain the transaction.
+    async fn identify_closing(
+        &mut self,
+        record: &mut ChannelRecord,
+        spend: &ConfirmedSpend,
+    ) -> Result<(), OnChainError> {
+        let backend = self.scheduler.backend.as_ref();
+        let is_settled = |closing: &Closing| {
+            closing.is_complete() || matches!(closing.kind, ClosingKind::Revoked { .. })
+        };
+        let cached = self
+            .memo
+            .closing
+            .take()
+            .filter(|closing| closing.transaction == spend.transaction && is_settled(closing));
+        let closing = self.memo.closing.insert(
+            cached.map_or_else(|| Closing::identify(record, spend.transaction.clone()), Ok)?,
+        );
+        if !is_settled(closing) && !closing.needs_secret(record) {
+            self.scheduler
+                .update_record(backend.read_record(self.slot).await?);
+            *record = self
+                .scheduler
+                .get_record(self.slot)
+                .unwrap_or_else(|| record.clone());
+            *closing = Closing::identify(record, spend.transaction.clone())?;
+        }
+        // This also covers a commitment that was revoked after it confirmed.
+        if closing.needs_secret(record) {
+            *closing = closing.fetch_secret(backend, record).await?;
+            tracing::warn!(slot = self.slot, txid = %closing.txid, "the peer broadcast a revoked commitment");
+        }
+        if !is_settled(closing) {
+            return Err(OnChainError::Unavailable(format!(
+                "no record explains all outputs of {}",
+                closing.txid
+            )));
+        }
+        Ok(())
+    }
+
+    async fn resolve_outputs(
+        &mut self,
+        record: &ChannelRecord,
+        closing: &Closing,
+        closing_depth: u32,
+        limits: &Limits,
+        height: u32,
+    ) -> Result<Progress, OnChainError> {
+        let channel = record.state.get_channel()?;
+        let preimages = self.scheduler.collect_preimages(self.slot);
+        let ledger = &self.scheduler.follower;
+        let mut outputs = Survey {
+            channel,
+            closing,
+            closing_depth,
+            ledger,
+            height,
+            limits,
+            preimages: &preimages,
+        }
+        .survey_outputs()?;
+        // Voters need the point only for a transaction that can have HTLC outputs.
+        let per_commitment_point = closing
+            .get_point()
+            .unwrap_or(channel.parameters().local_keys.funding_key);
+        let evidence = Evidence::Ledger {
+            per_commitment_point,
+        };
+        let is_at_depth = closing.is_complete() && closing_depth >= limits.confirmation_depth;
+        self.report_offered_htlcs(record, &outputs, is_at_depth.then_some(evidence))
+            .await;
+
+        let claimable = std::mem::take(&mut outputs.claimable);
+        let claimable_sat: u64 = claimable.iter().map(|output| output.input.value_sat).sum();
+        let result = self
+            .claim_outputs(
+                &self.build_broadcaster(record, limits, height),
+                closing,
+                claimable,
+            )
+            .await;
+        let abandoned_sat = *result.as_ref().unwrap_or(&0);
+        let pending_sat = outputs.waiting_sat + claimable_sat - abandoned_sat;
+        let is_resolved =
+            is_at_depth && pending_sat == 0 && outputs.min_spend_depth >= limits.confirmation_depth;
+        self.memo.status = Some(ResolutionStatus {
+            closing_txid: closing.txid,
+            closing_type: match closing.kind {
+                ClosingKind::Mutual => ClosingType::Mutual,
+                ClosingKind::Local(_) => ClosingType::Local,
+                ClosingKind::Remote { .. } => ClosingType::Remote,
+                ClosingKind::Revoked { .. } => ClosingType::Breach,
+            },
+            pending_sat,
+            abandoned_sat,
+            unknown_output_count: closing
+                .output_kinds
+                .iter()
+                .filter(|kind| **kind == OutputKind::Unknown)
+                .count(),
+            is_resolved,
+        });
+        if is_resolved {
+            self.send_event(
+                EventKey::Resolved,
+                OnChainEvent::Resolved {
+                    slot: self.slot,
+                    evidence,
+                },
+            )
+            .await;
+        }
+        result.map(|_| Progress {
+            spending_txid: closing.txid,
+            has_unconfirmed_transactions: claimable_sat > abandoned_sat,
+            is_final: is_resolved && abandoned_sat == 0 && outputs.min_spend_depth >= FINAL_DEPTH,
+        })
+    }
+
+    /// Passes on the preimages of offered HTLCs, and with `evidence` their failures.
+    async fn report_offered_htlcs(
+        &mut self,
+        record: &ChannelRecord,
+        outputs: &Outputs,
+        evidence: Option<Evidence>,
+    ) {
+        let slot = self.slot;
+        for offered in Vec::from_iter(record.list_offered_htlcs()) {
+            let (ticket, backing, payment_hash) =
+                (offered.ticket, offered.backing, &offered.payment_hash);
+            if let Some(preimage) = outputs
+                .revealed_preimages
+                .get(payment_hash)
+                .copied()
+                .or_else(|| record.find_preimage(payment_hash))
+            {
+                if let Backing::Forward(source) = backing {
+                    self.scheduler.add_preimage(source.slot, preimage);
+                }
+                self.send_event(
+                    EventKey::HtlcFulfilled(ticket),
+                    OnChainEvent::HtlcFulfilled {
+                        slot,
+                        ticket,
+                        backing,
+                        preimage,
+                    },
+                )
+                .await;
+            } else if let Some(evidence) =
+                evidence.filter(|_| !outputs.unsettled_hashes.contains(payment_hash))
+            {
+                self.send_event(
+                    EventKey::HtlcFailed(ticket),
+                    OnChainEvent::HtlcFailed {
+                        slot,
+                        ticket,
+                        backing,
+                        evidence,
+                    },
+                )
+                .await;
+            }
+        }
+    }
+
+    /// Broadcasts every batch, even if some fail. Returns the total that is not worth its fee.
+    async fn claim_outputs(
+        &mut self,
+        broadcaster: &Broadcaster<'_>,
+        closing: &Closing,
+        claimable: Vec<Claimable>,
+    ) -> Result<u64, OnChainError> {
+        let batches = broadcaster.group_claims(claimable).await?;
+        let sweep_key = match closing.kind {
+            ClosingKind::Revoked { secret, .. } => CommitmentKey::Secret(secret),
+            _ => closing
+                .get_point()
+                .map_or(CommitmentKey::Unknown, CommitmentKey::Point),
+        };
+        let needs_certificate = |class| matches!(class, ClaimClass::SecondLevel(_));
+        let close_key = match &closing.kind {
+            ClosingKind::Local(local)
+                if batches.iter().any(|batch| needs_certificate(batch.class)) =>
+            {
+                self.fetch_certificate(local.content.number)
+                    .await
+                    .map(CommitmentKey::Close)
+            }
+            _ => Ok(CommitmentKey::Unknown),
+        };
+        let claims = batches.into_iter().map(|batch| {
+            let key = if needs_certificate(batch.class) {
+                close_key.clone()
+            } else {
+                Ok(sweep_key.clone())
+            };
+            async { broadcaster.claim_batch(batch, key?).await }
+        });
+        join_all(Vec::from_iter(claims)).await.into_iter().sum()
+    }
+
+    async fn fetch_certificate(
+        &mut self,
+        number: u64,
+    ) -> Result<Arc<CloseCertificate>, OnChainError> {
+        let certificate = match self
+            .memo
+            .certificate
+            .take()
+            .filter(|certificate| certificate.commitment.content.number == number)
+        {
+            Some(certificate) => certificate,
+            None => {
+                self.scheduler
+                    .backend
+                    .certify_close(self.slot, number)
+                    .await?
+            }
+        };
+        Ok(self.memo.certificate.insert(certificate).clone())
+    }
+
+    async fn send_event(&mut self, key: EventKey, event: OnChainEvent) {
+        if self.memo.sent_events.insert(key) {
+            // A watchtower drops the receiver.
+            let _ = self.scheduler.events.send(event).await;
+        }
+    }
+}

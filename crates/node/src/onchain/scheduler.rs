@@ -1,0 +1,445 @@
+//! The table of channels, and the queue that runs the resolver on them in order of deadline.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{OutPoint, Txid};
+use lnquorum_chain::{Follower, LedgerView};
+use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_protocol::{Limits, Slot};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::deadlines::{Deadline, compute_deadline};
+use super::fees::FeeEstimator;
+use super::resolver::{Memo, Pass, Progress};
+use super::{
+    Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
+    ResolutionStatus, Wallet,
+};
+
+const MAX_CONCURRENT_PASS_COUNT: usize = 256;
+const MAX_CLOSE_WAITER_COUNT: usize = 16;
+/// How often a channel with unconfirmed transactions is checked for an eviction or a fee rise.
+const MEMPOOL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+type CloseResult = Result<Txid, OnChainError>;
+
+pub(super) struct Scheduler {
+    pub backend: Arc<dyn Backend>,
+    pub follower: Follower,
+    pub wallet: Wallet,
+    pub fee_estimator: FeeEstimator,
+    pub events: mpsc::Sender<OnChainEvent>,
+    config: OnChainConfig,
+    table: Mutex<Table>,
+    wakeup: Notify,
+}
+
+#[derive(Default)]
+struct Table {
+    entries: HashMap<Slot, Entry>,
+    /// The slots that wait for a pass, by deadline.
+    queue: BTreeSet<(u32, Slot)>,
+    timers: BTreeSet<(Instant, Slot)>,
+}
+
+struct Entry {
+    record: ChannelRecord,
+    funding_outpoint: OutPoint,
+    /// Preimages of incoming HTLCs that no record may have, by payment hash.
+    preimages: HashMap<[u8; 32], [u8; 32]>,
+    /// Set once the channel needs passes.
+    closure: Option<Box<Closure>>,
+}
+
+struct Closure {
+    reason: CloseReason,
+    /// `None` while a pass runs.
+    memo: Option<Memo>,
+    /// Whether the slot is in the queue, or enters it after the running pass.
+    is_due: bool,
+    timer: Option<Instant>,
+    retry_delay: Duration,
+    waiters: Vec<oneshot::Sender<CloseResult>>,
+    status: Option<ResolutionStatus>,
+    /// Whether the channel is resolved too deeply for a reorganization.
+    is_final: bool,
+}
+
+impl Scheduler {
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        follower: Follower,
+        config: OnChainConfig,
+        events: mpsc::Sender<OnChainEvent>,
+    ) -> Self {
+        Self {
+            wallet: Wallet::new(backend.clone(), follower.clone()),
+            fee_estimator: FeeEstimator::new(follower.get_rpc().clone()),
+            backend,
+            follower,
+            events,
+            config,
+            table: Mutex::default(),
+            wakeup: Notify::new(),
+        }
+    }
+
+    pub fn update_record(&self, record: ChannelRecord) {
+        let Some(channel) = &record.state.channel else {
+            return;
+        };
+        let (slot, funding_outpoint, is_close_requested) = (
+            record.state.slot,
+            channel.parameters().funding_outpoint,
+            record.is_close_requested,
+        );
+        let mut table = self.table.lock();
+        let is_changed = match table.entries.get_mut(&slot) {
+            Some(entry) => entry.merge_record(record),
+            None => {
+                self.follower.watch_outpoint(funding_outpoint);
+                table.entries.insert(
+                    slot,
+                    Entry {
+                        record,
+                        funding_outpoint,
+                        preimages: HashMap::new(),
+                        closure: None,
+                    },
+                );
+                false
+            }
+        };
+        let is_closing = table
+            .entries
+            .get(&slot)
+            .is_some_and(|entry| entry.closure.is_some());
+        if (is_closing && is_changed) || (!is_closing && is_close_requested) {
+            self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        }
+    }
+
+    pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {
+        let mut table = self.table.lock();
+        let Some(Entry {
+            record,
+            preimages,
+            closure,
+            ..
+        }) = table.entries.get_mut(&slot)
+        else {
+            return;
+        };
+        if closure.is_none() && preimages.len() > 2 * record.list_live_htlcs().count() {
+            *preimages = record
+                .list_live_htlcs()
+                .filter_map(|live| preimages.remove_entry(&live.htlc.payment_hash))
+                .collect();
+        }
+        if preimages
+            .insert(compute_payment_hash(&preimage), preimage)
+            .is_none()
+            && closure.is_some()
+        {
+            self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        }
+    }
+
+    pub fn request_close(
+        &self,
+        slot: Slot,
+    ) -> Result<oneshot::Receiver<CloseResult>, OnChainError> {
+        let mut table = self.table.lock();
+        if table
+            .entries
+            .get(&slot)
+            .is_none_or(|entry| entry.record.state.get_next_local_number() == 0)
+        {
+            return Err(OnChainError::Refused(format!(
+                "slot {slot} holds no commitment"
+            )));
+        }
+        self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        let (sender, receiver) = oneshot::channel();
+        match table.get_closure(slot) {
+            Some(closure) if closure.is_final => drop(
+                closure
+                    .status
+                    .as_ref()
+                    .map(|status| sender.send(Ok(status.closing_txid))),
+            ),
+            Some(closure) if closure.waiters.len() < MAX_CLOSE_WAITER_COUNT => {
+                closure.waiters.push(sender)
+            }
+            _ => {
+                return Err(OnChainError::Unavailable(format!(
+                    "{MAX_CLOSE_WAITER_COUNT} closes of slot {slot} are pending"
+                )));
+            }
+        }
+        Ok(receiver)
+    }
+
+    pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
+        self.table.lock().get_closure(slot)?.status.clone()
+    }
+
+    pub fn get_record(&self, slot: Slot) -> Option<ChannelRecord> {
+        Some(self.table.lock().entries.get(&slot)?.record.clone())
+    }
+
+    /// Returns the known preimages of the incoming HTLCs of `slot`, by payment hash.
+    pub fn collect_preimages(&self, slot: Slot) -> HashMap<[u8; 32], [u8; 32]> {
+        self.table.lock().collect_preimages(slot)
+    }
+
+    /// Schedules a pass on every channel that is closing, has a spent funding output or has reached
+    /// a deadline. The lock is taken for one channel at a time, so updates are not delayed.
+    pub fn check_channels(&self) {
+        let Some(height) = self.follower.get_height() else {
+            return;
+        };
+        let limits = self.backend.get_limits();
+        let slots: Vec<Slot> = self.table.lock().entries.keys().copied().collect();
+        for slot in slots {
+            let mut table = self.table.lock();
+            let Some(entry) = table.entries.get(&slot) else {
+                continue;
+            };
+            if entry.closure.is_some() || self.follower.get_spend(&entry.funding_outpoint).is_some()
+            {
+                self.schedule_pass(&mut table, slot, CloseReason::FundingSpent);
+            } else if entry.record.list_live_htlcs().any(|live| {
+                live.htlc.cltv_expiry <= height.saturating_add(limits.min_expiry_gap_blocks)
+            }) && self
+                .compute_deadline(&table, slot, &limits)
+                .is_some_and(|deadline| deadline.close_height <= height)
+            {
+                self.schedule_pass(&mut table, slot, CloseReason::HtlcDeadline);
+            }
+        }
+    }
+
+    /// Runs passes until the future is dropped.
+    pub async fn run(self: Arc<Self>) {
+        let mut changes = self.follower.subscribe_changes();
+        changes.mark_changed();
+        let mut passes = JoinSet::new();
+        loop {
+            let next_timer = self.start_passes(&mut passes);
+            tokio::select! {
+                Ok(()) = changes.changed() => self.check_channels(),
+                Some(result) = passes.join_next() => {
+                    // A pass that panicked would leave its channel unwatched.
+                    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+                }
+                () = self.wakeup.notified() => {}
+                () = tokio::time::sleep_until(next_timer) => {}
+            }
+        }
+    }
+
+    fn compute_deadline(&self, table: &Table, slot: Slot, limits: &Limits) -> Option<Deadline> {
+        compute_deadline(
+            &table.entries.get(&slot)?.record,
+            &table.collect_preimages(slot),
+            limits,
+            &self.config,
+        )
+    }
+
+    /// Queues a pass. `reason` counts only if the channel was not closing.
+    fn schedule_pass(&self, table: &mut Table, slot: Slot, reason: CloseReason) {
+        let Some(entry) = table.entries.get_mut(&slot) else {
+            return;
+        };
+        let closure = entry
+            .closure
+            .get_or_insert_with(|| Box::new(Closure::new(reason)));
+        if closure.is_final
+            || std::mem::replace(&mut closure.is_due, true)
+            || closure.memo.is_none()
+        {
+            return;
+        }
+        let deadline = self.compute_deadline(table, slot, &self.backend.get_limits());
+        table.queue.insert((
+            deadline.map_or(u32::MAX, |deadline| deadline.claim_height),
+            slot,
+        ));
+        self.wakeup.notify_one();
+    }
+
+    /// Starts queued passes up to the concurrency limit, and returns when the next timer is due.
+    fn start_passes(self: &Arc<Self>, passes: &mut JoinSet<()>) -> Instant {
+        let (mut table, now) = (self.table.lock(), Instant::now());
+        while let Some(&(_, slot)) = table.timers.first().filter(|(due, _)| *due <= now) {
+            table.timers.pop_first();
+            self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        }
+        while passes.len() < MAX_CONCURRENT_PASS_COUNT
+            && let Some((deadline, slot)) = table.queue.pop_first()
+        {
+            let Some(closure) = table.get_closure(slot) else {
+                continue;
+            };
+            let Some(mut memo) = closure.memo.take() else {
+                continue;
+            };
+            closure.is_due = false;
+            let (scheduler, reason, waiters) = (
+                self.clone(),
+                closure.reason,
+                std::mem::take(&mut closure.waiters),
+            );
+            passes.spawn(async move {
+                let deadline = (deadline != u32::MAX).then_some(deadline);
+                let result = Pass {
+                    scheduler: &scheduler,
+                    slot,
+                    reason,
+                    deadline,
+                    memo: &mut memo,
+                }
+                .run()
+                .await;
+                for waiter in waiters {
+                    // The caller may have stopped waiting.
+                    let _ = waiter.send(result.clone().map(|progress| progress.spending_txid));
+                }
+                scheduler.finish_pass(slot, memo, result);
+            });
+        }
+        table
+            .timers
+            .first()
+            .map_or(now + MEMPOOL_CHECK_INTERVAL, |(due, _)| *due)
+    }
+
+    fn finish_pass(&self, slot: Slot, memo: Memo, result: Result<Progress, OnChainError>) {
+        let mut table = self.table.lock();
+        let Table {
+            entries, timers, ..
+        } = &mut *table;
+        let Some(Entry {
+            closure: Some(closure),
+            funding_outpoint,
+            ..
+        }) = entries.get_mut(&slot)
+        else {
+            return;
+        };
+        closure.status = memo.status.clone();
+        closure.memo = Some(memo);
+        let delay = match result {
+            Ok(progress) => {
+                (closure.retry_delay, closure.is_final) = (MIN_RETRY_DELAY, progress.is_final);
+                if progress.is_final {
+                    self.follower.unwatch_outpoint(funding_outpoint);
+                    closure.memo = None;
+                    closure
+                        .waiters
+                        .drain(..)
+                        .for_each(|waiter| drop(waiter.send(Ok(progress.spending_txid))));
+                }
+                progress
+                    .has_unconfirmed_transactions
+                    .then_some(MEMPOOL_CHECK_INTERVAL)
+            }
+            Err(error) => {
+                let delay = closure.retry_delay;
+                closure.retry_delay = MAX_RETRY_DELAY.min(delay * 2);
+                if closure.retry_delay == MAX_RETRY_DELAY && delay < MAX_RETRY_DELAY {
+                    tracing::warn!(slot, %error, "on-chain resolution keeps failing; retrying");
+                } else {
+                    tracing::debug!(slot, %error, "on-chain resolution failed; retrying");
+                }
+                Some(delay)
+            }
+        };
+        if let Some(due) = std::mem::replace(
+            &mut closure.timer,
+            delay.map(|delay| Instant::now() + delay),
+        ) {
+            timers.remove(&(due, slot));
+        }
+        timers.extend(closure.timer.map(|due| (due, slot)));
+        if std::mem::take(&mut closure.is_due) {
+            self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        }
+    }
+}
+
+impl Table {
+    fn get_closure(&mut self, slot: Slot) -> Option<&mut Closure> {
+        self.entries.get_mut(&slot)?.closure.as_deref_mut()
+    }
+
+    fn collect_preimages(&self, slot: Slot) -> HashMap<[u8; 32], [u8; 32]> {
+        let Some(entry) = self.entries.get(&slot) else {
+            return HashMap::new();
+        };
+        let mut preimages = entry.preimages.clone();
+        for live in entry
+            .record
+            .list_live_htlcs()
+            .filter(|live| live.htlc.offerer == Side::Remote)
+        {
+            let payment_hash = live.htlc.payment_hash;
+            let outgoing = live
+                .get_route()
+                .and_then(|route| self.entries.get(&route.slot));
+            let preimage = outgoing
+                .into_iter()
+                .chain([entry])
+                .find_map(|entry| entry.record.find_preimage(&payment_hash));
+            preimages.extend(preimage.map(|preimage| (payment_hash, preimage)));
+        }
+        preimages
+    }
+}
+
+impl Entry {
+    /// Keeps the later state, and the pending steps that may follow it. Returns whether either changed.
+    fn merge_record(&mut self, mut record: ChannelRecord) -> bool {
+        let is_newer = record.state.sequence > self.record.state.sequence;
+        if is_newer {
+            self.record.state = record.state;
+        }
+        // A voter's lock on a step lasts until a later certificate, so a new report replaces the old.
+        let sequence = self.record.state.sequence;
+        record
+            .pending_steps
+            .retain(|signed| signed.step.header.sequence > sequence);
+        let has_new_steps = record
+            .pending_steps
+            .iter()
+            .any(|signed| !self.record.pending_steps.contains(signed));
+        if is_newer || has_new_steps {
+            self.record.pending_steps = record.pending_steps;
+        }
+        is_newer || has_new_steps
+    }
+}
+
+impl Closure {
+    fn new(reason: CloseReason) -> Self {
+        Self {
+            reason,
+            memo: Some(Memo::default()),
+            is_due: false,
+            timer: None,
+            retry_delay: MIN_RETRY_DELAY,
+            waiters: Vec::new(),
+            status: None,
+            is_final: false,
+        }
+    }
+}

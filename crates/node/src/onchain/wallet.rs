@@ -1,0 +1,257 @@
+//! The threshold wallet: funding transactions, withdrawals and the drain of a recovery.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bitcoin::{Script, ScriptBuf, TxOut, Txid};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_chain::{Follower, LedgerView};
+use lnquorum_channel::borsh_adapter;
+use lnquorum_protocol::spend::{
+    MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT, WalletInput,
+    build_funding_transaction, compute_wallet_spend_weight,
+};
+use lnquorum_protocol::{Act, Approval, Slot};
+use parking_lot::Mutex;
+
+use super::coins::{Coins, Lease, Unconfirmed};
+use super::fees::compute_fee_sat;
+use super::{Backend, OnChainError};
+
+/// The smallest taproot output that the mempool accepts.
+pub(super) const DUST_LIMIT_SAT: u64 = 330;
+/// The confirmation target of the wallet's own transactions.
+const TARGET_BLOCKS: u32 = 6;
+
+/// The inputs and the fee of a funding transaction that is not signed yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FundingPlan {
+    /// The transaction's id. Output `i` is the `i`-th funding output.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub txid: Txid,
+    /// The wallet outputs that it spends.
+    pub inputs: Vec<WalletInput>,
+    /// Its fee.
+    pub fee_sat: u64,
+}
+
+/// The cluster's on-chain wallet. It has one script, and no state outside the ledger.
+pub struct Wallet {
+    backend: Arc<dyn Backend>,
+    follower: Follower,
+    script: ScriptBuf,
+    pub(super) coins: Arc<Coins>,
+    funding_leases: Mutex<HashMap<Txid, Lease>>,
+}
+
+impl Wallet {
+    pub(super) fn new(backend: Arc<dyn Backend>, follower: Follower) -> Self {
+        let script = backend.get_cluster().wallet_script().clone();
+        Self {
+            backend,
+            script,
+            coins: Coins::new(follower.clone()),
+            follower,
+            funding_leases: Mutex::default(),
+        }
+    }
+
+    /// Returns the script of every deposit, change and sweep.
+    pub fn get_script(&self) -> &Script {
+        &self.script
+    }
+
+    /// Returns the total of the confirmed outputs that no confirmed transaction spends.
+    pub fn get_balance_sat(&self) -> u64 {
+        self.follower
+            .list_wallet_outputs()
+            .iter()
+            .map(|(_, value)| value.to_sat())
+            .sum()
+    }
+
+    /// Plans a transaction that pays `funding_outputs`, and reserves its inputs until
+    /// [`Self::broadcast_funding`] succeeds or [`Self::cancel_funding`] is called.
+    pub async fn plan_funding(
+        &self,
+        funding_outputs: Vec<TxOut>,
+    ) -> Result<FundingPlan, OnChainError> {
+        let limits = self.backend.get_limits();
+        let output_count = funding_outputs.len();
+        let amount_sat = funding_outputs.iter().fold(0u64, |total, output| {
+            total.saturating_add(output.value.to_sat())
+        });
+        let required_sat = amount_sat.saturating_add(limits.anchor_reserve_sat.max(DUST_LIMIT_SAT));
+        let max_fee_sat = limits
+            .max_funding_fee_sat
+            .saturating_mul(output_count as u64);
+        let mut lease = self.coins.lease_inputs([]);
+        let fee_sat = self
+            .select_inputs(&mut lease, required_sat, output_count + 1, max_fee_sat)
+            .await?;
+        let transaction = build_funding_transaction(
+            self.backend.get_cluster(),
+            funding_outputs,
+            &lease.inputs,
+            fee_sat,
+        )?;
+        let plan = FundingPlan {
+            txid: transaction.compute_txid(),
+            inputs: lease.inputs.clone(),
+            fee_sat,
+        };
+        self.funding_leases.lock().insert(plan.txid, lease);
+        Ok(plan)
+    }
+
+    /// Reserves the inputs of a plan from before a restart.
+    pub fn restore_funding(&self, plan: &FundingPlan) {
+        self.funding_leases
+            .lock()
+            .entry(plan.txid)
+            .or_insert_with(|| self.coins.lease_inputs(plan.inputs.iter().copied()));
+    }
+
+    /// Releases the inputs of a plan that will not be broadcast.
+    pub fn cancel_funding(&self, plan: &FundingPlan) {
+        self.funding_leases.lock().remove(&plan.txid);
+    }
+
+    /// Signs and broadcasts `plan`. `slots` has the channel of each funding output, and each must
+    /// hold a certified commitment 0. The call can be repeated.
+    pub async fn broadcast_funding(
+        &self,
+        plan: &FundingPlan,
+        slots: Vec<Slot>,
+    ) -> Result<(), OnChainError> {
+        self.restore_funding(plan);
+        let request = SpendRequest {
+            purpose: Purpose::Funding(slots),
+            wallet_inputs: plan.inputs.clone(),
+            fee_sat: plan.fee_sat,
+        };
+        let transaction = self.backend.sign_spend(request).await?;
+        self.follower
+            .get_rpc()
+            .send_transaction(&transaction)
+            .await?;
+        let lease = self.funding_leases.lock().remove(&plan.txid);
+        if let Some(lease) = lease {
+            lease.record_broadcast(&transaction, true);
+        }
+        Ok(())
+    }
+
+    /// Signs and broadcasts the withdrawal that `approval` allows.
+    pub async fn withdraw(&self, approval: Approval) -> Result<Txid, OnChainError> {
+        let Act::Withdraw(withdrawal) = &approval.proposal.act else {
+            return Err(OnChainError::Refused(
+                "the approval is not that of a withdrawal".into(),
+            ));
+        };
+        let outpoint = withdrawal.required_input;
+        let required = self
+            .follower
+            .get_unspent_output(&outpoint)
+            .filter(|confirmed| confirmed.output.script_pubkey == self.script);
+        let required = required.ok_or_else(|| {
+            OnChainError::Refused(format!(
+                "required_input {outpoint} is not an unspent wallet output"
+            ))
+        })?;
+        let mut lease = self.coins.lease_inputs([WalletInput {
+            outpoint,
+            value_sat: required.output.value.to_sat(),
+        }]);
+        if lease.inputs.is_empty() {
+            return Err(OnChainError::Unavailable(format!(
+                "another transaction has reserved required_input {outpoint}"
+            )));
+        }
+        let required_sat = withdrawal.amount_sat.saturating_add(DUST_LIMIT_SAT);
+        let fee_sat = self
+            .select_inputs(&mut lease, required_sat, 2, withdrawal.max_fee_sat)
+            .await?;
+        let request = SpendRequest {
+            purpose: Purpose::Withdrawal(Box::new(approval)),
+            wallet_inputs: lease.inputs.clone(),
+            fee_sat,
+        };
+        let transaction = self.backend.sign_spend(request).await?;
+        self.follower
+            .get_rpc()
+            .send_transaction(&transaction)
+            .await?;
+        lease.record_broadcast(&transaction, true);
+        Ok(transaction.compute_txid())
+    }
+
+    /// Pays every confirmed output that is worth its fee and has no spend in the mempool to the
+    /// destination of the active recovery plan. Call it once no channel needs the wallet for fees.
+    pub async fn drain(&self) -> Result<Vec<Txid>, OnChainError> {
+        let rpc = self.follower.get_rpc();
+        let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
+        let mut outputs = self.follower.list_wallet_outputs();
+        outputs.retain(|(_, value)| value.to_sat() > compute_fee_sat(feerate, WALLET_INPUT_WEIGHT));
+        let mut txids = Vec::new();
+        for chunk in outputs.chunks(MAX_SPEND_INPUT_COUNT) {
+            let spenders = rpc
+                .get_mempool_spenders(&Vec::from_iter(chunk.iter().map(|(outpoint, _)| *outpoint)))
+                .await?;
+            let unspent = chunk
+                .iter()
+                .zip(spenders)
+                .filter(|(_, spender)| spender.is_none());
+            let lease = self
+                .coins
+                .lease_inputs(unspent.map(|(&(outpoint, value), _)| WalletInput {
+                    outpoint,
+                    value_sat: value.to_sat(),
+                }));
+            let fee_sat =
+                compute_fee_sat(feerate, compute_wallet_spend_weight(lease.inputs.len(), 1));
+            if lease.sum_values_sat() >= fee_sat + DUST_LIMIT_SAT {
+                let request = SpendRequest {
+                    purpose: Purpose::Drain,
+                    wallet_inputs: lease.inputs.clone(),
+                    fee_sat,
+                };
+                let transaction = self.backend.sign_spend(request).await?;
+                rpc.send_transaction(&transaction).await?;
+                txids.push(transaction.compute_txid());
+            }
+        }
+        Ok(txids)
+    }
+
+    /// Extends `lease` to cover `required_sat` and the fee, and returns the fee.
+    async fn select_inputs(
+        &self,
+        lease: &mut Lease,
+        required_sat: u64,
+        output_count: usize,
+        max_fee_sat: u64,
+    ) -> Result<u64, OnChainError> {
+        let feerate = self
+            .follower
+            .get_rpc()
+            .estimate_feerate(TARGET_BLOCKS)
+            .await?;
+        let compute_fee = |input_count| {
+            compute_fee_sat(
+                feerate,
+                compute_wallet_spend_weight(input_count, output_count),
+            )
+            .min(max_fee_sat)
+        };
+        lease
+            .select_inputs(Unconfirmed::Stable, |input_count| {
+                required_sat.saturating_add(compute_fee(input_count))
+            })
+            .await?;
+        Ok(compute_fee(lease.inputs.len()))
+    }
+}

@@ -1,1 +1,23 @@
-//! The voter daemon.
+//! The voter daemon: the sockets, threads, clock and disk around [`lnquorum_protocol::Voter`].
+//!
+//! A request passes three threads. The network thread decodes it (`session`). A worker serves it,
+//! in order with the other requests of its slot (`scheduler`, `worker`). The commit thread syncs
+//! the writes of all finished requests at once, and only then signs and sends their responses
+//! (`committer`).
+
+mod clock;
+mod committer;
+mod daemon;
+mod error;
+mod exporter;
+mod interceptor;
+mod metrics;
+mod network;
+mod scheduler;
+mod service;
+mod session;
+mod worker;
+
+pub use daemon::{RECORD_TABLE, STORE_DIRECTORY, run_voter};
+pub use error::VoterError;
+pub use interceptor::{Interceptor, PassThrough};

@@ -9,6 +9,7 @@ mod setup;
 mod sim_ledger;
 #[cfg(feature = "sim")]
 mod sim_peers;
+mod voter;
 
 use std::future::Future;
 
@@ -20,6 +21,8 @@ use tokio::signal::unix::{SignalKind, signal};
 pub enum Command {
     /// Set up a cluster on real hosts, and back up or restore keys.
     Setup(setup::Args),
+    /// Run one device or witness.
+    Voter(voter::Args),
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
@@ -40,6 +43,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Setup(args) => setup::run(args),
+            Self::Voter(args) => voter::run(args),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
             Self::BenchStorage(args) => bench_storage::run(args),
@@ -53,7 +57,6 @@ impl Command {
 }
 
 /// Runs `future` on a new multi-threaded Tokio runtime.
-#[allow(dead_code)]
 fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Runtime::new().context("cannot start the Tokio runtime")?;
     let result = runtime.block_on(future);

@@ -25,6 +25,8 @@ pub struct Writes {
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
     /// Peer secrets to append, each with the head before it.
     pub history: Vec<(Slot, HistoryHead, HistoryEntry)>,
+    /// The head of each slot whose state was loaded or adopted without a lock on its step.
+    pub history_heads: BTreeMap<Slot, HistoryHead>,
     /// Funding outputs that the ledger view must watch from now on, including the loaded ones.
     pub funding_outpoints: Vec<OutPoint>,
 }
@@ -101,6 +103,7 @@ pub(super) struct Records {
     pub step_count: u64,
     pub dirty_keys: BTreeSet<RecordKey>,
     pub new_history: Vec<(Slot, HistoryHead, HistoryEntry)>,
+    new_history_heads: BTreeMap<Slot, HistoryHead>,
     new_funding_outpoints: Vec<OutPoint>,
 }
 
@@ -114,6 +117,7 @@ impl Records {
             step_count: 0,
             dirty_keys: BTreeSet::new(),
             new_history: Vec::new(),
+            new_history_heads: BTreeMap::new(),
             new_funding_outpoints: Vec::new(),
         }
     }
@@ -148,6 +152,16 @@ impl Records {
                     .as_ref()
                     .map(|channel| channel.parameters().funding_outpoint),
             );
+        }
+        // Locking a step has appended its entry, and the parent's head was recorded before.
+        let header = &certified.certificate.header;
+        let was_locked = record
+            .votes
+            .pending
+            .iter()
+            .any(|locked| locked.step.header == *header);
+        if let (Some(channel), false) = (&certified.state.channel, was_locked) {
+            self.new_history_heads.insert(slot, channel.history);
         }
         record.certified = Some(certified);
         record.reconcile_votes();
@@ -202,8 +216,10 @@ impl Voter {
             .collect();
         let history = mem::take(&mut records.new_history);
         let funding_outpoints = mem::take(&mut records.new_funding_outpoints);
+        let history_heads = mem::take(&mut records.new_history_heads);
         drop(records);
         Writes {
+            history_heads,
             records: changed.iter().map(StoredRecord::encode).collect(),
             history,
             funding_outpoints,

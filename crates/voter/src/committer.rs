@@ -1,0 +1,96 @@
+//! The group-commit thread: the only place where a response leaves the voter.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+
+use lnquorum_protocol::{Reply, Request, Response};
+use lnquorum_storage::Batch;
+
+use crate::service::{Job, Origin, Service};
+use crate::session::ResponseFrame;
+use crate::{RECORD_TABLE, VoterError};
+
+/// Bounds the depth of the Merkle proof in each vote, and the wait of a batch's first response.
+const MAX_BATCH_REPLY_COUNT: usize = 1024;
+
+/// Releases `replies` in batches until every worker has stopped.
+pub(crate) fn run_committer(
+    service: &Service,
+    replies: &Receiver<(Job, Reply)>,
+) -> Result<(), VoterError> {
+    while let Ok(first) = replies.recv() {
+        let batch = std::iter::once(first)
+            .chain(replies.try_iter())
+            .take(MAX_BATCH_REPLY_COUNT);
+        let (jobs, replies): (Vec<Job>, Vec<Reply>) = batch.unzip();
+        // Taken after the replies, so the writes include everything that a reply depends on.
+        sync_writes(service)?;
+        if jobs.iter().any(|job| {
+            matches!(
+                job.request,
+                Request::SubmitApproval(_) | Request::DeliverReport(_)
+            )
+        }) {
+            service.update_allowed_keys();
+        }
+        let responses = service.voter.release_replies(replies);
+        send_responses(service, jobs, responses);
+    }
+    Ok(())
+}
+
+/// Makes the voter's changes durable, and watches new funding outputs.
+pub(crate) fn sync_writes(service: &Service) -> Result<(), VoterError> {
+    let writes = service.voter.take_writes();
+    for outpoint in writes.funding_outpoints {
+        service.ledger.watch_outpoint(outpoint);
+    }
+    let mut batch = Batch::default();
+    for (key, value) in writes.records {
+        batch.put(RECORD_TABLE, key, value);
+    }
+    for (slot, previous, entry) in writes.history {
+        batch.append_history(slot, previous, entry);
+    }
+    for (slot, head) in writes.history_heads {
+        batch.advance_history(slot, head);
+    }
+    if !batch.is_empty() {
+        let start = Instant::now();
+        service.interceptor.commit_batch(&service.store, batch)?;
+        service
+            .metrics
+            .commit_duration
+            .observe(start.elapsed().as_secs_f64());
+    }
+    Ok(())
+}
+
+/// Sends one frame per connection, unless its responses need more.
+fn send_responses(service: &Service, jobs: Vec<Job>, responses: Vec<Response>) {
+    let mut frames: Vec<(Arc<Origin>, ResponseFrame)> = Vec::new();
+    for (job, response) in jobs.into_iter().zip(responses) {
+        service.metrics.count_response(&response);
+        let Some(response) =
+            service
+                .interceptor
+                .filter_response(&service.voter, &job.request, response)
+        else {
+            continue;
+        };
+        let index = frames
+            .iter()
+            .position(|(origin, _)| Arc::ptr_eq(origin, &job.origin));
+        let index = index.unwrap_or_else(|| {
+            frames.push((job.origin.clone(), ResponseFrame::new()));
+            frames.len() - 1
+        });
+        frames[index]
+            .1
+            .push_response(job.id, &response, &job.origin.sender);
+    }
+    for (origin, mut frame) in frames {
+        frame.flush(&origin.sender);
+    }
+}

@@ -1,0 +1,265 @@
+//! Starting and stopping the voter.
+
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_protocol::{Cluster, Voter, VoterKeys};
+use lnquorum_setup::{VoterConfig, VoterDirectory};
+use lnquorum_storage::{Store, Table};
+use lnquorum_transport::Endpoint;
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::clock::Clock;
+use crate::committer::{run_committer, sync_writes};
+use crate::exporter::serve_metrics;
+use crate::metrics::Metrics;
+use crate::network::Network;
+use crate::scheduler::Scheduler;
+use crate::service::Service;
+use crate::worker::run_worker;
+use crate::{Interceptor, VoterError};
+
+/// The subdirectory of a voter's data directory that holds its [`Store`].
+pub const STORE_DIRECTORY: &str = "store";
+/// The table of the voter's records, each a [`lnquorum_protocol::StoredRecord`].
+pub const RECORD_TABLE: Table = Table(0);
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs the voter of `directory` until `shutdown` completes or an error stops it. The calling
+/// runtime does the network I/O, for which one thread is enough. The future blocks while it loads
+/// the records and while it joins its threads.
+pub async fn run_voter(
+    directory: VoterDirectory,
+    interceptor: impl Interceptor,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), VoterError> {
+    let (name, config) = (directory.name, directory.config.clone());
+    let background = BackgroundRuntime::start()?;
+    let service = Arc::new(load_service(directory, Box::new(interceptor), &background)?);
+    sync_writes(&service)?;
+    service.update_allowed_keys();
+    let (failure_sender, mut failures) = mpsc::channel(1);
+    let mut threads = Threads {
+        service: service.clone(),
+        handles: Vec::new(),
+        failure_sender,
+    };
+    threads.start(
+        config
+            .worker_count
+            .map_or_else(get_default_worker_count, |count| count.get().into()),
+    )?;
+    let mut tasks = start_tasks(&service, &config, &background, &threads.failure_sender)?;
+    let slot_count = service.voter.get_status(&service.ledger).slot_count;
+    let listen = config.listen.map(tracing::field::display);
+    tracing::info!(%name, listen, slot_count, "started; waiting for reports of other voters");
+
+    let failure = tokio::select! {
+        () = shutdown => None,
+        failure = failures.recv() => failure,
+        Some(_) = tasks.join_next() => Some(VoterError::Panicked("network")),
+    };
+    tasks.shutdown().await;
+    drop(threads);
+    failure.or(failures.try_recv().ok()).map_or(Ok(()), Err)?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn load_service(
+    directory: VoterDirectory,
+    interceptor: Box<dyn Interceptor>,
+    background: &BackgroundRuntime,
+) -> Result<Service, VoterError> {
+    let store = Store::open(directory.data_directory.join(STORE_DIRECTORY))?;
+    let keys = VoterKeys {
+        identity: directory.identity,
+        group_keys: directory.group_keys,
+    };
+    let voter = Voter::new(
+        keys,
+        Arc::new(Cluster::new(directory.manifest)?),
+        &mut rand::rng(),
+    )?;
+    store.scan(RECORD_TABLE, |_, value| {
+        voter.load_record(value).map_err(VoterError::Record)
+    })?;
+    let _guard = background.handle.enter();
+    Ok(Service {
+        ledger: Follower::start(
+            RpcClient::new(&directory.config.ledger)?,
+            FollowerConfig::default(),
+        ),
+        endpoint: Endpoint::new(voter.identity().ed25519_seed(), []),
+        voter,
+        store,
+        interceptor,
+        clock: Clock::new(),
+        metrics: Metrics::new(),
+        update_jobs: Scheduler::new(),
+        bulk_jobs: Scheduler::new(),
+    })
+}
+
+/// At least two, so that one long request does not delay all others on a single core.
+fn get_default_worker_count() -> usize {
+    std::thread::available_parallelism().map_or(2, |count| count.get().clamp(2, 8))
+}
+
+/// Starts the tasks that run until they are aborted.
+fn start_tasks(
+    service: &Arc<Service>,
+    config: &VoterConfig,
+    background: &BackgroundRuntime,
+    failure_sender: &mpsc::Sender<VoterError>,
+) -> Result<JoinSet<()>, VoterError> {
+    let mut tasks = JoinSet::new();
+    tasks.spawn(watch_status(service.clone()));
+    if let Some(address) = config.metrics_listen {
+        let listener = background
+            .bind_listener(address)
+            .map_err(|error| VoterError::Listen(address, error))?;
+        tasks.spawn_on(serve_metrics(service.clone(), listener), &background.handle);
+    }
+    let network = Arc::new(Network::new(service.clone()));
+    for address in &config.dial {
+        tasks.spawn(network.clone().dial_repeatedly(address.clone()));
+    }
+    if let Some(address) = config.listen {
+        let listener = service
+            .endpoint
+            .listen(address)
+            .map_err(|error| VoterError::Listen(address, error))?;
+        let failure_sender = failure_sender.clone();
+        tasks.spawn(async move {
+            let error = network.accept_connections(listener).await;
+            drop(failure_sender.try_send(VoterError::Listen(address, error)));
+            std::future::pending().await
+        });
+    }
+    Ok(tasks)
+}
+
+/// Reads the clock, so that idle time does not look like a suspend, and logs changes of status.
+async fn watch_status(service: Arc<Service>) {
+    let (mut was_ready, mut was_ledger_fresh) = (false, true);
+    loop {
+        tokio::time::sleep(TICK_INTERVAL).await;
+        service.read_time_s();
+        let status = service.voter.get_status(&service.ledger);
+        let (is_ready, is_ledger_fresh) =
+            (status.reporters.is_none(), status.ledger_height.is_some());
+        if is_ready && !was_ready {
+            tracing::info!(slot_count = status.slot_count, "caught up; voting");
+        }
+        match (was_ledger_fresh, is_ledger_fresh) {
+            (true, false) => tracing::warn!("the ledger view is stale; a device signs no new HTLC"),
+            (false, true) => {
+                tracing::info!(height = status.ledger_height, "the ledger view is current")
+            }
+            _ => {}
+        }
+        (was_ready, was_ledger_fresh) = (is_ready, is_ledger_fresh);
+    }
+}
+
+/// The workers and the commit thread. Dropping it finishes the running requests and joins them.
+struct Threads {
+    service: Arc<Service>,
+    handles: Vec<JoinHandle<()>>,
+    failure_sender: mpsc::Sender<VoterError>,
+}
+
+impl Threads {
+    fn start(&mut self, worker_count: usize) -> Result<(), VoterError> {
+        // Bounded by the request budgets: each entry holds a permit.
+        let (reply_sender, replies) = std::sync::mpsc::channel();
+        self.spawn("commit", move |service| run_committer(service, &replies))?;
+        for _ in 0..worker_count {
+            let replies = reply_sender.clone();
+            self.spawn("worker", move |service| {
+                run_worker(service, &service.update_jobs, &replies)
+            })?;
+        }
+        for _ in 0..worker_count.div_ceil(2) {
+            let replies = reply_sender.clone();
+            self.spawn("bulk", move |service| {
+                run_worker(service, &service.bulk_jobs, &replies)
+            })?;
+        }
+        Ok(())
+    }
+
+    fn spawn(
+        &mut self,
+        name: &'static str,
+        run: impl FnOnce(&Service) -> Result<(), VoterError> + Send + 'static,
+    ) -> Result<(), VoterError> {
+        let (service, failure_sender) = (self.service.clone(), self.failure_sender.clone());
+        let handle = std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || {
+                let result = catch_unwind(AssertUnwindSafe(|| run(&service)));
+                if let Err(error) = result.unwrap_or(Err(VoterError::Panicked(name))) {
+                    // Only the first failure is reported.
+                    drop(failure_sender.try_send(error));
+                }
+            });
+        self.handles.push(handle.map_err(VoterError::Spawn)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.service.update_jobs.close();
+        self.service.bulk_jobs.close();
+        self.handles
+            .drain(..)
+            .for_each(|handle| drop(handle.join()));
+    }
+}
+
+/// The thread that parses blocks and renders metrics, which would delay the network thread.
+struct BackgroundRuntime {
+    handle: tokio::runtime::Handle,
+    runtime: Option<Runtime>,
+}
+
+impl BackgroundRuntime {
+    fn start() -> Result<Self, VoterError> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder
+            .worker_threads(1)
+            .thread_name("ledger")
+            .enable_all()
+            .build();
+        let runtime = runtime.map_err(VoterError::Spawn)?;
+        Ok(Self {
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+        })
+    }
+
+    fn bind_listener(&self, address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+        let _guard = self.handle.enter();
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        tokio::net::TcpListener::from_std(listener)
+    }
+}
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        // A plain drop panics inside another runtime.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

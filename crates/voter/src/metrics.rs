@@ -1,0 +1,190 @@
+//! Prometheus metrics. `docs/operations.md` lists them.
+
+use lnquorum_chain::LedgerView;
+use lnquorum_protocol::{Missing, Refusal, Response, Rule};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::service::Service;
+
+type LabeledCounter = Family<[(&'static str, &'static str); 1], Counter>;
+
+/// The metrics that are updated as events occur. The others are computed at each scrape.
+pub(crate) struct Metrics {
+    pub commit_duration: Histogram,
+    pub connections: Gauge,
+    pub refused_connections: Counter,
+    pub clock_jumps: Counter,
+    requests: Counter,
+    refusals: LabeledCounter,
+    policy_refusals: LabeledCounter,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let policy_refusals = LabeledCounter::default();
+        // `increase()` misses the first event of a series that did not exist before.
+        for rule in Rule::ALL {
+            drop(policy_refusals.get_or_create(&[("rule", rule.name())]));
+        }
+        Self {
+            commit_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
+            connections: Gauge::default(),
+            refused_connections: Counter::default(),
+            clock_jumps: Counter::default(),
+            requests: Counter::default(),
+            refusals: LabeledCounter::default(),
+            policy_refusals,
+        }
+    }
+
+    /// Counts `response`, and logs it if it is a policy refusal.
+    pub(crate) fn count_response(&self, response: &Response) {
+        self.requests.inc();
+        let Response::Refused(refusal) = response else {
+            return;
+        };
+        self.refusals
+            .get_or_create(&[("reason", get_reason_label(refusal))])
+            .inc();
+        match refusal {
+            Refusal::Policy(violation) | Refusal::SignCheck { violation, .. } => {
+                let (rule, limit, actual) =
+                    (violation.rule.name(), &violation.limit, &violation.actual);
+                self.policy_refusals.get_or_create(&[("rule", rule)]).inc();
+                tracing::warn!(rule, limit, actual, "refused by policy");
+            }
+            _ => tracing::debug!(%refusal, "refused"),
+        }
+    }
+}
+
+/// Returns every metric in the OpenMetrics text format.
+pub(crate) fn render_metrics(service: &Service) -> String {
+    let mut registry = Registry::with_prefix("lnquorum");
+    let metrics = &service.metrics;
+    registry.register("requests", "Requests answered", metrics.requests.clone());
+    registry.register("refusals", "Requests refused", metrics.refusals.clone());
+    registry.register(
+        "policy_refusals",
+        "Requests refused by a rule",
+        metrics.policy_refusals.clone(),
+    );
+    registry.register(
+        "commit_duration_seconds",
+        "Durable writes",
+        metrics.commit_duration.clone(),
+    );
+    registry.register(
+        "connections",
+        "Authenticated connections",
+        metrics.connections.clone(),
+    );
+    registry.register(
+        "refused_connections",
+        "Failed handshakes",
+        metrics.refused_connections.clone(),
+    );
+    registry.register(
+        "clock_jumps",
+        "Suspends and clock jumps",
+        metrics.clock_jumps.clone(),
+    );
+    for (name, help, value) in compute_gauges(service) {
+        if let Some(value) = value {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+    }
+    let mut text = String::new();
+    // Writing to a `String` cannot fail.
+    let _ = encode(&mut text, &registry);
+    text
+}
+
+fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<u64>)> {
+    let (voter, status) = (&service.voter, service.voter.get_status(&service.ledger));
+    let quorums = voter.cluster().quorums();
+    let is_ready = status.reporters.is_none() && status.freeze.is_none();
+    let states = voter.list_certified();
+    let channels = states
+        .iter()
+        .filter_map(|certified| certified.state.channel.as_ref());
+    let nearest_expiry = channels
+        .filter(|channel| {
+            service
+                .ledger
+                .get_spend(&channel.parameters().funding_outpoint)
+                .is_none()
+        })
+        .flat_map(|channel| channel.htlcs.iter().map(|live| live.htlc.cltv_expiry))
+        .min();
+    let slot_limit = u64::from(voter.get_settings().limits.max_slot_count);
+    vec![
+        (
+            "ready",
+            "1 if the voter has caught up and is not frozen",
+            Some(is_ready.into()),
+        ),
+        (
+            "update_quorum",
+            "Votes that an update needs",
+            Some(quorums.update as u64),
+        ),
+        (
+            "close_quorum",
+            "Votes that a force close needs",
+            Some(quorums.close as u64),
+        ),
+        (
+            "certified_steps",
+            "Certified steps over all channels",
+            Some(status.step_count),
+        ),
+        (
+            "free_slots",
+            "Key slots below max_slot_count that are unreserved",
+            Some(slot_limit.saturating_sub(status.slot_count)),
+        ),
+        (
+            "settings_version",
+            "Amendments recorded",
+            Some(status.settings_version.into()),
+        ),
+        (
+            "ledger_fresh",
+            "1 if the ledger view is current",
+            Some(status.ledger_height.is_some().into()),
+        ),
+        (
+            "ledger_height",
+            "Height of the ledger view",
+            status.ledger_height.map(u64::from),
+        ),
+        (
+            "nearest_htlc_expiry_height",
+            "Lowest HTLC expiry on an unspent channel",
+            nearest_expiry.map(u64::from),
+        ),
+    ]
+}
+
+fn get_reason_label(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::NotYet(Missing::Reports) => "starting",
+        Refusal::NotYet(Missing::Ledger) => "ledger",
+        Refusal::NotYet(_) => "behind",
+        Refusal::Policy(_) => "policy",
+        Refusal::SignCheck { .. } => "sign_check",
+        Refusal::Superseded(_) => "superseded",
+        Refusal::Conflict => "conflict",
+        Refusal::Closing { .. } => "closing",
+        Refusal::UnknownNonce => "unknown_nonce",
+        Refusal::Frozen => "frozen",
+        Refusal::Unauthorized => "unauthorized",
+        Refusal::Invalid(_) => "invalid",
+    }
+}

@@ -1,0 +1,219 @@
+//! The work queue: jobs of one slot run in arrival order, jobs of different slots in parallel.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+
+use lnquorum_protocol::Slot;
+use parking_lot::{Condvar, Mutex};
+
+/// A multi-consumer queue that hands out at most one job per slot at a time. A job without a slot
+/// is unordered. The caller bounds the number of jobs. Idle consumers sleep and never spin.
+pub(crate) struct Scheduler<J> {
+    state: Mutex<State<J>>,
+    has_ready_job: Condvar,
+}
+
+struct State<J> {
+    ready: VecDeque<(Option<Slot>, J)>,
+    /// A slot is present while one of its jobs is ready, running or deferred.
+    active_slots: HashMap<Slot, SlotQueue<J>>,
+    is_closed: bool,
+}
+
+struct SlotQueue<J> {
+    /// Each entry has the slot of its job, which differs from this slot for a deferred job.
+    waiting: VecDeque<(Option<Slot>, J)>,
+    /// The slot in whose queue this slot's current job waits.
+    blocked_on: Option<Slot>,
+}
+
+impl<J> Scheduler<J> {
+    pub(crate) fn new() -> Self {
+        let state = State {
+            ready: VecDeque::new(),
+            active_slots: HashMap::new(),
+            is_closed: false,
+        };
+        Self {
+            state: Mutex::new(state),
+            has_ready_job: Condvar::new(),
+        }
+    }
+
+    /// Queues `jobs`. It wakes one consumer, which wakes the next only if work remains.
+    pub(crate) fn push_jobs(&self, jobs: impl IntoIterator<Item = (Option<Slot>, J)>) {
+        let mut state = self.state.lock();
+        for (slot, job) in jobs {
+            match slot.map(|slot| state.active_slots.entry(slot)) {
+                Some(Entry::Occupied(queue)) => queue.into_mut().waiting.push_back((slot, job)),
+                Some(Entry::Vacant(entry)) => {
+                    entry.insert(SlotQueue {
+                        waiting: VecDeque::new(),
+                        blocked_on: None,
+                    });
+                    state.ready.push_back((slot, job));
+                }
+                None => state.ready.push_back((None, job)),
+            }
+        }
+        let has_ready_job = !state.ready.is_empty();
+        drop(state);
+        if has_ready_job {
+            self.has_ready_job.notify_one();
+        }
+    }
+
+    /// Ends the caller's job on `finished_slot`, if any, and waits for the next job.
+    /// Returns `None` once the scheduler is closed.
+    pub(crate) fn take_job(&self, finished_slot: Option<Slot>) -> Option<(Option<Slot>, J)> {
+        let mut state = self.state.lock();
+        if let Some(slot) = finished_slot {
+            state.advance_slot(slot);
+        }
+        while !state.is_closed {
+            if let Some(job) = state.ready.pop_front() {
+                let has_ready_job = !state.ready.is_empty();
+                drop(state);
+                if has_ready_job {
+                    self.has_ready_job.notify_one();
+                }
+                return Some(job);
+            }
+            self.has_ready_job.wait(&mut state);
+        }
+        None
+    }
+
+    /// Makes the caller's running job on `slot` run again after the jobs now queued on
+    /// `dependency`. Later jobs of `slot` keep waiting, so the caller must not end the job.
+    /// If `dependency` is idle, or itself waits for `slot`, the job is ready again at once.
+    pub(crate) fn defer_job(&self, slot: Option<Slot>, job: J, dependency: Slot) {
+        let mut state = self.state.lock();
+        let get_blocker = |blocked: &Slot| state.active_slots.get(blocked)?.blocked_on;
+        let is_cycle =
+            std::iter::successors(Some(dependency), get_blocker).any(|s| Some(s) == slot);
+        match state.active_slots.get_mut(&dependency) {
+            Some(queue) if !is_cycle => {
+                queue.waiting.push_back((slot, job));
+                state.set_blocked_on(slot, Some(dependency));
+            }
+            _ => state.ready.push_front((slot, job)),
+        }
+    }
+
+    /// Makes `take_job` return `None`. Queued jobs never run.
+    pub(crate) fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.has_ready_job.notify_all();
+    }
+}
+
+impl<J> State<J> {
+    /// Makes the next job of `slot` ready, and every deferred job that was queued before it.
+    fn advance_slot(&mut self, slot: Slot) {
+        while let Some((job_slot, job)) = self
+            .active_slots
+            .get_mut(&slot)
+            .and_then(|queue| queue.waiting.pop_front())
+        {
+            self.ready.push_back((job_slot, job));
+            if job_slot == Some(slot) {
+                return;
+            }
+            self.set_blocked_on(job_slot, None);
+        }
+        self.active_slots.remove(&slot);
+    }
+
+    fn set_blocked_on(&mut self, slot: Option<Slot>, dependency: Option<Slot>) {
+        if let Some(queue) = slot.and_then(|slot| self.active_slots.get_mut(&slot)) {
+            queue.blocked_on = dependency;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_scheduler(jobs: &[(Slot, &'static str)]) -> Scheduler<&'static str> {
+        let scheduler = Scheduler::new();
+        scheduler.push_jobs(jobs.iter().map(|&(slot, name)| (Some(slot), name)));
+        scheduler
+    }
+
+    fn take_name(scheduler: &Scheduler<&'static str>, finished_slot: Option<Slot>) -> &'static str {
+        scheduler.take_job(finished_slot).unwrap().1
+    }
+
+    #[test]
+    fn running_job_blocks_only_its_own_slot() {
+        let scheduler = build_scheduler(&[(1, "a1"), (1, "a2"), (2, "b1"), (2, "b2")]);
+        assert_eq!(take_name(&scheduler, None), "a1");
+        assert_eq!(take_name(&scheduler, None), "b1");
+        assert_eq!(take_name(&scheduler, Some(2)), "b2");
+        assert_eq!(take_name(&scheduler, Some(1)), "a2");
+    }
+
+    #[test]
+    fn deferred_job_runs_after_its_dependency_and_before_its_successor() {
+        let scheduler = build_scheduler(&[(1, "a1"), (1, "a2"), (2, "b1"), (2, "b2")]);
+        assert_eq!(take_name(&scheduler, None), "a1");
+        scheduler.defer_job(Some(1), "a1", 2);
+        assert_eq!(take_name(&scheduler, None), "b1");
+        assert_eq!(take_name(&scheduler, Some(2)), "b2");
+        assert_eq!(take_name(&scheduler, Some(2)), "a1");
+        assert_eq!(take_name(&scheduler, Some(1)), "a2");
+    }
+
+    #[test]
+    fn mutual_dependency_does_not_deadlock() {
+        let scheduler = build_scheduler(&[(1, "a"), (2, "b")]);
+        assert_eq!(
+            (take_name(&scheduler, None), take_name(&scheduler, None)),
+            ("a", "b")
+        );
+        scheduler.defer_job(Some(1), "a", 2);
+        scheduler.defer_job(Some(2), "b", 1);
+        assert_eq!(take_name(&scheduler, None), "b");
+        assert_eq!(take_name(&scheduler, Some(2)), "a");
+    }
+
+    #[test]
+    fn concurrent_consumers_keep_each_slot_in_order_under_deferrals() {
+        const SLOT_COUNT: u32 = 5;
+        const JOB_COUNT: u32 = 5000;
+        let scheduler = Scheduler::<(u32, bool)>::new();
+        let completed = Mutex::new(Vec::new());
+        let consume_jobs = || {
+            let mut finished_slot = None;
+            while let Some((slot, (index, is_retry))) = scheduler.take_job(finished_slot.take()) {
+                if index % 3 == 0 && !is_retry {
+                    scheduler.defer_job(slot, (index, true), index / 7 % SLOT_COUNT);
+                    continue;
+                }
+                let mut completed = completed.lock();
+                completed.push(index);
+                if completed.len() == JOB_COUNT as usize {
+                    scheduler.close();
+                }
+                finished_slot = slot;
+            }
+        };
+        std::thread::scope(|scope| {
+            (0..4).for_each(|_| drop(scope.spawn(consume_jobs)));
+            for index in 0..JOB_COUNT {
+                scheduler.push_jobs([(Some(index % SLOT_COUNT), (index, false))]);
+            }
+        });
+        let completed = completed.into_inner();
+        for slot in 0..SLOT_COUNT {
+            assert!(
+                completed
+                    .iter()
+                    .filter(|index| *index % SLOT_COUNT == slot)
+                    .is_sorted()
+            );
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What the daemon's threads share.
+
+use std::sync::Arc;
+
+use lnquorum_chain::Follower;
+use lnquorum_crypto::PublicIdentity;
+use lnquorum_protocol::{Request, Voter};
+use lnquorum_storage::Store;
+use lnquorum_transport::{Endpoint, FrameSender};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::Interceptor;
+use crate::clock::Clock;
+use crate::metrics::Metrics;
+use crate::scheduler::Scheduler;
+
+pub(crate) struct Service {
+    pub voter: Voter,
+    pub store: Store,
+    pub ledger: Follower,
+    pub endpoint: Endpoint,
+    pub interceptor: Box<dyn Interceptor>,
+    pub clock: Clock,
+    pub metrics: Metrics,
+    /// The requests on the path of an update.
+    pub update_jobs: Scheduler<Job>,
+    /// Long requests, which have their own workers so that they cannot occupy all others.
+    pub bulk_jobs: Scheduler<Job>,
+}
+
+/// One request, from its arrival until its response is queued.
+pub(crate) struct Job {
+    pub id: u64,
+    pub request: Request,
+    pub origin: Arc<Origin>,
+    pub is_retry: bool,
+    /// The request's share of its sender's budget, which bounds every queue of jobs.
+    pub _permit: OwnedSemaphorePermit,
+}
+
+/// The connection on which a request arrived.
+pub(crate) struct Origin {
+    pub identity: PublicIdentity,
+    pub sender: FrameSender,
+}
+
+impl Service {
+    /// Applies the voter's current keys to TLS, which closes the connections of replaced ones.
+    pub(crate) fn update_allowed_keys(&self) {
+        self.endpoint.set_allowed_keys(
+            self.voter
+                .list_allowed_keys()
+                .iter()
+                .map(|key| key.signing_key),
+        );
+    }
+
+    /// Returns the Unix time. After a suspend or a clock jump it first restarts the voter.
+    pub(crate) fn read_time_s(&self) -> u64 {
+        self.clock.read_time_s(|| {
+            tracing::warn!("suspend or clock jump: dropping nonces and waiting for fresh reports");
+            self.metrics.clock_jumps.inc();
+            self.voter
+                .restart(&mut rand::rand_core::UnwrapErr(rand::rngs::SysRng));
+        })
+    }
+}

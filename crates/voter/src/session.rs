@@ -1,0 +1,140 @@
+//! One connection. Each frame is the Borsh encoding of `Vec<(u64, Request)>` or of
+//! `Vec<(u64, Response)>`, where the number is an id that the requester chooses.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_protocol::{Refusal, Request, Response, Slot};
+use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveError, SendError};
+use tokio::sync::Semaphore;
+
+use crate::service::{Job, Origin, Service};
+use crate::worker::is_bulk_request;
+
+/// The encoded size of the unanswered requests of one key. At the limit, its connections are not
+/// read, so it delays only itself.
+pub(crate) const BUDGET_BYTES: usize = MAX_FRAME_BYTES + (1 << 20);
+/// What each request costs in addition, which limits a key to about 4,000 requests.
+const REQUEST_OVERHEAD_BYTES: usize = 4096;
+const COUNT_BYTES: usize = size_of::<u32>();
+/// A frame is sent early at this size, to bound the buffer.
+const FLUSH_BYTES: usize = 256 << 10;
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SessionEnd {
+    #[error(transparent)]
+    Receive(#[from] ReceiveError),
+    #[error("malformed request: {0}")]
+    Malformed(#[from] io::Error),
+}
+
+/// Queues the requests of one connection until it ends.
+pub(crate) async fn read_requests(
+    service: &Service,
+    origin: Arc<Origin>,
+    mut receiver: FrameReceiver,
+    budget: Arc<Semaphore>,
+) -> Result<std::convert::Infallible, SessionEnd> {
+    let mut jobs = Vec::new();
+    loop {
+        let frame = receiver.receive().await?;
+        let mut bytes = &frame[..];
+        // Decoded one at a time, because a frame can hold millions of short requests.
+        for _ in 0..u32::deserialize(&mut bytes)? {
+            let remaining_bytes = bytes.len();
+            let (id, request) = <(u64, Request)>::deserialize(&mut bytes)?;
+            let cost = remaining_bytes - bytes.len() + REQUEST_OVERHEAD_BYTES;
+            let permit = match budget.clone().try_acquire_many_owned(cost as u32) {
+                Ok(permit) => permit,
+                Err(_) => {
+                    // Only queued jobs ever return their permits.
+                    queue_jobs(service, &mut jobs);
+                    let permit = budget.clone().acquire_many_owned(cost as u32).await;
+                    permit.map_err(|_| ReceiveError::Closed)?
+                }
+            };
+            let (slot, origin) = (request.slot(), origin.clone());
+            jobs.push((
+                slot,
+                Job {
+                    id,
+                    request,
+                    origin,
+                    is_retry: false,
+                    _permit: permit,
+                },
+            ));
+        }
+        if !bytes.is_empty() {
+            return Err(
+                io::Error::other(format!("{} bytes after the last request", bytes.len())).into(),
+            );
+        }
+        queue_jobs(service, &mut jobs);
+    }
+}
+
+fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<Slot>, Job)>) {
+    if jobs.iter().any(|(_, job)| is_bulk_request(&job.request)) {
+        service
+            .bulk_jobs
+            .push_jobs(jobs.extract_if(.., |(_, job)| is_bulk_request(&job.request)));
+    }
+    if !jobs.is_empty() {
+        service.update_jobs.push_jobs(jobs.drain(..));
+    }
+}
+
+/// The responses to one connection, encoded as they are added.
+pub(crate) struct ResponseFrame {
+    bytes: Vec<u8>,
+    response_count: u32,
+}
+
+impl ResponseFrame {
+    pub(crate) fn new() -> Self {
+        let mut bytes = Vec::with_capacity(4096);
+        bytes.resize(COUNT_BYTES, 0);
+        Self {
+            bytes,
+            response_count: 0,
+        }
+    }
+
+    /// Adds a response. One that fits no frame is replaced by a refusal.
+    pub(crate) fn push_response(&mut self, id: u64, response: &Response, sender: &FrameSender) {
+        let start = self.bytes.len();
+        let result = (id, response).serialize(&mut self.bytes);
+        if result.is_ok() && self.bytes.len() <= MAX_FRAME_BYTES {
+            self.response_count += 1;
+            if self.bytes.len() >= FLUSH_BYTES {
+                self.flush(sender);
+            }
+            return;
+        }
+        self.bytes.truncate(start);
+        if self.response_count > 0 {
+            self.flush(sender);
+            return self.push_response(id, response, sender);
+        }
+        let reason = format!("the response exceeds {MAX_FRAME_BYTES} bytes");
+        tracing::error!(id, "{reason}");
+        self.push_response(id, &Response::Refused(Refusal::Invalid(reason)), sender);
+    }
+
+    /// Sends the added responses. A requester that does not read loses its connection.
+    pub(crate) fn flush(&mut self, sender: &FrameSender) {
+        if self.response_count == 0 {
+            return;
+        }
+        self.bytes[..COUNT_BYTES].copy_from_slice(&self.response_count.to_le_bytes());
+        if sender.try_send(&self.bytes) == Err(SendError::Full) {
+            tracing::warn!("closing a connection whose send queue is full");
+            sender.close();
+        }
+        self.bytes.truncate(COUNT_BYTES);
+        self.response_count = 0;
+    }
+}

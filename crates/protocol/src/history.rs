@@ -5,9 +5,12 @@
 //! entries that hashes to a trusted head is authentic whoever supplied it, and so is the head
 //! before that run. A voter therefore fills a gap backward, one [`HistoryChunk`] at a time.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Attested, Cluster, Refusal, Statement, VoterIndex};
 
 /// The largest number of entries in a [`HistoryChunk`].
 pub const MAX_CHUNK_ENTRY_COUNT: usize = 2_000;
@@ -17,6 +20,9 @@ pub const MAX_CHUNK_HTLC_COUNT: usize = 2_000;
 
 /// The largest number of gaps in a [`HistoryResponse::Gaps`].
 pub const MAX_LISTED_GAP_COUNT: usize = 256;
+
+/// The largest number of slots in a [`StoredPrefixes`].
+pub const MAX_PREFIX_COUNT: usize = 4_096;
 
 const RUNNING_HASH_TAG: &[u8; 32] = b"lnquorum/history/running-hash/v1";
 
@@ -135,8 +141,66 @@ pub struct HistoryGap {
     pub range: HistoryRange,
 }
 
-/// A request that a voter serves from its disk, off the voting path.
+/// One voter's entry counts over all channels.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize,
+)]
+pub struct HistoryProgress {
+    /// The entries on the voter's disk.
+    pub stored_count: u64,
+    /// The entries in gaps, which remain to be copied.
+    pub missing_count: u64,
+    /// The entries that were pruned.
+    pub pruned_count: u64,
+    /// The damaged pages and rows that reads have found since the voter started.
+    pub corruption_count: u64,
+}
+
+/// A voter's statement that it never prunes, and stores the start of these histories.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredPrefixes {
+    /// For each slot, the number below which every entry is stored.
+    pub prefix_ends: BTreeMap<u32, u64>,
+}
+
+impl Statement for StoredPrefixes {
+    const TAG: &'static str = "lnquorum/stored-history-prefixes/v1";
+}
+
+impl Cluster {
+    /// Returns, for each slot, the longest prefix that K voters other than `pruner` have signed
+    /// for. `statements` must be of distinct voters, in index order.
+    pub fn verify_stored_prefixes(
+        &self,
+        pruner: VoterIndex,
+        statements: &[Attested<StoredPrefixes>],
+    ) -> Result<BTreeMap<u32, u64>, Refusal> {
+        if !statements.is_sorted_by(|left, right| left.vote.voter < right.vote.voter) {
+            return Err(Refusal::from_invalid(
+                "expected statements of distinct voters in index order",
+            ));
+        }
+        let mut claimed_ends: BTreeMap<u32, Vec<u64>> = BTreeMap::new();
+        for attested in statements
+            .iter()
+            .filter(|attested| attested.vote.voter != pruner)
+        {
+            self.verify_attested(attested)?;
+            for (&slot, &end) in &attested.statement.prefix_ends {
+                claimed_ends.entry(slot).or_default().push(end);
+            }
+        }
+        let k = usize::from(self.threshold().k());
+        let confirmed_ends = claimed_ends.into_iter().filter_map(|(slot, mut ends)| {
+            ends.sort_unstable();
+            Some((slot, ends[ends.len().checked_sub(k)?]))
+        });
+        Ok(confirmed_ends.collect())
+    }
+}
+
+/// A request that a voter serves from its disk, off the voting path.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum HistoryRequest {
     /// Reads a suffix of `range`, as long as the chunk limits allow. The range `m..m + 1` reads
     /// secret m. The response is `Chunk` or `Missing`.
@@ -166,10 +230,21 @@ pub enum HistoryRequest {
         /// The entries, which the voter verifies against the head at the end of the gap.
         chunk: HistoryChunk,
     },
+    /// Asks for the voter's totals. The response is `Progress`.
+    GetProgress,
+    /// Asks a voter to sign what it stores. The response is `Prefixes`, or `Missing` from a voter
+    /// that keeps only recent history.
+    GetPrefixes {
+        /// The lowest slot to cover.
+        first_slot: u32,
+    },
+    /// Lets a voter that keeps only recent history drop what K other voters have signed for. The
+    /// response is `Stored`.
+    Prune(Vec<Attested<StoredPrefixes>>),
 }
 
 /// The response to a [`HistoryRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum HistoryResponse {
     /// A non-empty suffix of the requested range.
     Chunk(HistoryChunk),
@@ -187,8 +262,19 @@ pub enum HistoryResponse {
         gaps: Vec<HistoryGap>,
         /// The `first_slot` of the next page, if there is one.
         next_slot: Option<u32>,
+        /// Whether the voter has entries that it would drop after a `Prune`.
+        has_prunable_entries: bool,
     },
-    /// The delivered chunk is durable.
+    /// The voter's totals.
+    Progress(HistoryProgress),
+    /// The signed prefixes of slots `first_slot..first_slot + MAX_PREFIX_COUNT`.
+    Prefixes {
+        /// The statement.
+        attested: Attested<StoredPrefixes>,
+        /// Whether the voter has a history in a higher slot.
+        has_more: bool,
+    },
+    /// The request's effect is durable.
     Stored,
     /// The delivered chunk does not hash to a head that the voter trusts.
     Rejected,

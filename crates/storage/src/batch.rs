@@ -43,7 +43,7 @@ impl Batch {
         self.push_history_change(slot, HistoryChange::Advance { head });
     }
 
-    /// Deletes the history of `slot` and frees its space.
+    /// Deletes the history of `slot` and frees its space. Later writes to `slot` are ignored.
     pub fn delete_history(&mut self, slot: u32) {
         self.push_history_change(slot, HistoryChange::Delete);
     }

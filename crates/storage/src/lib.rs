@@ -17,5 +17,5 @@ mod store;
 
 pub use batch::{Batch, Table};
 pub use error::StorageError;
-pub use history::{HashedChunk, HistoryProgress, HistorySummary, SECRETS_PER_PAGE};
+pub use history::{HashedChunk, HistorySummary, SECRETS_PER_PAGE};
 pub use store::Store;

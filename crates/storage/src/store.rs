@@ -7,13 +7,15 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use lnquorum_protocol::history::{HistoryChunk, HistoryGap, HistoryRange, HtlcRecord};
-use parking_lot::{Mutex, MutexGuard};
+use lnquorum_protocol::history::{
+    HistoryChunk, HistoryGap, HistoryProgress, HistoryRange, HtlcRecord,
+};
+use parking_lot::Mutex;
 
 use crate::batch::{Batch, HistoryOperation, Table, encode_key};
 use crate::directory::{Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
-use crate::history::{HashedChunk, History, HistoryProgress, HistorySummary};
+use crate::history::{HashedChunk, History, HistorySummary};
 use crate::records::RecordDatabase;
 
 /// The period of the background thread, which syncs the watermark.
@@ -122,14 +124,14 @@ impl Store {
     /// every history read, corrupt data becomes a gap.
     pub fn read_secret(&self, slot: u32, number: u64) -> Result<Option<[u8; 32]>> {
         self.state
-            .access_history(|history| history.read_secret(slot, number))
+            .access_channel(slot, |history| history.read_secret(slot, number))
     }
 
     /// Reads the longest stored suffix of `range` that the chunk limits allow. Returns `None` if
     /// the last entry of `range` is not stored.
     pub fn read_chunk(&self, slot: u32, range: HistoryRange) -> Result<Option<HistoryChunk>> {
         self.state
-            .access_history(|history| history.read_chunk(slot, range))
+            .access_channel(slot, |history| history.read_chunk(slot, range))
     }
 
     /// Reads the HTLC records of some entries `start..end`, newest first, and returns them with
@@ -148,20 +150,20 @@ impl Store {
     pub fn fill_gap(&self, slot: u32, chunk: HistoryChunk) -> Result<bool> {
         let chunk = HashedChunk::new(chunk);
         self.state
-            .access_history(|history| history.fill_gap(slot, &chunk))
+            .access_channel(slot, |history| history.fill_gap(slot, &chunk))
     }
 
     /// Durably stores a trusted `chunk` of any size, bypassing the journal.
     pub fn preload_history(&self, slot: u32, chunk: &HashedChunk) -> Result<()> {
         self.state
-            .access_history(|history| history.insert_chunk(slot, chunk))
+            .access_channel(slot, |history| history.insert_chunk(slot, chunk))
     }
 
     /// Drops the entries of `slot` below `end`, rounded down to a page or checkpoint. They do not
     /// count as a gap.
     pub fn prune_history(&self, slot: u32, end: u64) -> Result<()> {
         self.state
-            .access_history(|history| history.prune_entries(slot, end))
+            .access_channel(slot, |history| history.prune_entries(slot, end))
     }
 
     /// Turns every pruned range into a gap, so that it is copied again.
@@ -225,7 +227,7 @@ impl StoreState {
     /// Runs `operation` on a history that includes every finished commit.
     fn access_history<T>(&self, operation: impl FnOnce(&mut History) -> Result<T>) -> Result<T> {
         let mut history = self.history.lock();
-        let result = self.poison_on_error(|| {
+        self.poison_on_error(|| {
             let mut queue = self.queue.lock();
             let (operations, commit_count) =
                 (std::mem::take(&mut queue.operations), queue.commit_count);
@@ -233,9 +235,27 @@ impl StoreState {
             history.apply_operations(operations)?;
             self.applied_count.store(commit_count, Ordering::Release);
             operation(&mut history)
-        });
-        MutexGuard::unlock_fair(history);
-        result
+        })
+    }
+
+    /// Runs `operation` on a history that includes every finished commit to `slot`. The other
+    /// slots' operations stay queued, so that frequent reads do not cause small flushes.
+    fn access_channel<T>(
+        &self,
+        slot: u32,
+        operation: impl FnOnce(&mut History) -> Result<T>,
+    ) -> Result<T> {
+        let mut history = self.history.lock();
+        self.poison_on_error(|| {
+            let mut queue = self.queue.lock();
+            let operations = queue
+                .operations
+                .extract_if(.., |operation| operation.slot == slot)
+                .collect();
+            drop(queue);
+            history.apply_operations(operations)?;
+            operation(&mut history)
+        })
     }
 
     fn run_maintenance(&self, stop: &mpsc::Receiver<()>) -> Result<()> {

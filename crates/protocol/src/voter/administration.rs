@@ -32,7 +32,9 @@ impl Role {
             | Request::SubmitApproval(_)
             | Request::GetRecord(_)
             | Request::GetReport(_) => Self::Console,
-            Request::History(HistoryRequest::ListGaps { .. }) => Self::Console,
+            Request::History(HistoryRequest::ListGaps { .. } | HistoryRequest::GetProgress) => {
+                Self::Console
+            }
             Request::Commit(_)
             | Request::Adopt(_)
             | Request::GetNonces { .. }

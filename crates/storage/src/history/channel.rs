@@ -15,6 +15,8 @@ const MAX_CHECKPOINT_COUNT: usize = 32;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct ChannelHistory {
+    /// The channel is resolved. Its row stays, so that a later write cannot revive it as a gap.
+    pub is_deleted: bool,
     /// The newest trusted head.
     pub head: HistoryHead,
     /// The entries below this page boundary are pruned.
@@ -39,6 +41,13 @@ pub(super) enum PageLocation {
 }
 
 impl ChannelHistory {
+    pub fn new_deleted() -> Self {
+        Self {
+            is_deleted: true,
+            ..Self::default()
+        }
+    }
+
     pub fn advance_head(&mut self, head: HistoryHead) {
         if head.count > self.head.count {
             self.head = head;

@@ -98,11 +98,6 @@ impl Index {
         })
     }
 
-    pub fn delete_channel(&self, slot: u32) -> Result<()> {
-        self.delete_pages(slot, 0..PAGE_LIMIT)?;
-        self.execute_write("DELETE FROM channels WHERE slot = ?1", [slot])
-    }
-
     pub fn commit_writes(&self) -> Result<()> {
         if self.connection.is_autocommit() {
             return Ok(());

@@ -19,7 +19,7 @@ mod write;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use lnquorum_protocol::history::{HistoryGap, HistoryRange, MAX_LISTED_GAP_COUNT};
+use lnquorum_protocol::history::{HistoryGap, HistoryProgress, HistoryRange, MAX_LISTED_GAP_COUNT};
 
 use self::channel::ChannelHistory;
 use self::index::Index;
@@ -27,19 +27,6 @@ pub use self::page::{HashedChunk, SECRETS_PER_PAGE};
 use self::secret_file::SecretFiles;
 use crate::directory::create_directory;
 use crate::error::Result;
-
-/// Entry counts over all channels.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct HistoryProgress {
-    /// The entries on this disk.
-    pub stored_count: u64,
-    /// The entries in gaps, which remain to be copied.
-    pub missing_count: u64,
-    /// The entries that were pruned.
-    pub pruned_count: u64,
-    /// The damaged pages and rows that reads have found since the store was opened.
-    pub corruption_count: u64,
-}
 
 /// The extent of one channel's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +91,7 @@ impl History {
     pub fn list_summaries(&self) -> Vec<HistorySummary> {
         self.channels
             .iter()
+            .filter(|(_, channel)| !channel.is_deleted)
             .map(|(&slot, channel)| HistorySummary {
                 slot,
                 entry_count: channel.head.count,

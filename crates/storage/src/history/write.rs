@@ -3,8 +3,11 @@
 
 use std::borrow::Cow;
 
+use lnquorum_protocol::history::HistoryHead;
+
 use super::History;
-use super::channel::PageLocation;
+use super::channel::{ChannelHistory, PageLocation};
+use super::index::PAGE_LIMIT;
 use super::page::{HashedChunk, Run, SECRETS_PER_PAGE, merge_runs};
 use crate::batch::{HistoryChange, HistoryOperation};
 use crate::error::Result;
@@ -67,35 +70,36 @@ impl History {
 
     fn apply_channel_operations(&mut self, slot: u32, group: &[HistoryOperation]) -> Result<()> {
         let mut runs = Vec::new();
-        let mut is_head_advanced = false;
+        let mut newest_head = HistoryHead::default();
         for operation in group {
             match &operation.change {
                 HistoryChange::Append { previous, entry } => {
                     runs.push(Run::new(*previous, vec![entry.clone()]));
                 }
-                HistoryChange::Advance { head } => {
-                    let channel = self.channels.get(&slot);
-                    if head.count > channel.map_or(0, |channel| channel.head.count) {
-                        self.channels.entry(slot).or_default().advance_head(*head);
-                        is_head_advanced = true;
-                    }
+                HistoryChange::Advance { head } if head.count > newest_head.count => {
+                    newest_head = *head;
                 }
-                HistoryChange::Delete => {
-                    // The journal repeats the deletion if a crash interrupts it.
-                    runs.clear();
-                    is_head_advanced = false;
-                    self.channels.remove(&slot);
-                    self.index.delete_channel(slot)?;
-                    self.index.commit_writes()?;
-                    self.secret_files.delete_file(slot)?;
-                }
+                HistoryChange::Advance { .. } => {}
+                HistoryChange::Delete => return self.delete_channel(slot),
             }
         }
-        if is_head_advanced {
-            self.index.write_channel(slot, &self.channels[&slot])?;
+        let channel = self.channels.entry(slot).or_default();
+        if !channel.is_deleted && newest_head.count > channel.head.count {
+            channel.head = newest_head;
+            self.index.write_channel(slot, channel)?;
         }
         runs.sort_by_key(Run::get_page);
         self.insert_runs(slot, &runs)
+    }
+
+    /// The journal repeats the deletion if a crash interrupts it.
+    fn delete_channel(&mut self, slot: u32) -> Result<()> {
+        let channel = ChannelHistory::new_deleted();
+        self.index.write_channel(slot, &channel)?;
+        self.channels.insert(slot, channel);
+        self.index.delete_pages(slot, 0..PAGE_LIMIT)?;
+        self.index.commit_writes()?;
+        self.secret_files.delete_file(slot)
     }
 
     /// Adds trusted `runs`, which are in page order, to the open transaction.
@@ -141,7 +145,9 @@ impl History {
     fn merge_page<'a>(&mut self, slot: u32, new_runs: &'a [Run]) -> Result<Option<Cow<'a, [Run]>>> {
         if let Some(channel) = self.channels.get(&slot)
             && new_runs.iter().all(|run| {
-                run.end.count <= channel.pruned_end || channel.contains_range(run.get_range())
+                channel.is_deleted
+                    || run.end.count <= channel.pruned_end
+                    || channel.contains_range(run.get_range())
             })
         {
             return Ok(None);

@@ -156,6 +156,10 @@ fn channel_past_a_million_secrets_is_dense_and_is_freed() {
     batch.delete_history(SLOT);
     store.commit(batch).unwrap();
     assert_eq!(store.read_secret(SLOT, count - 1).unwrap(), None);
+    drop(store);
+    let store = Store::open(directory.path()).unwrap();
+    reference.append_range(&store, 500..501);
+    assert_eq!(list_gap_ranges(&store), []);
     assert_eq!(store.list_histories(), []);
     drop(store);
     assert!(measure_history_bytes(directory.path()) <= 32 * 1024);

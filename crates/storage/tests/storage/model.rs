@@ -18,7 +18,6 @@ enum Operation {
     FillLastGap(u64),
     Prune(u64),
     Unprune,
-    Delete,
     Reopen,
 }
 
@@ -33,7 +32,6 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         4 => size().prop_map(Operation::FillLastGap),
         2 => (0..ENTRY_COUNT).prop_map(Operation::Prune),
         2 => Just(Operation::Unprune),
-        1 => Just(Operation::Delete),
         1 => Just(Operation::Reopen),
     ]
 }
@@ -79,11 +77,6 @@ proptest! {
                 Operation::Unprune => {
                     store.unprune_history().unwrap();
                     pruned_end = 0;
-                }
-                Operation::Delete => {
-                    batch.delete_history(SLOT);
-                    stored.clear();
-                    (entry_count, pruned_end) = (0, 0);
                 }
                 Operation::Reopen => {
                     drop(store);

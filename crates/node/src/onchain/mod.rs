@@ -178,12 +178,19 @@ impl OnChain {
 
     /// Records a certified state. A state older than the recorded one is ignored.
     pub fn update_state(&self, state: Arc<SlotState>) {
-        self.update_record(ChannelRecord::new(state));
+        self.scheduler.update_record(ChannelRecord::new(state));
     }
 
-    /// Records what the voters report, and finishes the close that the record shows, if any.
-    pub fn update_record(&self, record: ChannelRecord) {
-        self.scheduler.update_record(record);
+    /// Records what the voters report, finishes the closes that the records show, and checks the
+    /// deadlines of all channels if any record is new.
+    pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
+        let mut has_changes = false;
+        for record in records {
+            has_changes |= self.scheduler.update_record(record);
+        }
+        if has_changes {
+            self.scheduler.check_channels();
+        }
     }
 
     /// Records the preimage of an incoming HTLC of `slot`.
@@ -204,10 +211,5 @@ impl OnChain {
     /// Returns the progress of `slot`, if a confirmed transaction spends its funding output.
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
         self.scheduler.get_resolution(slot)
-    }
-
-    /// Checks every channel now, as a new block does.
-    pub fn check_channels(&self) {
-        self.scheduler.check_channels();
     }
 }

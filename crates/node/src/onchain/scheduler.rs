@@ -91,9 +91,10 @@ impl Scheduler {
         }
     }
 
-    pub fn update_record(&self, record: ChannelRecord) {
+    /// Returns whether `record` has anything new.
+    pub fn update_record(&self, record: ChannelRecord) -> bool {
         let Some(channel) = &record.state.channel else {
-            return;
+            return false;
         };
         let (slot, funding_outpoint, is_close_requested) = (
             record.state.slot,
@@ -114,7 +115,7 @@ impl Scheduler {
                         closure: None,
                     },
                 );
-                false
+                true
             }
         };
         let is_closing = table
@@ -124,6 +125,7 @@ impl Scheduler {
         if (is_closing && is_changed) || (!is_closing && is_close_requested) {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
+        is_changed
     }
 
     pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {

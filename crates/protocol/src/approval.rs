@@ -1,11 +1,13 @@
 //! Administrative acts, each of which takes the approval of K device consoles.
 
+use std::sync::Arc;
+
 use bitcoin::{OutPoint, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
-use lnquorum_crypto::{DeviceSet, Digest, PublicIdentity};
+use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity};
 
-use crate::{Cluster, Refusal, Rule, Settings, Slot, Statement, Violation, Vote};
+use crate::{Cluster, Refusal, Rule, Settings, Slot, Statement, Violation, Vote, VoterIndex};
 
 /// An act that the operator is asked to approve.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -120,6 +122,25 @@ pub struct Approval {
 }
 
 impl Approval {
+    /// Returns `proposal` without signatures.
+    pub fn new(proposal: Proposal) -> Self {
+        Self {
+            proposal,
+            votes: Vec::new(),
+        }
+    }
+
+    /// Adds or replaces the signature of `device`, whose key is `identity`.
+    pub fn add_vote(&mut self, cluster: &Cluster, device: VoterIndex, identity: &IdentityKey) {
+        let attestation = identity.attest(&cluster.hash_statement(&self.proposal));
+        self.votes.retain(|vote| vote.voter != device);
+        self.votes.push(Vote {
+            voter: device,
+            attestation,
+        });
+        self.votes.sort_by_key(|vote| vote.voter);
+    }
+
     /// Returns the act if K devices approved it. Expiry is a separate check, [`check_expiry`].
     pub fn verify(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
         cluster.verify_quorum(&cluster.hash_statement(&self.proposal), &self.votes, 0)?;
@@ -141,4 +162,26 @@ pub fn check_expiry(expires_at_s: u64, now_s: u64) -> Result<(), Violation> {
         format_args!("a Unix time before {expires_at_s}"),
         now_s,
     )
+}
+
+impl Settings {
+    /// Verifies `amendments`, which start at version 1, and returns the settings after the last.
+    pub fn from_amendments(
+        cluster: &Cluster,
+        amendments: &[Arc<Approval>],
+    ) -> Result<Self, Refusal> {
+        let mut current = &cluster.manifest().settings;
+        for amendment in amendments {
+            let version = current.version + 1;
+            current = match amendment.verify(cluster)? {
+                Act::Amend(settings) if settings.version == version => settings,
+                _ => {
+                    return Err(Refusal::Invalid(format!(
+                        "expected the amendment to settings version {version}"
+                    )));
+                }
+            };
+        }
+        Ok(current.clone())
+    }
 }

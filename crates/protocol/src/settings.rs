@@ -61,6 +61,62 @@ pub struct Limits {
     pub max_bump_feerate_per_kw: u32,
 }
 
+impl Limits {
+    /// Checks that the limits are consistent, and that none disables a safety rule or every close.
+    /// The error names the first limit that is out of range.
+    pub fn validate(&self) -> Result<(), String> {
+        const MAX_AMOUNT_SAT: u64 = 21_000_000 * 100_000_000;
+        /// The minimum relay feerate of 1 sat/vB, rounded up.
+        const MIN_FEERATE_PER_KW: u64 = 253;
+        /// The smallest `dust_limit_satoshis` of BOLT 2.
+        const MIN_DUST_LIMIT_SAT: u64 = 354;
+        /// BIP 68 has 16 bits for a delay; no other distance needs more.
+        const MAX_BLOCK_COUNT: u64 = u16::MAX as u64;
+        macro_rules! check_range {
+            ($field:ident, $range:expr) => {
+                let (value, range) = (u64::from(self.$field), $range);
+                if !range.contains(&value) {
+                    let (name, start, end) = (stringify!($field), range.start(), range.end());
+                    return Err(format!("{name} must be from {start} to {end}, got {value}"));
+                }
+            };
+        }
+        let max_feerate_per_kw = u64::from(u32::MAX);
+        check_range!(max_slot_count, 2..=u64::from(u32::MAX));
+        check_range!(confirmation_depth, 1..=100);
+        let depth = u64::from(self.confirmation_depth);
+        check_range!(min_contest_delay_blocks, depth + 1..=MAX_BLOCK_COUNT);
+        check_range!(
+            max_contest_delay_blocks,
+            self.min_contest_delay_blocks.into()..=MAX_BLOCK_COUNT
+        );
+        check_range!(max_dust_limit_sat, MIN_DUST_LIMIT_SAT..=MAX_AMOUNT_SAT);
+        check_range!(max_reserve_percent, 1..=100);
+        check_range!(min_feerate_per_kw, 1..=max_feerate_per_kw);
+        check_range!(
+            max_feerate_per_kw,
+            MIN_FEERATE_PER_KW.max(self.min_feerate_per_kw.into())..=max_feerate_per_kw
+        );
+        check_range!(max_dust_exposure_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(min_expiry_gap_blocks, depth + 1..=MAX_BLOCK_COUNT);
+        check_range!(min_expiry_margin_blocks, 1..=MAX_BLOCK_COUNT);
+        check_range!(
+            max_expiry_distance_blocks,
+            self.min_expiry_margin_blocks.into()..=MAX_BLOCK_COUNT
+        );
+        check_range!(daily_spending_limit_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(max_funding_fee_sat, 1..=MAX_AMOUNT_SAT);
+        check_range!(anchor_reserve_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(max_closing_fee_sat, 1..=MAX_AMOUNT_SAT);
+        check_range!(max_claim_fee_percent, 1..=100);
+        check_range!(
+            max_bump_feerate_per_kw,
+            MIN_FEERATE_PER_KW..=max_feerate_per_kw
+        );
+        Ok(())
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

@@ -7,6 +7,7 @@
 //! | `config.toml` | addresses: [`VoterConfig`] or [`CoordinatorConfig`] |
 //! | `keys.bin` | the identity key and, on a device, the group keys |
 //! | `manifest.bin` | the manifest, signed by all voters |
+//! | `approvals.bin` | on a device, the amendments that its [`Console`] has approved |
 //! | `data/` | channel records |
 //!
 //! Set-up runs [`initialize_participant`] on every host, [`RosterFile::create`] once,
@@ -16,6 +17,7 @@
 mod backup;
 mod ceremony;
 mod config;
+mod console;
 mod directory;
 mod error;
 mod file;
@@ -23,11 +25,13 @@ mod key_file;
 mod manifest_file;
 mod participant;
 mod passphrase;
+mod proposal_file;
 mod roster;
 
 pub use backup::{create_backup, restore_backup};
 pub use ceremony::{KeyCeremony, Progress, join_cluster};
 pub use config::{CoordinatorConfig, NodeConfig, VoterConfig};
+pub use console::{Console, approve_locally, get_unix_time_s};
 pub use directory::{
     CONFIG_FILE, CoordinatorDirectory, DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, OPERATOR_NAME,
     VoterDirectory,
@@ -38,4 +42,5 @@ pub use key_file::{KeyFile, change_passphrase};
 pub use manifest_file::ManifestFile;
 pub use participant::{InitOptions, Name, Participant, initialize_participant};
 pub use passphrase::{PASSPHRASE_FILE_VARIABLE, Passphrase};
+pub use proposal_file::{ApprovalError, MAX_PROPOSAL_LIFETIME_S, ProposalFile};
 pub use roster::{Fingerprint, RosterFile, RosterOptions};

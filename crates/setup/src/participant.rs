@@ -139,6 +139,13 @@ fn compute_host_id() -> Digest {
     )
 }
 
+impl Participant {
+    /// Reads the `NAME.identity` file at `path`.
+    pub fn load(path: &Path) -> Result<Self, SetupError> {
+        Self::read(path)
+    }
+}
+
 impl Record for Participant {
     const KIND: &str = "identity";
 }

@@ -142,6 +142,7 @@ impl RosterFile {
 
     pub(crate) fn validate(&self) -> Result<(), SetupError> {
         self.derive_quorums()?;
+        self.limits.validate().map_err(SetupError::InvalidRoster)?;
         self.check_participants()
             .map_err(SetupError::InvalidRoster)?;
         self.to_settings().map(drop)

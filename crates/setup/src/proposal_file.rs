@@ -1,0 +1,315 @@
+//! The file that carries a proposal from console to console and gathers their signatures.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use bitcoin::{Address, Amount, Network, Script};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{DeviceSet, Digest};
+use lnquorum_protocol::{
+    Act, Approval, Cluster, ManifestError, PAYMENT_SLOT, Proposal, Refusal, Settings,
+};
+
+use crate::file::Record;
+use crate::{Name, SetupError};
+
+/// The longest time for which a proposal can be valid. An approved amendment reserves its version
+/// until it expires.
+pub const MAX_PROPOSAL_LIFETIME_S: u64 = 7 * 24 * 3600;
+
+const MAX_WATCHTOWER_KEY_COUNT: usize = 32;
+
+/// A proposal and its signatures so far. It holds no secret.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ProposalFile {
+    /// The cluster that the proposal is for.
+    pub cluster_id: Digest,
+    /// For an amendment, all earlier ones, so that an offline console can show what it changes.
+    pub amendments: Vec<Arc<Approval>>,
+    /// The proposal and the signatures.
+    pub approval: Approval,
+}
+
+/// Why a proposal is not created, approved or submitted.
+#[derive(Debug, thiserror::Error)]
+pub enum ApprovalError {
+    /// A file cannot be read or written.
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    /// The manifest is unusable.
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+    /// Only devices approve.
+    #[error("{0} is not a device; only a device's console can approve")]
+    NotADevice(Name),
+    /// The file names another manifest.
+    #[error("the proposal is for another cluster, with id {}", hex::encode(.0))]
+    ForeignCluster(Digest),
+    /// The proposal is too old.
+    #[error("the proposal expired {age_s} s ago; propose it again")]
+    Expired {
+        /// The time since its expiry.
+        age_s: u64,
+    },
+    /// The act makes no sense, or the file is inconsistent.
+    #[error("invalid proposal: {0}")]
+    Invalid(String),
+    /// Two amendments with one version would split the voters.
+    #[error(
+        "this console approved a different amendment for settings version {version}; \
+         submit that one, or wait until it expires at Unix time {expires_at_s}"
+    )]
+    ConflictingAmendment {
+        /// The version.
+        version: u32,
+        /// The expiry of the earlier amendment.
+        expires_at_s: u64,
+    },
+    /// More consoles must approve.
+    #[error("the proposal has {approval_count} of {required_count} approvals")]
+    Incomplete {
+        /// The signatures in the file.
+        approval_count: usize,
+        /// K.
+        required_count: usize,
+    },
+}
+
+impl From<Refusal> for ApprovalError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Invalid(refusal.to_string())
+    }
+}
+
+impl ProposalFile {
+    /// Returns a valid file without signatures. `amendments` is empty unless the act is one.
+    pub fn new(
+        cluster: &Cluster,
+        proposal: Proposal,
+        amendments: Vec<Arc<Approval>>,
+    ) -> Result<Self, ApprovalError> {
+        let file = Self {
+            cluster_id: *cluster.id(),
+            amendments,
+            approval: Approval::new(proposal),
+        };
+        file.verify(cluster)?;
+        Ok(file)
+    }
+
+    /// Reads the file at `path`, and verifies it for `cluster`.
+    pub fn load(path: &Path, cluster: &Cluster) -> Result<Self, ApprovalError> {
+        let file = Self::read(path)?;
+        file.verify(cluster)?;
+        Ok(file)
+    }
+
+    /// Atomically replaces the file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), SetupError> {
+        self.write(path)
+    }
+
+    /// Returns the act.
+    pub fn act(&self) -> &Act {
+        &self.approval.proposal.act
+    }
+
+    /// Returns the devices whose signatures the file has.
+    pub fn list_approvers(&self) -> DeviceSet {
+        self.approval.votes.iter().map(|vote| vote.voter).collect()
+    }
+
+    /// Checks the cluster, the signatures so far, the earlier amendments and the act's values.
+    pub fn verify(&self, cluster: &Cluster) -> Result<(), ApprovalError> {
+        if self.cluster_id != *cluster.id() {
+            return Err(ApprovalError::ForeignCluster(self.cluster_id));
+        }
+        let Approval { proposal, votes } = &self.approval;
+        cluster.verify_quorum(&cluster.hash_statement(proposal), votes, 0)?;
+        let base = Settings::from_amendments(cluster, &self.amendments)?;
+        let required_devices = self.get_required_devices(cluster);
+        let is_eligible = |voter| cluster.is_device(voter) && required_devices.contains(voter);
+        if !votes.iter().all(|vote| is_eligible(vote.voter)) {
+            return Err(ApprovalError::Invalid(
+                "a voter that cannot approve it has signed it".into(),
+            ));
+        }
+        validate_act(cluster, &base, &proposal.act).map_err(ApprovalError::Invalid)
+    }
+
+    /// Returns the devices that can approve: those that a recovery names, or else all.
+    pub fn get_required_devices(&self, cluster: &Cluster) -> DeviceSet {
+        match self.act() {
+            Act::Freeze(freeze) => freeze.devices,
+            Act::Recover(plan) => plan.devices,
+            _ => cluster.threshold().devices(),
+        }
+    }
+
+    /// Requires an expiry after `now_s`, by at most [`MAX_PROPOSAL_LIFETIME_S`].
+    pub fn check_expiry(&self, now_s: u64) -> Result<(), ApprovalError> {
+        let expires_at_s = self.approval.proposal.expires_at_s;
+        if expires_at_s <= now_s {
+            return Err(ApprovalError::Expired {
+                age_s: now_s - expires_at_s,
+            });
+        }
+        let lifetime_s = expires_at_s - now_s;
+        if lifetime_s > MAX_PROPOSAL_LIFETIME_S {
+            return Err(ApprovalError::Invalid(format!(
+                "it expires in {lifetime_s} s, expected at most {MAX_PROPOSAL_LIFETIME_S} s"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Requires the signatures of K devices and an expiry after `now_s`, in a verified file.
+    pub fn check_approved(&self, cluster: &Cluster, now_s: u64) -> Result<(), ApprovalError> {
+        self.check_expiry(now_s)?;
+        let approval_count = self.approval.votes.len();
+        let required_count = cluster.threshold().k().into();
+        if approval_count < required_count {
+            return Err(ApprovalError::Incomplete {
+                approval_count,
+                required_count,
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Record for ProposalFile {
+    const KIND: &str = "proposal";
+}
+
+fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), String> {
+    let max_amount_sat = Amount::MAX_MONEY.to_sat();
+    match act {
+        Act::Amend(settings) => validate_amendment(cluster, base, settings),
+        Act::Pay(payment) => {
+            check_range("amount_msat", payment.amount_msat, 1, max_amount_sat * 1000)?;
+            check_range(
+                "fee_limit_msat",
+                payment.fee_limit_msat,
+                0,
+                max_amount_sat * 1000,
+            )
+        }
+        Act::Push {
+            slot: PAYMENT_SLOT, ..
+        } => Err(format!("slot {PAYMENT_SLOT} is never a channel")),
+        Act::Push { amount_msat, .. } => {
+            check_range("amount_msat", *amount_msat, 1, max_amount_sat * 1000)
+        }
+        Act::Withdraw(withdrawal) => {
+            validate_destination(cluster, &withdrawal.script_pubkey)?;
+            let dust_limit_sat = withdrawal.script_pubkey.minimal_non_dust().to_sat();
+            check_range(
+                "amount_sat",
+                withdrawal.amount_sat,
+                dust_limit_sat,
+                max_amount_sat,
+            )?;
+            check_range("max_fee_sat", withdrawal.max_fee_sat, 1, max_amount_sat)
+        }
+        Act::Freeze(freeze) => {
+            validate_devices(cluster, freeze.devices)?;
+            match cluster.find_voter(&freeze.coordinator_key) {
+                Some(voter) => Err(format!("coordinator_key is the key of voter {voter}")),
+                None => Ok(()),
+            }
+        }
+        Act::Recover(plan) => {
+            validate_devices(cluster, plan.devices)?;
+            if !plan
+                .commitments
+                .is_sorted_by(|left, right| left.slot < right.slot)
+            {
+                return Err("the commitments must be of distinct slots, in slot order".into());
+            }
+            validate_destination(cluster, &plan.destination)
+        }
+    }
+}
+
+fn validate_amendment(
+    cluster: &Cluster,
+    base: &Settings,
+    settings: &Settings,
+) -> Result<(), String> {
+    if settings.version != base.version + 1 {
+        return Err(format!(
+            "expected settings version {}, got {}",
+            base.version + 1,
+            settings.version
+        ));
+    }
+    if *base
+        == (Settings {
+            version: base.version,
+            ..settings.clone()
+        })
+    {
+        return Err(format!(
+            "the amendment changes nothing in settings version {}",
+            base.version
+        ));
+    }
+    settings.limits.validate()?;
+    let key_count = settings.watchtower_keys.len() as u64;
+    check_range(
+        "the watchtower key count",
+        key_count,
+        0,
+        MAX_WATCHTOWER_KEY_COUNT as u64,
+    )?;
+    let mut signing_keys = BTreeSet::new();
+    let mut keys = cluster
+        .voters()
+        .iter()
+        .chain([&settings.node_key])
+        .chain(&settings.watchtower_keys);
+    match keys.find(|key| !signing_keys.insert(key.signing_key)) {
+        Some(key) => Err(format!("key {key} would have two roles")),
+        None => Ok(()),
+    }
+}
+
+fn validate_devices(cluster: &Cluster, devices: DeviceSet) -> Result<(), String> {
+    let threshold = cluster.threshold();
+    if devices.len() != usize::from(threshold.k())
+        || !devices.difference(threshold.devices()).is_empty()
+    {
+        return Err(format!(
+            "expected {} distinct device indexes below {}, got {devices:?}",
+            threshold.k(),
+            threshold.n()
+        ));
+    }
+    Ok(())
+}
+
+/// An operator can only check a script that has an address.
+fn validate_destination(cluster: &Cluster, script: &Script) -> Result<(), String> {
+    if script == cluster.wallet_script().as_script() {
+        return Err("the destination is the cluster's own wallet".into());
+    }
+    Address::from_script(script, Network::Bitcoin)
+        .map(drop)
+        .map_err(|_| {
+            format!(
+                "the destination script {} has no address",
+                script.to_hex_string()
+            )
+        })
+}
+
+fn check_range(name: &str, value: u64, minimum: u64, maximum: u64) -> Result<(), String> {
+    if !(minimum..=maximum).contains(&value) {
+        return Err(format!(
+            "{name} must be from {minimum} to {maximum}, got {value}"
+        ));
+    }
+    Ok(())
+}

@@ -120,6 +120,8 @@ pub enum Request {
     GetStatus,
     /// Reads or fills in peer secrets. The daemon serves it from disk.
     History(HistoryRequest),
+    /// Asks for a summary of all channels.
+    GetOverview,
 }
 
 impl Request {
@@ -184,6 +186,8 @@ pub enum Response {
     Status(Box<VoterStatus>),
     /// To `History`.
     History(HistoryResponse),
+    /// To `GetOverview`.
+    Overview(Overview),
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -314,4 +318,17 @@ pub struct VoterStatus {
     pub step_count: u64,
     /// The height of its ledger view, unless that is stale.
     pub ledger_height: Option<u32>,
+}
+
+/// One voter's summary of all channels.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Overview {
+    /// The slots that may still be reserved under `max_slot_count`.
+    pub free_slot_count: u64,
+    /// The channels whose funding output no confirmed transaction spends.
+    pub open_channel_count: u64,
+    /// The HTLCs on those channels.
+    pub pending_htlc_count: u64,
+    /// The lowest expiry height among them.
+    pub nearest_htlc_expiry: Option<u32>,
 }

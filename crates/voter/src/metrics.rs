@@ -1,6 +1,5 @@
 //! Prometheus metrics. `docs/operations.md` lists them.
 
-use lnquorum_chain::LedgerView;
 use lnquorum_protocol::{Missing, Refusal, Response, Rule};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -109,20 +108,7 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
     let (voter, status) = (&service.voter, service.voter.get_status(&service.ledger));
     let quorums = voter.cluster().quorums();
     let is_ready = status.reporters.is_none() && status.freeze.is_none();
-    let states = voter.list_certified();
-    let channels = states
-        .iter()
-        .filter_map(|certified| certified.state.channel.as_ref());
-    let nearest_expiry = channels
-        .filter(|channel| {
-            service
-                .ledger
-                .get_spend(&channel.parameters().funding_outpoint)
-                .is_none()
-        })
-        .flat_map(|channel| channel.htlcs.iter().map(|live| live.htlc.cltv_expiry))
-        .min();
-    let slot_limit = u64::from(voter.get_settings().limits.max_slot_count);
+    let overview = voter.compute_overview(&service.ledger);
     vec![
         (
             "ready",
@@ -147,7 +133,17 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
         (
             "free_slots",
             "Key slots below max_slot_count that are unreserved",
-            Some(slot_limit.saturating_sub(status.slot_count)),
+            Some(overview.free_slot_count),
+        ),
+        (
+            "open_channels",
+            "Channels with an unspent funding output",
+            Some(overview.open_channel_count),
+        ),
+        (
+            "pending_htlcs",
+            "HTLCs on those channels",
+            Some(overview.pending_htlc_count),
         ),
         (
             "settings_version",
@@ -167,7 +163,7 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
         (
             "nearest_htlc_expiry_height",
             "Lowest HTLC expiry on an unspent channel",
-            nearest_expiry.map(u64::from),
+            overview.nearest_htlc_expiry.map(u64::from),
         ),
     ]
 }

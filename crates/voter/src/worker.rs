@@ -17,6 +17,7 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
         Request::GetNonces { .. }
             | Request::GetSlotPoints { .. }
             | Request::CheckSecrets(_)
+            | Request::GetOverview
             | Request::GetReport(_)
             | Request::DeliverReport(_)
             | Request::History(_)

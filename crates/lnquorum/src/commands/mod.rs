@@ -1,8 +1,8 @@
 //! The subcommands, one file each. Each file exports `Args` and `run`.
 
+mod bench_storage;
 #[cfg(feature = "sim")]
 mod cluster;
-mod bench_storage;
 mod completions;
 mod setup;
 #[cfg(feature = "sim")]

@@ -28,6 +28,7 @@ impl Role {
     pub fn get_required(request: &Request) -> Self {
         match request {
             Request::GetStatus
+            | Request::GetOverview
             | Request::GetAmendments { .. }
             | Request::SubmitApproval(_)
             | Request::GetRecord(_)

@@ -9,6 +9,7 @@ mod administration;
 mod allowance;
 mod closing;
 mod nonces;
+mod overview;
 mod points;
 mod records;
 mod reply;
@@ -229,6 +230,7 @@ impl Voter {
                     .list_amendments(after_version),
             ),
             Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
+            Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
             Request::History(_) => {
                 return Err(Refusal::from_invalid(
                     "history requests are served from disk",

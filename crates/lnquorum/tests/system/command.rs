@@ -1,0 +1,52 @@
+//! Running the binary and waiting for its effects.
+
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_lnquorum");
+
+/// Builds `lnquorum ARGUMENTS`, run in `directory`. `arguments` is split at spaces.
+pub fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command.current_dir(directory).args(arguments.split(' '));
+    command
+}
+
+/// Returns the standard output of `command`, which must succeed.
+#[track_caller]
+pub fn run_successfully(command: &mut Command) -> String {
+    let Output {
+        status,
+        stdout,
+        stderr,
+    } = command.output().unwrap();
+    assert!(
+        status.success(),
+        "{command:?}: {}",
+        String::from_utf8_lossy(&stderr)
+    );
+    String::from_utf8(stdout).unwrap()
+}
+
+#[track_caller]
+pub fn assert_failure(command: &mut Command, expected_text: &str) {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains(expected_text),
+        "{command:?}: {message}"
+    );
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_satisfied() {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,96 @@
+//! `lnquorum cluster`: no process outlives its command.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::command::{assert_failure, build_command, run_successfully, wait_until};
+
+/// Runs `cluster down` even if the test fails.
+struct DownOnDrop<'a>(&'a Path, &'a str);
+
+impl Drop for DownOnDrop<'_> {
+    fn drop(&mut self) {
+        drop(build_command(self.0, &format!("cluster down --dir {}", self.1)).output());
+    }
+}
+
+fn parse_pids(output: &str) -> Vec<i32> {
+    output
+        .lines()
+        .filter_map(|line| line.split_whitespace().nth(1)?.parse().ok())
+        .collect()
+}
+
+/// A zombie has ended; whoever adopted it may be slow to reap it.
+fn is_running(pid: &i32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+#[test]
+fn two_clusters_run_side_by_side_until_each_is_stopped() {
+    let root = TempDir::new().unwrap();
+    let command = |arguments| build_command(root.path(), arguments);
+    let _guards = ["first", "second"].map(|name| DownOnDrop(root.path(), name));
+    let up_second = "cluster up --dir second --threshold 2 --devices 3 --witnesses 0 --no-node";
+    let first = parse_pids(&run_successfully(&mut command(
+        "cluster up --dir first --no-node",
+    )));
+    let second = parse_pids(&run_successfully(&mut command(up_second)));
+    assert_eq!((first.len(), second.len()), (8, 4));
+    assert_failure(&mut command(up_second), "a cluster is running in");
+
+    run_successfully(&mut command("cluster down --dir second"));
+    assert!(!second.iter().any(is_running) && first.iter().all(is_running));
+    assert!(run_successfully(&mut command("cluster down --dir second")).contains("No cluster"));
+    assert!(
+        parse_pids(&run_successfully(&mut command(up_second)))
+            .iter()
+            .all(is_running)
+    );
+}
+
+#[test]
+fn signal_to_the_parent_ends_every_process_even_a_paused_one() {
+    let root = TempDir::new().unwrap();
+    for signal in [Signal::INT, Signal::KILL] {
+        let mut command = build_command(
+            root.path(),
+            "cluster run --dir . --threshold 2 --devices 3 --no-node",
+        );
+        let mut parent = command.stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(parent.stdout.as_mut().unwrap())
+            .lines()
+            .map(Result::unwrap);
+        let table: Vec<_> = lines
+            .take_while(|line| !line.contains("is running"))
+            .collect();
+        let pids = parse_pids(&table.join("\n"));
+        let running_count = pids.iter().filter(|pid| is_running(pid)).count();
+        kill_process(Pid::from_raw(pids[1]).unwrap(), Signal::STOP).unwrap();
+        kill_process(Pid::from_child(&parent), signal).unwrap();
+        assert_eq!(parent.wait().unwrap().success(), signal == Signal::INT);
+        assert_eq!(running_count, 5);
+        wait_until("every process has ended", || !pids.iter().any(is_running));
+    }
+}
+
+#[test]
+fn invalid_shapes_and_foreign_directories_are_refused() {
+    let root = TempDir::new().unwrap();
+    let command = |arguments| build_command(root.path(), arguments);
+    assert_failure(&mut command("cluster up --dir . --devices 4"), "2K-1");
+    assert_failure(
+        &mut command("cluster up --dir . --witnesses 3"),
+        "exceeds the maximum of 2",
+    );
+    std::fs::create_dir(root.path().join("device0")).unwrap();
+    assert_failure(
+        &mut command("cluster up --dir ."),
+        "does not belong to a local cluster",
+    );
+    assert!(root.path().join("device0").exists());
+}

@@ -1,0 +1,7 @@
+//! End-to-end tests of the `lnquorum` binary, on clusters of real processes.
+#![allow(clippy::unwrap_used)]
+
+mod command;
+mod local_cluster;
+mod setup;
+mod voter_process;

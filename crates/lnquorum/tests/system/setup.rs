@@ -1,0 +1,89 @@
+//! The commands of `docs/setup.md`, with encrypted keys.
+
+use std::fs;
+
+use lnquorum_setup::PASSPHRASE_FILE_VARIABLE;
+use tempfile::TempDir;
+
+use crate::command::{assert_failure, build_command, run_successfully};
+
+fn find_value<'a>(output: &'a str, label: &str) -> &'a str {
+    output
+        .lines()
+        .find_map(|line| line.strip_prefix(label))
+        .unwrap()
+        .trim()
+}
+
+#[test]
+fn encrypted_device_is_set_up_verified_backed_up_and_restored() {
+    let root = TempDir::new().unwrap();
+    fs::create_dir(root.path().join("credentials")).unwrap();
+    for (path, text) in [
+        ("old", "old words\n"),
+        ("new", "new words\r\n"),
+        ("credentials/lnquorum-passphrase", "new words"),
+    ] {
+        fs::write(root.path().join(path), text).unwrap();
+    }
+    let command = |arguments: &str| {
+        let mut command = build_command(root.path(), &format!("setup {arguments}"));
+        command.env(PASSPHRASE_FILE_VARIABLE, "old");
+        command
+    };
+    let run = |arguments: &str| run_successfully(&mut command(arguments));
+    for name in ["device0", "device1", "device2", "node"] {
+        let option = if name == "device0" {
+            ""
+        } else {
+            " --no-passphrase"
+        };
+        run(&format!(
+            "init --dir {name} --name {name} --exchange public --address 127.0.0.1:0 --ledger-url http://127.0.0.1:0{option}"
+        ));
+    }
+    let roster = "roster --exchange public --threshold 2 --devices 3 --network regtest";
+    assert_failure(&mut command(roster), "--witnesses");
+    assert_failure(
+        &mut command(&format!("{roster} --witnesses 0")),
+        "on the same host",
+    );
+    assert!(run(&format!("{roster} --witnesses 0 --local")).contains("Updates need all 3 voters"));
+    let fingerprint = find_value(&run("show --exchange public"), "Fingerprint:").to_owned();
+
+    let keygen = |index| {
+        run(&format!(
+            "keygen --dir device{index} --exchange public --fingerprint {fingerprint}"
+        ))
+    };
+    let outputs = [0, 1, 2, 0, 1, 2, 0, 1].map(keygen);
+    assert!(outputs[0].starts_with("Waiting for device1.contribution"));
+    let joined = run(&format!(
+        "join --dir node --manifest public/manifest.bin --fingerprint {fingerprint}"
+    ));
+    let address = find_value(&joined, "Deposit address:");
+    assert!(
+        run(&format!("verify --dir device0 --deposit-address {address}"))
+            .contains("belongs to this cluster")
+    );
+    let other_address = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
+    assert_failure(
+        &mut command(&format!(
+            "verify --dir device0 --deposit-address {other_address}"
+        )),
+        "does NOT belong",
+    );
+
+    run("passphrase --dir device0 --new-passphrase-file new");
+    assert!(run("backup --dir device0 --output backup").contains("needs the current passphrase"));
+    run("restore --dir restored --backup backup");
+    let mut verify = command("verify --dir restored");
+    assert_failure(&mut verify, "wrong passphrase");
+    verify
+        .env_remove(PASSPHRASE_FILE_VARIABLE)
+        .env("CREDENTIALS_DIRECTORY", "credentials");
+    assert_eq!(
+        find_value(&run_successfully(&mut verify), "Deposit address:"),
+        address
+    );
+}

@@ -40,6 +40,9 @@ pub struct OnChainConfig {
     /// Distance before the expiry of an incoming HTLC whose preimage is known, in percent of
     /// `min_expiry_gap_blocks`.
     pub fulfill_margin_percent: u32,
+    /// Whether the caller passes each state as it is certified, so that deadlines can be checked at
+    /// every block. Otherwise only [`OnChain::update_records`] checks them.
+    pub has_current_states: bool,
 }
 
 impl OnChainConfig {
@@ -48,6 +51,7 @@ impl OnChainConfig {
         Self {
             timeout_grace_blocks: 2,
             fulfill_margin_percent: 50,
+            has_current_states: true,
         }
     }
 
@@ -56,6 +60,7 @@ impl OnChainConfig {
         Self {
             timeout_grace_blocks: 4,
             fulfill_margin_percent: 40,
+            has_current_states: false,
         }
     }
 }
@@ -181,16 +186,13 @@ impl OnChain {
         self.scheduler.update_record(ChannelRecord::new(state));
     }
 
-    /// Records what the voters report, finishes the closes that the records show, and checks the
-    /// deadlines of all channels if any record is new.
+    /// Records what the voters have just reported on all channels, finishes the closes that the
+    /// records show, and checks the deadlines.
     pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
-        let mut has_changes = false;
         for record in records {
-            has_changes |= self.scheduler.update_record(record);
+            self.scheduler.update_record(record);
         }
-        if has_changes {
-            self.scheduler.check_channels();
-        }
+        self.scheduler.check_deadlines();
     }
 
     /// Records the preimage of an incoming HTLC of `slot`.

@@ -91,10 +91,9 @@ impl Scheduler {
         }
     }
 
-    /// Returns whether `record` has anything new.
-    pub fn update_record(&self, record: ChannelRecord) -> bool {
+    pub fn update_record(&self, record: ChannelRecord) {
         let Some(channel) = &record.state.channel else {
-            return false;
+            return;
         };
         let (slot, funding_outpoint, is_close_requested) = (
             record.state.slot,
@@ -125,7 +124,6 @@ impl Scheduler {
         if (is_closing && is_changed) || (!is_closing && is_close_requested) {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
-        is_changed
     }
 
     pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {
@@ -202,29 +200,50 @@ impl Scheduler {
         self.table.lock().collect_preimages(slot)
     }
 
-    /// Schedules a pass on every channel that is closing, has a spent funding output or has reached
-    /// a deadline. The lock is taken for one channel at a time, so updates are not delayed.
-    pub fn check_channels(&self) {
+    /// Schedules a pass on every channel that is closing or has a spent funding output.
+    fn check_spends(&self) {
+        self.visit_entries(|table, slot, is_closing, funding_outpoint| {
+            if is_closing || self.follower.get_spend(funding_outpoint).is_some() {
+                self.schedule_pass(table, slot, CloseReason::FundingSpent);
+            }
+        });
+    }
+
+    /// Starts closing every open channel that has reached a deadline. The records must be current:
+    /// an HTLC in an old one may have been settled since.
+    pub fn check_deadlines(&self) {
         let Some(height) = self.follower.get_height() else {
             return;
         };
         let limits = self.backend.get_limits();
+        let horizon = height.saturating_add(limits.min_expiry_gap_blocks);
+        self.visit_entries(|table, slot, is_closing, _| {
+            let has_near_expiry = |entry: &Entry| {
+                entry
+                    .record
+                    .list_live_htlcs()
+                    .any(|live| live.htlc.cltv_expiry <= horizon)
+            };
+            if !is_closing
+                && table.entries.get(&slot).is_some_and(has_near_expiry)
+                && self
+                    .compute_deadline(table, slot, &limits)
+                    .is_some_and(|deadline| deadline.close_height <= height)
+            {
+                self.schedule_pass(table, slot, CloseReason::HtlcDeadline);
+            }
+        });
+    }
+
+    /// Takes the lock for one channel at a time, so that updates are not delayed.
+    fn visit_entries(&self, visit: impl Fn(&mut Table, Slot, bool, &OutPoint)) {
         let slots: Vec<Slot> = self.table.lock().entries.keys().copied().collect();
         for slot in slots {
             let mut table = self.table.lock();
-            let Some(entry) = table.entries.get(&slot) else {
-                continue;
-            };
-            if entry.closure.is_some() || self.follower.get_spend(&entry.funding_outpoint).is_some()
-            {
-                self.schedule_pass(&mut table, slot, CloseReason::FundingSpent);
-            } else if entry.record.list_live_htlcs().any(|live| {
-                live.htlc.cltv_expiry <= height.saturating_add(limits.min_expiry_gap_blocks)
-            }) && self
-                .compute_deadline(&table, slot, &limits)
-                .is_some_and(|deadline| deadline.close_height <= height)
-            {
-                self.schedule_pass(&mut table, slot, CloseReason::HtlcDeadline);
+            if let Some(entry) = table.entries.get(&slot) {
+                let (is_closing, funding_outpoint) =
+                    (entry.closure.is_some(), entry.funding_outpoint);
+                visit(&mut table, slot, is_closing, &funding_outpoint);
             }
         }
     }
@@ -237,7 +256,12 @@ impl Scheduler {
         loop {
             let next_timer = self.start_passes(&mut passes);
             tokio::select! {
-                Ok(()) = changes.changed() => self.check_channels(),
+                Ok(()) = changes.changed() => {
+                    self.check_spends();
+                    if self.config.has_current_states {
+                        self.check_deadlines();
+                    }
+                }
                 Some(result) = passes.join_next() => {
                     // A pass that panicked would leave its channel unwatched.
                     result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));

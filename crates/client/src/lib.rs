@@ -1,1 +1,50 @@
-//! The coordinator library.
+//! The coordinator library: proposes steps, collects votes and combines shares.
+//!
+//! A [`Client`] holds no key share and trusts no response. It runs over abstract links
+//! ([`VoterLink`]) and an abstract [`StepLog`]; [`Client::open`] supplies TLS and a disk.
+//!
+//! | Task | Start at |
+//! |---|---|
+//! | start | [`Client::open`], [`Client::connect`], [`Client::start`] |
+//! | open and update a channel | [`Client::reserve_slot`], [`Client::submit`] |
+//! | reconnect to a peer | [`Client::resume_slot`], [`Client::check_secret`] |
+//! | close and sweep | [`Client::sign_closing`], [`Client::force_close`], [`Client::sign_spend`] |
+//! | watch and operate | [`Client::list_records`], [`Client::get_health`] |
+
+mod approvals;
+mod certification;
+mod claims;
+mod client;
+mod error;
+mod exchange;
+mod force_close;
+mod health;
+mod latency;
+mod link;
+mod log;
+mod mutual_close;
+mod nonces;
+mod options;
+mod outputs;
+mod points;
+mod records;
+mod signing;
+mod slot_pool;
+mod slots;
+mod step;
+mod store_log;
+mod supervisor;
+mod tls;
+
+pub use client::Client;
+pub use error::{Action, ClientError};
+pub use force_close::SignedClose;
+pub use health::{Health, VoterHealth, VoterState};
+pub use link::{RequestReceiver, ResponseSender, VoterLink};
+pub use log::{LogError, LogKey, LogWrite, MemoryLog, StepLog};
+pub use mutual_close::{ClosingNonce, ClosingSignature};
+pub use options::ClientOptions;
+pub use outputs::{CommitmentSignatures, PendingOutput, RevocationSecret};
+pub use records::SlotRecord;
+pub use step::{CertifiedStep, Note, ResumedSlot, StepRequest};
+pub use store_log::StoreLog;

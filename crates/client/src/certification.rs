@@ -1,0 +1,178 @@
+//! Collecting the votes on a step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_crypto::Digest;
+use lnquorum_protocol::{
+    Certificate, CertifiedState, Cluster, Refusal, Request, Response, SignedStep, Slot, SlotState,
+    Vote, VoterIndex,
+};
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::exchange::{Exchange, Refusals};
+use crate::link::Waiter;
+use crate::slots::SlotEntry;
+
+/// How often a step without responses checks whether its slot has moved on or is closing.
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The valid votes on one digest.
+pub(crate) struct VoteCollector {
+    digest: Digest,
+    quorum: usize,
+    /// In voter order.
+    votes: Vec<Vote>,
+}
+
+impl VoteCollector {
+    pub fn new(digest: Digest, quorum: usize) -> Self {
+        Self {
+            digest,
+            quorum,
+            votes: Vec::with_capacity(quorum),
+        }
+    }
+
+    /// Adds the `vote` that `voter` sent. Returns whether it is that voter's valid vote.
+    pub fn add_vote(&mut self, cluster: &Cluster, voter: VoterIndex, vote: &Vote) -> bool {
+        let is_valid = vote.voter == voter && cluster.verify_vote(&self.digest, vote).is_ok();
+        if is_valid && let Err(index) = self.votes.binary_search_by_key(&voter, |vote| vote.voter) {
+            self.votes.insert(index, vote.clone());
+        }
+        is_valid
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.votes.len() >= self.quorum
+    }
+
+    pub fn into_votes(self) -> Vec<Vote> {
+        self.votes
+    }
+}
+
+impl Client {
+    /// Proposes `step` until it is certified, then stores `state` and queues the certificate for
+    /// all voters. It gives up only if the step can never be certified.
+    pub(crate) async fn certify_step(
+        &self,
+        entry: &SlotEntry,
+        step: Arc<SignedStep>,
+        state: &Arc<SlotState>,
+    ) -> Result<()> {
+        let (header, cluster) = (step.step.header, self.cluster());
+        let mut exchange = Exchange::start(
+            self,
+            self.list_voters(),
+            Request::Propose {
+                step,
+                outputs: None,
+            },
+        );
+        let mut votes =
+            VoteCollector::new(cluster.hash_statement(&header), cluster.quorums().update);
+        let mut refusals = Refusals::default();
+        let mut is_blocked_by_close = false;
+        while !votes.has_quorum() {
+            match exchange
+                .receive(Instant::now() + PROGRESS_CHECK_INTERVAL)
+                .await
+            {
+                Some((voter, Response::StepVote(response))) => {
+                    refusals.remove(voter);
+                    if votes.add_vote(cluster, voter, &response.vote) {
+                        continue;
+                    }
+                    self.report_fault(voter, "invalid vote on a step");
+                    exchange.schedule_retry(voter);
+                }
+                Some((voter, response)) => {
+                    exchange.schedule_retry(voter);
+                    is_blocked_by_close |=
+                        matches!(response, Response::Refused(Refusal::Closing { .. }));
+                    self.handle_step_refusal(voter, header.slot, response, &mut refusals);
+                }
+                None => {}
+            }
+            let data = entry.data.lock();
+            match &data.certified {
+                Some(certified) if certified.certificate.header == header => {
+                    let certified = certified.clone();
+                    drop(data);
+                    self.announce_certificate(&certified, &exchange);
+                    return Ok(());
+                }
+                Some(certified) if certified.state.sequence >= header.sequence => {
+                    return Err(ClientError::Superseded);
+                }
+                _ if is_blocked_by_close && data.close_request.is_some() => {
+                    return Err(ClientError::Closing);
+                }
+                _ => {
+                    refusals
+                        .check_count(self.get_signer_count())
+                        .map_err(|error| match error {
+                            ClientError::Refused(Refusal::Closing { .. }) => ClientError::Closing,
+                            error => error,
+                        })?
+                }
+            }
+        }
+        let certificate = Certificate {
+            header,
+            votes: votes.into_votes(),
+        };
+        let certified = Arc::new(CertifiedState {
+            certificate,
+            state: state.clone(),
+        });
+        self.install_state(certified.clone());
+        self.announce_certificate(&certified, &exchange);
+        Ok(())
+    }
+
+    /// Follows up on the claims in a refusal, none of which is believed without its proof.
+    fn handle_step_refusal(
+        &self,
+        voter: VoterIndex,
+        slot: Slot,
+        response: Response,
+        refusals: &mut Refusals,
+    ) {
+        if let Response::Refused(refusal) = &response {
+            tracing::debug!(voter, slot, "a step was refused: {refusal}");
+        }
+        match response {
+            Response::Refused(Refusal::Superseded(certified)) => {
+                self.adopt_state(voter, &certified);
+            }
+            Response::Refused(Refusal::Closing { .. }) => {
+                if !refusals.list_voters().contains(voter) {
+                    self.spawn(async move |client| client.fetch_close_request(voter, slot).await);
+                }
+                refusals.insert(voter, response);
+            }
+            response => refusals.insert(voter, response),
+        }
+    }
+
+    /// Queues the certificate for each voter that has the step; the others get the whole state.
+    fn announce_certificate(&self, certified: &CertifiedState, proposal: &Exchange) {
+        let slot = certified.state.slot;
+        let certificate = Arc::new(certified.certificate.clone());
+        for voter in self.list_voters().iter() {
+            if proposal.is_awaiting_retry(voter) {
+                self.lock_link(voter).lagging_slots.insert(slot);
+            } else {
+                self.send(
+                    voter,
+                    Request::Commit(certificate.clone()),
+                    Waiter::Delivery(slot),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! The client handle, its shared state and its tasks.
+
+use std::panic::resume_unwind;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::{Cluster, Facts, Settings};
+use parking_lot::{Mutex, RwLock};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
+
+use crate::ClientOptions;
+use crate::approvals::Approvals;
+use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
+use crate::error::{ClientError, Result};
+use crate::link::Link;
+use crate::log::LogQueue;
+use crate::slot_pool::SlotPool;
+use crate::slots::SlotTable;
+
+/// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
+const MAX_ACTIVE_STEP_COUNT: usize = 4096;
+
+/// The most curve operations, of about 50 us each, that run on a runtime thread.
+const MAX_INLINE_OPERATION_COUNT: usize = 16;
+
+/// A coordinator. Clones share it, and dropping the last one stops its tasks.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    /// `None` in the clones that the client's own tasks hold.
+    _owner: Option<Arc<DropGuard>>,
+}
+
+pub(crate) struct Shared {
+    /// Without the log, which only the writer task holds.
+    pub options: ClientOptions,
+    pub started_at: Instant,
+    pub links: Vec<Link>,
+    pub slots: SlotTable,
+    pub slot_pool: SlotPool,
+    pub approvals: RwLock<Approvals>,
+    pub log: Option<LogQueue>,
+    pub claims: mpsc::Sender<QueuedClaim>,
+    pub step_permits: Semaphore,
+    pub signer_rotation: AtomicUsize,
+    pub availability: watch::Sender<bool>,
+    /// Cancelled once the log and the reports of a quorum are merged.
+    pub recovered: CancellationToken,
+    shutdown: CancellationToken,
+    tasks: TaskTracker,
+    rng: Mutex<StdRng>,
+}
+
+impl Client {
+    /// Loads the log and starts a client without links; see [`Self::connect_voter`].
+    pub async fn start(mut options: ClientOptions) -> Result<Self> {
+        let log = options.log.take();
+        let shutdown = CancellationToken::new();
+        let (claims, claim_receiver) = mpsc::channel(CLAIM_QUEUE_CAPACITY);
+        let (log_queue, log_receiver) = LogQueue::new();
+        let client = Self {
+            _owner: Some(Arc::new(shutdown.clone().drop_guard())),
+            shared: Arc::new(Shared {
+                started_at: Instant::now(),
+                links: options
+                    .cluster
+                    .voters()
+                    .iter()
+                    .map(|_| Link::default())
+                    .collect(),
+                slots: SlotTable::default(),
+                slot_pool: SlotPool::default(),
+                approvals: RwLock::new(Approvals::new(&options.cluster)),
+                log: log.is_some().then_some(log_queue),
+                claims,
+                step_permits: Semaphore::new(MAX_ACTIVE_STEP_COUNT),
+                signer_rotation: AtomicUsize::new(0),
+                availability: watch::Sender::new(false),
+                recovered: CancellationToken::new(),
+                shutdown,
+                tasks: TaskTracker::new(),
+                rng: Mutex::new(StdRng::from_seed(options.rng_seed)),
+                options,
+            }),
+        };
+        if let Some(log) = log {
+            client.load_log(&*log).await?;
+            client.spawn(|client| client.run_log_writer(log, log_receiver));
+            client.spawn(async |client| {
+                client.recover_records().await;
+                client.run_slot_pool().await;
+            });
+        } else {
+            client.shared.recovered.cancel();
+        }
+        client.spawn(|client| client.run_claim_batcher(claim_receiver));
+        client.spawn(Self::run_monitor);
+        Ok(client)
+    }
+
+    /// Waits until a node has merged its log with the reports of a close quorum. Before that,
+    /// [`Self::list_states`] may be old.
+    pub async fn wait_until_recovered(&self) {
+        self.shared.recovered.cancelled().await;
+    }
+
+    /// Writes the certified states to the log, then stops all tasks and closes all links.
+    pub async fn shut_down(&self) {
+        if let Err(error) = self.flush_log().await {
+            tracing::warn!("cannot write the certified states at shutdown: {error}");
+        }
+        self.shared.shutdown.cancel();
+        self.shared.tasks.close();
+        self.shared.tasks.wait().await;
+        self.shared
+            .links
+            .iter()
+            .for_each(|link| link.lock().disconnect());
+        self.shared.availability.send_replace(false);
+    }
+
+    /// Returns the manifest.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.shared.options.cluster
+    }
+
+    /// Returns the indexes of all voters.
+    pub(crate) fn list_voters(&self) -> DeviceSet {
+        (0..).take(self.shared.links.len()).collect()
+    }
+
+    /// Returns the indexes of all devices.
+    pub(crate) fn list_devices(&self) -> DeviceSet {
+        self.cluster().threshold().devices()
+    }
+
+    /// Returns K.
+    pub(crate) fn get_signer_count(&self) -> usize {
+        self.cluster().threshold().k().into()
+    }
+
+    /// Returns the time at which a call that starts now times out.
+    pub(crate) fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.shared.options.request_timeout
+    }
+
+    pub(crate) fn generate_randomness(&self) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        self.shared.rng.lock().fill_bytes(&mut bytes);
+        bytes
+    }
+
+    /// Calls `check` with what the client knows, under `settings`.
+    pub(crate) fn with_facts<T>(&self, settings: &Settings, check: impl FnOnce(&Facts) -> T) -> T {
+        let Shared {
+            options,
+            started_at,
+            slots,
+            ..
+        } = &*self.shared;
+        let recovery_plan = self.shared.approvals.read().recovery_plan.clone();
+        check(&Facts {
+            cluster: &options.cluster,
+            settings,
+            recovery_plan: recovery_plan.as_deref(),
+            states: slots,
+            ledger: &*options.ledger,
+            now_s: options.start_time_s + started_at.elapsed().as_secs(),
+        })
+    }
+
+    /// Returns a clone that does not keep the client running.
+    pub(crate) fn clone_for_task(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            _owner: None,
+        }
+    }
+
+    /// Runs a task until it ends or the client shuts down.
+    pub(crate) fn spawn<F>(
+        &self,
+        build_task: impl FnOnce(Self) -> F,
+    ) -> JoinHandle<Option<F::Output>>
+    where
+        F: Future + Send + 'static,
+        F::Output: Send,
+    {
+        let task = Box::pin(build_task(self.clone_for_task()));
+        let shutdown = self.shared.shutdown.clone();
+        self.shared
+            .tasks
+            .spawn(shutdown.run_until_cancelled_owned(task))
+    }
+
+    /// Runs `work`, which has about `operation_count` curve operations, on a suitable thread.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        operation_count: usize,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        if operation_count <= MAX_INLINE_OPERATION_COUNT || !self.shared.options.offload_computation
+        {
+            return work(self);
+        }
+        let client = self.clone_for_task();
+        match tokio::task::spawn_blocking(move || work(&client)).await {
+            Ok(output) => output,
+            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and drops the caller too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+/// Returns the result of a task from [`Client::spawn`].
+pub(crate) fn flatten_task_result<T>(
+    joined: Result<Option<Result<T>>, tokio::task::JoinError>,
+) -> Result<T> {
+    match joined {
+        Ok(Some(result)) => result,
+        Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+        _ => Err(ClientError::from_shutdown()),
+    }
+}

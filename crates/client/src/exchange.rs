@@ -1,0 +1,223 @@
+//! One request to many voters, repeated until each has given a final response.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::{Missing, Refusal, Request, Response, VoterIndex};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::link::Waiter;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(5);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+
+/// Returns the delay before retry number `retry_count`, counted from 0.
+pub(crate) fn compute_backoff(retry_count: u32) -> Duration {
+    (MIN_BACKOFF * (1 << retry_count.min(8))).min(MAX_BACKOFF)
+}
+
+/// A request in flight to several voters. "Not yet" and link failures are retried inside.
+pub(crate) struct Exchange {
+    client: Client,
+    /// What a retry sends.
+    request: Request,
+    sender: mpsc::UnboundedSender<(VoterIndex, Option<Response>)>,
+    /// Holds at most one response a voter.
+    receiver: mpsc::UnboundedReceiver<(VoterIndex, Option<Response>)>,
+    retry_counts: [u32; DeviceSet::CAPACITY as usize],
+    retry_times: BTreeMap<VoterIndex, Instant>,
+    last_missing: Option<Missing>,
+}
+
+impl Exchange {
+    /// Sends `request` to `voters`.
+    pub fn start(client: &Client, voters: DeviceSet, request: Request) -> Self {
+        let exchange = Self::new(client, request);
+        voters
+            .iter()
+            .for_each(|voter| exchange.send(voter, exchange.request.clone()));
+        exchange
+    }
+
+    /// Sends nothing yet.
+    pub fn new(client: &Client, request: Request) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self {
+            client: client.clone_for_task(),
+            request,
+            sender,
+            receiver,
+            retry_counts: Default::default(),
+            retry_times: BTreeMap::new(),
+            last_missing: None,
+        }
+    }
+
+    /// Sends `request` to a `voter` that has none in flight.
+    pub fn send(&self, voter: VoterIndex, request: Request) {
+        self.client
+            .send(voter, request, Waiter::Exchange(voter, self.sender.clone()));
+    }
+
+    /// Asks `voter` again after a backoff, because its response was of no use.
+    pub fn schedule_retry(&mut self, voter: VoterIndex) {
+        self.schedule_retry_after(
+            voter,
+            compute_backoff(self.retry_counts[usize::from(voter)]),
+        );
+    }
+
+    /// Asks `voter` again after `delay`.
+    pub fn schedule_retry_after(&mut self, voter: VoterIndex, delay: Duration) {
+        let retry_count = &mut self.retry_counts[usize::from(voter)];
+        self.retry_times.insert(voter, Instant::now() + delay);
+        *retry_count = retry_count.saturating_add(1);
+    }
+
+    /// Tells whether the last request to `voter` failed.
+    pub fn is_awaiting_retry(&self, voter: VoterIndex) -> bool {
+        self.retry_times.contains_key(&voter)
+    }
+
+    /// Tells whether any request to `voter` failed.
+    pub fn has_failed(&self, voter: VoterIndex) -> bool {
+        self.retry_counts[usize::from(voter)] > 0
+    }
+
+    /// Returns the next final response, or `None` at `deadline`. Cancel safe.
+    pub async fn receive(&mut self, deadline: Instant) -> Option<(VoterIndex, Response)> {
+        loop {
+            let now = Instant::now();
+            let due: DeviceSet = self
+                .retry_times
+                .extract_if(.., |_, time| *time <= now)
+                .map(|(voter, _)| voter)
+                .collect();
+            due.iter()
+                .for_each(|voter| self.send(voter, self.request.clone()));
+            let wake_time = self
+                .retry_times
+                .values()
+                .fold(deadline, |earliest, time| earliest.min(*time));
+            match timeout_at(wake_time, self.receiver.recv()).await {
+                Ok(Some((voter, Some(Response::Refused(Refusal::NotYet(missing)))))) => {
+                    self.handle_missing(voter, missing)
+                }
+                Ok(Some((voter, Some(response)))) => return Some((voter, response)),
+                Ok(Some((voter, None))) => self.schedule_retry(voter),
+                Ok(None) | Err(_) if Instant::now() >= deadline => return None,
+                Ok(None) | Err(_) => {}
+            }
+        }
+    }
+
+    /// Like [`Self::receive`], with an error at `deadline` that names what is `expected`.
+    pub async fn require_response(
+        &mut self,
+        deadline: Instant,
+        expected: &str,
+    ) -> Result<(VoterIndex, Response)> {
+        self.receive(deadline).await.ok_or_else(|| {
+            let cause = self
+                .last_missing
+                .map(|missing| format!(" ({missing})"))
+                .unwrap_or_default();
+            ClientError::Unavailable(format!("timed out waiting for {expected}{cause}"))
+        })
+    }
+
+    fn handle_missing(&mut self, voter: VoterIndex, missing: Missing) {
+        self.last_missing = Some(missing);
+        let retry_count = &mut self.retry_counts[usize::from(voter)];
+        if self.client.supply_missing(voter, missing) && *retry_count == 0 {
+            *retry_count = 1;
+            self.send(voter, self.request.clone());
+        } else {
+            self.schedule_retry(voter);
+        }
+    }
+}
+
+/// The latest final refusal of each voter.
+#[derive(Default)]
+pub(crate) struct Refusals(BTreeMap<VoterIndex, Refusal>);
+
+impl Refusals {
+    /// Records an unexpected `response`.
+    pub fn insert(&mut self, voter: VoterIndex, response: Response) {
+        let refusal = match response {
+            Response::Refused(refusal) => refusal,
+            _ => Refusal::from_invalid("the voter sent an invalid response"),
+        };
+        self.0.insert(voter, refusal);
+    }
+
+    pub fn remove(&mut self, voter: VoterIndex) {
+        self.0.remove(&voter);
+    }
+
+    pub fn list_voters(&self) -> DeviceSet {
+        self.0.keys().copied().collect()
+    }
+
+    /// Returns the refusal of the kind that most voters gave, so that liars do not choose it.
+    pub fn find_most_common(&self) -> Option<&Refusal> {
+        let count_equal_kinds = |refusal: &&Refusal| {
+            let kind = std::mem::discriminant(*refusal);
+            self.0
+                .values()
+                .filter(|other| std::mem::discriminant(*other) == kind)
+                .count()
+        };
+        self.0.values().max_by_key(count_equal_kinds)
+    }
+
+    /// Returns a failed sign check, if any device reported one.
+    pub fn find_sign_check(&self) -> Option<ClientError> {
+        self.0.values().find_map(|refusal| match refusal.clone() {
+            Refusal::SignCheck { htlc_id, violation } => {
+                Some(ClientError::SignCheck { htlc_id, violation })
+            }
+            _ => None,
+        })
+    }
+
+    /// Fails once K voters have refused, because then an honest one has.
+    pub fn check_count(&self, signer_count: usize) -> Result<()> {
+        match self.find_most_common() {
+            Some(refusal) if self.0.len() >= signer_count => {
+                Err(ClientError::Refused(refusal.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Client {
+    /// Sends `voter` what it lacks. Returns whether a retry can follow at once.
+    pub(crate) fn supply_missing(&self, voter: VoterIndex, missing: Missing) -> bool {
+        if let Some(slot) = missing.get_slot()
+            && let Some(certified) = self.get_certified(slot)
+        {
+            self.lock_link(voter)
+                .send(Request::Adopt(certified), Waiter::Delivery(slot));
+            return true;
+        }
+        // The supervisor relays reports and amendments according to the status.
+        let is_status_old = match missing {
+            Missing::Reports => self.lock_link(voter).is_started(),
+            Missing::Settings(_) => true,
+            _ => false,
+        };
+        if is_status_old {
+            self.shared.links[usize::from(voter)]
+                .status_requested
+                .notify_one();
+        }
+        false
+    }
+}

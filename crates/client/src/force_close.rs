@@ -1,0 +1,212 @@
+//! The force close, and the signatures on on-chain spends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::Transaction;
+use lnquorum_channel::attach_funding_signature;
+use lnquorum_crypto::CryptoError;
+use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::{
+    CloseAuthority, CloseCertificate, CloseRequest, LocalCommitment, Refusal, Request, Response,
+    Slot, Subject, VoterIndex,
+};
+use tokio::time::timeout;
+
+use crate::Client;
+use crate::certification::VoteCollector;
+use crate::error::{ClientError, Result};
+use crate::exchange::{Exchange, Refusals};
+use crate::outputs::list_schnorr_signatures;
+
+/// How long a stored close certificate is tried before the close moves to the newest commitment.
+const STORED_CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Our commitment, ready to broadcast.
+#[derive(Clone, Debug)]
+pub struct SignedClose {
+    /// The transaction with its verified witness.
+    pub transaction: Transaction,
+    /// The certificate, which also authorizes the HTLC transactions and the anchor spend.
+    pub certificate: Arc<CloseCertificate>,
+}
+
+impl Client {
+    /// Signs our newest commitment, or the one of a close that any coordinator has certified.
+    /// It needs only a close quorum, and can be repeated.
+    pub async fn force_close(&self, slot: Slot) -> Result<SignedClose> {
+        for certificate in self.read_record(slot).await?.close_certificates {
+            match timeout(STORED_CERTIFICATE_TIMEOUT, self.sign_close(certificate)).await {
+                Ok(Ok(close)) => return Ok(close),
+                Ok(Err(error)) => {
+                    tracing::debug!(slot, "a stored close certificate is of no use: {error}")
+                }
+                Err(_) => tracing::debug!(slot, "a stored close certificate got too few shares"),
+            }
+        }
+        loop {
+            let commitment = self.require_state(slot)?.get_newest_local_commitment();
+            let commitment = commitment
+                .ok_or_else(|| ClientError::from_invalid("the slot holds no commitment of ours"))?;
+            let result = match self.collect_close_votes(commitment, true).await {
+                Ok(certificate) => self.collect_close_shares(certificate, true).await,
+                Err(error) => Err(error),
+            };
+            if !matches!(result, Err(ClientError::Superseded)) {
+                return result;
+            }
+        }
+    }
+
+    /// Returns a close certificate for our commitment `number`, which has already confirmed.
+    pub async fn certify_close(&self, slot: Slot, number: u64) -> Result<Arc<CloseCertificate>> {
+        let mut stored = self.read_record(slot).await?.close_certificates.into_iter();
+        if let Some(certificate) =
+            stored.find(|certificate| certificate.commitment.content.number == number)
+        {
+            return Ok(certificate);
+        }
+        let commitment = self.require_state(slot)?.get_local_commitment(number);
+        let commitment = commitment.ok_or_else(|| {
+            ClientError::from_invalid(format_args!("commitment {number} is revoked or not held"))
+        })?;
+        self.collect_close_votes(commitment, false).await
+    }
+
+    /// Collects the shares of any K devices on the commitment of `certificate`.
+    pub async fn sign_close(&self, certificate: Arc<CloseCertificate>) -> Result<SignedClose> {
+        self.collect_close_shares(certificate, false).await
+    }
+
+    /// `can_move` is as in [`Self::collect_close_votes`].
+    async fn collect_close_shares(
+        &self,
+        certificate: Arc<CloseCertificate>,
+        can_move: bool,
+    ) -> Result<SignedClose> {
+        let local = &certificate.commitment;
+        let state = self.require_state(local.slot)?;
+        let (commitment, session) = local.build_session(&state)?;
+        let mut exchange = Exchange::start(
+            self,
+            self.list_devices(),
+            Request::SignClose(certificate.clone()),
+        );
+        let (mut shares, mut refusals) = (Vec::new(), Refusals::default());
+        let deadline = self.compute_deadline();
+        loop {
+            match exchange
+                .require_response(deadline, "close shares of K devices")
+                .await?
+            {
+                (device, Response::CloseShare(share)) => shares.push((device, share)),
+                (device, response) if self.is_superseded(local, device, &response) && can_move => {
+                    return Err(ClientError::Superseded);
+                }
+                (device, response) => refusals.insert(device, response),
+            }
+            refusals.check_count(self.list_devices().len() - self.get_signer_count() + 1)?;
+            if shares.len() < self.get_signer_count() {
+                continue;
+            }
+            match session.combine_shares(&state.keys, &shares, &local.signatures.partial_signature)
+            {
+                Ok(signature) => {
+                    self.require_entry(local.slot)?
+                        .data
+                        .lock()
+                        .close_certificate = Some(certificate.clone());
+                    let transaction =
+                        attach_funding_signature(&commitment.transaction, &signature.0);
+                    return Ok(SignedClose {
+                        transaction,
+                        certificate,
+                    });
+                }
+                Err(error @ CryptoError::InvalidShares { .. }) => {
+                    let culprits = self.report_invalid_shares(error)?;
+                    shares.retain(|(device, _)| !culprits.contains(*device));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Signs a funding, claim, withdrawal or recovery transaction with any K devices.
+    pub async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction> {
+        for &slot in request.list_slots() {
+            if self.get_state(slot).is_none() {
+                self.read_record(slot).await?;
+            }
+        }
+        let subject = Subject::Spend(Box::new(request.clone()));
+        let prepare = move |client: &Self| {
+            client.with_facts(&client.get_settings(), |facts| request.prepare(facts))
+        };
+        let prepared = self.compute(usize::MAX, prepare).await?;
+        let signatures =
+            list_schnorr_signatures(self.sign_jobs(subject, prepared.jobs.clone()).await?);
+        let signatures: Vec<_> = signatures.iter().map(|signature| signature.0).collect();
+        Ok(prepared.attach_signatures(&signatures))
+    }
+
+    /// If `can_move`, fails with `Superseded` as soon as a later commitment is proven to be held.
+    async fn collect_close_votes(
+        &self,
+        commitment: LocalCommitment,
+        can_move: bool,
+    ) -> Result<Arc<CloseCertificate>> {
+        let (id, cluster) = (commitment.compute_id(), self.cluster());
+        let request = Arc::new(CloseRequest {
+            commitment: id,
+            signature: self.sign_request(&id),
+        });
+        self.require_entry(id.slot)?
+            .data
+            .lock()
+            .close_request
+            .get_or_insert(request.clone());
+        let mut exchange = Exchange::start(self, self.list_voters(), Request::VoteClose(request));
+        let mut votes = VoteCollector::new(cluster.hash_statement(&id), cluster.quorums().close);
+        let mut refusals = Refusals::default();
+        let deadline = self.compute_deadline();
+        while !votes.has_quorum() {
+            match exchange
+                .require_response(deadline, "the votes of a close quorum")
+                .await?
+            {
+                (voter, Response::CloseVote(vote)) => {
+                    if !votes.add_vote(cluster, voter, &vote) {
+                        self.report_fault(voter, "invalid vote on a close");
+                    }
+                }
+                (voter, response)
+                    if self.is_superseded(&commitment, voter, &response) && can_move =>
+                {
+                    return Err(ClientError::Superseded);
+                }
+                (voter, response) => refusals.insert(voter, response),
+            }
+            refusals.check_count(self.list_voters().len() - cluster.quorums().close + 1)?;
+        }
+        Ok(Arc::new(CloseCertificate {
+            commitment,
+            authority: CloseAuthority::Votes(votes.into_votes()),
+        }))
+    }
+
+    /// Adopts the state in a `Superseded`, and tells whether a commitment after `commitment` is held.
+    fn is_superseded(
+        &self,
+        commitment: &LocalCommitment,
+        voter: VoterIndex,
+        response: &Response,
+    ) -> bool {
+        let Response::Refused(Refusal::Superseded(certified)) = response else {
+            return false;
+        };
+        self.adopt_state(voter, certified);
+        self.get_state(commitment.slot)
+            .is_some_and(|state| state.get_next_local_number() > commitment.content.number + 1)
+    }
+}

@@ -1,0 +1,238 @@
+//! Availability, and the client's view of each voter.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::VoterIndex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::latency::{Candidate, Ranking};
+use crate::link::LinkState;
+
+/// A voter that answers nothing for this long does not count toward a quorum.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long after an invalid response a device signs only if no other can.
+const DISTRUST_PERIOD: Duration = Duration::from_secs(60);
+
+const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A snapshot of what the client has observed since its start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Health {
+    /// Whether new steps are accepted.
+    pub is_available: bool,
+    /// The voters, by index.
+    pub voters: Vec<VoterHealth>,
+    /// Pairs of devices that signed different points for one term. One of each pair is faulty.
+    pub disputes: Vec<(VoterIndex, VoterIndex)>,
+    /// Key slots that can be reserved without all N devices.
+    pub free_slot_count: u64,
+    /// Why the last refill of the slot pool failed, if it did.
+    pub slot_pool_error: Option<String>,
+}
+
+/// The client's view of one voter.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct VoterHealth {
+    /// Whether and how it responds.
+    pub state: VoterState,
+    /// Its current response time.
+    pub latency_us: u64,
+    /// Slots whose latest certified state it may lack.
+    pub lagging_slot_count: u64,
+    /// Its invalid responses.
+    pub fault_count: u64,
+    /// What was wrong with the last one.
+    pub last_fault: Option<String>,
+}
+
+/// Whether and how a voter responds.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum VoterState {
+    /// Not connected.
+    Down,
+    /// Connected, but it answers nothing.
+    Silent,
+    /// It waits for the reports of other voters.
+    Starting,
+    /// It is frozen for recovery.
+    Frozen,
+    /// It votes, but much later than the fastest K devices.
+    Slow,
+    /// It votes.
+    Ready,
+}
+
+/// The evidence against one voter.
+#[derive(Default)]
+pub(crate) struct FaultRecord {
+    count: u64,
+    last_reason: Option<String>,
+    distrusted_until: Option<Instant>,
+    disputed_by: DeviceSet,
+}
+
+impl LinkState {
+    /// Returns the state, without telling `Slow` from `Ready`.
+    fn get_voter_state(&self, now: Instant) -> VoterState {
+        match &self.status {
+            _ if !self.is_connected() => VoterState::Down,
+            _ if self.get_silence(now) >= SILENCE_TIMEOUT => VoterState::Silent,
+            Some(status) if status.freeze.is_some() => VoterState::Frozen,
+            _ if self.is_started() => VoterState::Ready,
+            _ => VoterState::Starting,
+        }
+    }
+}
+
+impl Client {
+    /// Tells whether the client has recovered and an update quorum responds.
+    pub fn is_available(&self) -> bool {
+        *self.shared.availability.borrow()
+    }
+
+    /// Returns a receiver of [`Self::is_available`].
+    pub fn subscribe_availability(&self) -> watch::Receiver<bool> {
+        self.shared.availability.subscribe()
+    }
+
+    /// Returns the client's view of the cluster.
+    pub fn get_health(&self) -> Health {
+        let now = Instant::now();
+        let slow_threshold = self
+            .rank_devices()
+            .compute_slow_threshold(self.get_signer_count());
+        let mut disputes = Vec::new();
+        let describe_voter = |voter| {
+            let link = self.lock_link(voter);
+            let latency = link.latency.estimate_latency(now);
+            disputes.extend(link.faults.disputed_by.iter().map(|other| (voter, other)));
+            VoterHealth {
+                state: match link.get_voter_state(now) {
+                    VoterState::Ready if latency > slow_threshold => VoterState::Slow,
+                    state => state,
+                },
+                latency_us: latency.as_micros().try_into().unwrap_or(u64::MAX),
+                lagging_slot_count: link.lagging_slots.len() as u64,
+                fault_count: link.faults.count,
+                last_fault: link.faults.last_reason.clone(),
+            }
+        };
+        let voters = self.list_voters().iter().map(describe_voter).collect();
+        let (free_slot_count, slot_pool_error) = self.shared.slot_pool.get_summary();
+        Health {
+            is_available: self.is_available(),
+            voters,
+            disputes,
+            free_slot_count,
+            slot_pool_error,
+        }
+    }
+
+    /// Refuses new work while there is no quorum.
+    pub(crate) fn check_availability(&self) -> Result<()> {
+        if self.is_available() {
+            return Ok(());
+        }
+        if !self.shared.recovered.is_cancelled() {
+            return Err(ClientError::from_unavailable(
+                "the client is waiting for the voters' reports",
+            ));
+        }
+        let (ready_count, quorum) = (self.count_ready_voters(), self.cluster().quorums().update);
+        Err(ClientError::Unavailable(format!(
+            "{ready_count} voters are ready, but the update quorum is {quorum}"
+        )))
+    }
+
+    pub(crate) fn update_availability(&self) {
+        self.shared.availability.send_if_modified(|current| {
+            let is_available = self.shared.recovered.is_cancelled()
+                && self.count_ready_voters() >= self.cluster().quorums().update;
+            std::mem::replace(current, is_available) != is_available
+        });
+    }
+
+    /// Ranks the devices that produce outputs.
+    pub(crate) fn rank_devices(&self) -> Ranking {
+        let now = Instant::now();
+        let candidates = self.list_devices().iter().filter_map(|device| {
+            let link = self.lock_link(device);
+            link.is_signing().then(|| Candidate {
+                is_distrusted: link
+                    .faults
+                    .distrusted_until
+                    .is_some_and(|until| now < until),
+                latency: link.latency.estimate_latency(now),
+                device,
+            })
+        });
+        Ranking::new(candidates.collect())
+    }
+
+    /// Records that `voter` sent something that no honest voter sends.
+    pub(crate) fn report_fault(&self, voter: VoterIndex, reason: impl Display) {
+        let mut link = self.lock_link(voter);
+        link.faults.count += 1;
+        link.faults.last_reason = Some(reason.to_string());
+        link.faults.distrusted_until = Some(Instant::now() + DISTRUST_PERIOD);
+        if link.faults.count.is_power_of_two() {
+            tracing::warn!(
+                voter,
+                fault_count = link.faults.count,
+                "faulty voter: {reason}"
+            );
+        }
+    }
+
+    /// Ranks `devices` last for a while, after a failure that proves no fault.
+    pub(crate) fn avoid_signers(&self, devices: DeviceSet) {
+        for device in devices.iter() {
+            self.lock_link(device).faults.distrusted_until = Some(Instant::now() + DISTRUST_PERIOD);
+        }
+    }
+
+    /// Records that two devices signed different points for one term.
+    pub(crate) fn report_dispute(&self, first: VoterIndex, second: VoterIndex) {
+        if self
+            .lock_link(first.min(second))
+            .faults
+            .disputed_by
+            .insert(first.max(second))
+        {
+            tracing::warn!(first, second, "two devices signed different term points");
+        }
+    }
+
+    /// Expires requests and notices silent voters.
+    pub(crate) async fn run_monitor(self) {
+        loop {
+            tokio::time::sleep(MONITOR_INTERVAL).await;
+            for link in &self.shared.links {
+                link.lock()
+                    .expire_requests(Instant::now(), self.shared.options.request_timeout);
+            }
+            self.update_availability();
+        }
+    }
+
+    fn count_ready_voters(&self) -> usize {
+        let now = Instant::now();
+        let states = self
+            .shared
+            .links
+            .iter()
+            .map(|link| link.lock().get_voter_state(now));
+        states.filter(|state| *state == VoterState::Ready).count()
+    }
+}

@@ -1,0 +1,187 @@
+//! Latency estimates, and the choice of signers from them. No I/O and no clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::VoterIndex;
+use tokio::time::Instant;
+
+/// The weight of a new sample is the inverse of this.
+const SMOOTHING_DIVISOR: u32 = 4;
+
+/// Estimates how long a voter takes to respond now.
+#[derive(Default)]
+pub(crate) struct LatencyEstimator {
+    average: Option<Duration>,
+    /// When each unanswered request was sent, by request id.
+    outstanding: BTreeMap<u64, Instant>,
+}
+
+impl LatencyEstimator {
+    pub fn start_request(&mut self, id: u64, now: Instant) {
+        self.outstanding.insert(id, now);
+    }
+
+    pub fn finish_request(&mut self, id: u64) {
+        self.outstanding.remove(&id);
+    }
+
+    pub fn add_sample(&mut self, sample: Duration) {
+        let average = self.average.unwrap_or(sample);
+        self.average = Some((average * (SMOOTHING_DIVISOR - 1) + sample) / SMOOTHING_DIVISOR);
+    }
+
+    pub fn get_average(&self) -> Duration {
+        self.average.unwrap_or_default()
+    }
+
+    /// Returns the average, or the age of the oldest unanswered request if that is longer. A voter
+    /// that stalls therefore looks slow before any late response arrives.
+    pub fn estimate_latency(&self, now: Instant) -> Duration {
+        let oldest = self.outstanding.first_key_value();
+        let age = oldest.map_or(Duration::ZERO, |(_, sent_at)| now - *sent_at);
+        self.get_average().max(age)
+    }
+}
+
+/// A device that can be asked for outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Candidate {
+    /// Whether it recently sent an invalid response.
+    pub is_distrusted: bool,
+    pub latency: Duration,
+    pub device: VoterIndex,
+}
+
+/// The candidates, best first.
+pub(crate) struct Ranking(Vec<Candidate>);
+
+impl Ranking {
+    pub fn new(mut candidates: Vec<Candidate>) -> Self {
+        candidates.sort_unstable();
+        Self(candidates)
+    }
+
+    /// Returns the `signer_count` fastest devices outside `excluded`. Devices that would hardly
+    /// delay the slowest of them take turns by `rotation`.
+    pub fn select_signers(
+        &self,
+        signer_count: usize,
+        excluded: DeviceSet,
+        rotation: usize,
+    ) -> Option<DeviceSet> {
+        let candidates = self
+            .0
+            .iter()
+            .filter(|candidate| !excluded.contains(candidate.device));
+        let slowest = candidates.clone().nth(signer_count - 1)?;
+        let limit = (
+            slowest.is_distrusted,
+            slowest.latency * 9 / 8 + Duration::from_millis(1),
+        );
+        let eligible: DeviceSet = candidates
+            .filter(|candidate| (candidate.is_distrusted, candidate.latency) <= limit)
+            .map(|candidate| candidate.device)
+            .collect();
+        Some(
+            eligible
+                .iter()
+                .cycle()
+                .skip(rotation % eligible.len())
+                .take(signer_count)
+                .collect(),
+        )
+    }
+
+    /// Returns the latency of the slowest of `devices`.
+    pub fn get_latency(&self, devices: DeviceSet) -> Duration {
+        let members = self
+            .0
+            .iter()
+            .filter(|candidate| devices.contains(candidate.device));
+        members
+            .map(|candidate| candidate.latency)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Returns the latency above which a device is marked slow.
+    pub fn compute_slow_threshold(&self, signer_count: usize) -> Duration {
+        let fastest = self
+            .0
+            .iter()
+            .take(signer_count)
+            .map(|candidate| candidate.latency);
+        fastest.max().unwrap_or_default() * 2 + Duration::from_millis(100)
+    }
+
+    /// Returns the devices that are not marked slow.
+    pub fn list_responsive(&self, signer_count: usize) -> DeviceSet {
+        let threshold = self.compute_slow_threshold(signer_count);
+        let responsive = self
+            .0
+            .iter()
+            .filter(|candidate| candidate.latency <= threshold);
+        responsive.map(|candidate| candidate.device).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_ranking(latencies_ms: [u64; 5], distrusted: Option<u8>) -> Ranking {
+        let candidates = (0..)
+            .zip(latencies_ms)
+            .map(|(device, latency_ms)| Candidate {
+                is_distrusted: distrusted == Some(device),
+                latency: Duration::from_millis(latency_ms),
+                device,
+            });
+        Ranking::new(candidates.collect())
+    }
+
+    #[test]
+    fn fastest_trusted_devices_are_selected() {
+        let select = |ranking: Ranking| ranking.select_signers(3, DeviceSet::EMPTY, 1);
+        assert_eq!(
+            select(build_ranking([300, 9, 13, 31, 90], None)),
+            Some(DeviceSet(0b01110))
+        );
+        assert_eq!(
+            select(build_ranking([7, 9, 13, 31, 90], Some(1))),
+            Some(DeviceSet(0b01101))
+        );
+        assert_eq!(
+            build_ranking([1; 5], None).select_signers(3, DeviceSet(0b111), 0),
+            None
+        );
+    }
+
+    #[test]
+    fn equally_fast_devices_sign_equally_often() {
+        let ranking = build_ranking([20, 21, 20, 22, 21], None);
+        let mut counts = [0; 5];
+        for rotation in 0..5 {
+            let signers = ranking
+                .select_signers(3, DeviceSet::EMPTY, rotation)
+                .unwrap();
+            signers
+                .iter()
+                .for_each(|device| counts[usize::from(device)] += 1);
+        }
+        assert_eq!(counts, [3; 5]);
+    }
+
+    #[test]
+    fn unanswered_request_raises_the_estimate() {
+        let (mut estimator, start) = (LatencyEstimator::default(), Instant::now());
+        let later = start + Duration::from_millis(80);
+        estimator.add_sample(Duration::from_millis(5));
+        estimator.start_request(0, start);
+        assert_eq!(estimator.estimate_latency(later), Duration::from_millis(80));
+        estimator.finish_request(0);
+        assert_eq!(estimator.estimate_latency(later), Duration::from_millis(5));
+    }
+}

@@ -1,0 +1,334 @@
+//! The node's log. A step and its note are durable before the step is sent. Certified states and
+//! the slot pool are written later, because the voters can supply them again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::BoxFuture;
+use lnquorum_crypto::Digest;
+use lnquorum_protocol::{
+    Attested, CertifiedState, CoordinatorSignature, SignatureProof, SignedStep, Slot,
+    SlotStatement, Step,
+};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+
+/// How long a certified state waits for its write. Later steps in that time share the write.
+const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
+
+/// Deferred records in one commit, few enough not to delay the steps in it.
+const MAX_DEFERRED_COUNT: usize = 32;
+
+const MAX_STEP_COUNT: usize = 256;
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A record's kind, then its slot in big-endian order.
+pub type LogKey = [u8; 5];
+
+/// A key with its new value; `None` deletes it.
+pub type LogWrite = (LogKey, Option<Vec<u8>>);
+
+/// A failure of the log, after which no write is attempted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the step log failed: {0}")]
+pub struct LogError(pub String);
+
+/// A durable key-value store.
+pub trait StepLog: Send + Sync {
+    /// Returns all values, in key order.
+    fn load(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, LogError>>;
+
+    /// Applies `writes` in order and atomically, and returns once they are durable.
+    fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>>;
+}
+
+/// A [`StepLog`] in memory, for simulations.
+#[derive(Default)]
+pub struct MemoryLog(Mutex<BTreeMap<LogKey, Vec<u8>>>);
+
+impl MemoryLog {
+    /// Returns an independent copy, like a backup.
+    pub fn take_snapshot(&self) -> Self {
+        Self(Mutex::new(self.0.lock().clone()))
+    }
+}
+
+impl StepLog for MemoryLog {
+    fn load(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, LogError>> {
+        Box::pin(async { Ok(self.0.lock().values().cloned().collect()) })
+    }
+
+    fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {
+        let mut records = self.0.lock();
+        for (key, value) in writes {
+            match value {
+                Some(value) => records.insert(key, value),
+                None => records.remove(&key),
+            };
+        }
+        Box::pin(async { Ok(()) })
+    }
+}
+
+/// A value of the log. A new format adds a variant.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Record {
+    CheckpointV1 {
+        certified: Arc<CertifiedState>,
+        proof: Option<(Digest, Box<SignatureProof>)>,
+    },
+    StepV1 {
+        step: Step,
+        note: Vec<u8>,
+    },
+    FreeSlotV1 {
+        slot: Slot,
+        statements: Vec<Attested<SlotStatement>>,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum RecordKind {
+    Checkpoint = 0,
+    Step = 1,
+    FreeSlot = 2,
+}
+
+pub(crate) enum LogCommand {
+    /// Writes the encoded step, and signs the digest of its request.
+    Append {
+        write: LogWrite,
+        digest: Digest,
+        done: oneshot::Sender<Result<CoordinatorSignature, LogError>>,
+    },
+    /// Writes all deferred records.
+    Flush(oneshot::Sender<Result<(), LogError>>),
+}
+
+pub(crate) struct LogQueue {
+    /// Bounded by the permits for active steps.
+    commands: mpsc::UnboundedSender<LogCommand>,
+    /// Records to bring up to date, each with its due time. At most three a slot.
+    deferred: Mutex<VecDeque<(Instant, RecordKind, Slot)>>,
+}
+
+impl LogQueue {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<LogCommand>) {
+        let (commands, receiver) = mpsc::unbounded_channel();
+        (
+            Self {
+                commands,
+                deferred: Mutex::default(),
+            },
+            receiver,
+        )
+    }
+}
+
+fn encode_write(kind: RecordKind, slot: Slot, record: Option<&Record>) -> LogWrite {
+    let mut key = [kind as u8; 5];
+    key[1..].copy_from_slice(&slot.to_be_bytes());
+    (
+        key,
+        record.map(|record| borsh::to_vec(record).expect("writing to a vector cannot fail")),
+    )
+}
+
+impl Client {
+    pub(crate) async fn load_log(&self, log: &dyn StepLog) -> Result<()> {
+        let values = log.load().await?;
+        self.compute(values.len(), |client| {
+            let records = values
+                .into_par_iter()
+                .map(|value| borsh::from_slice(&value));
+            let records: Result<Vec<Record>, _> = records.collect();
+            let records =
+                records.map_err(|error| LogError(format!("a record does not decode: {error}")))?;
+            records
+                .into_iter()
+                .for_each(|record| client.load_record(record));
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes `step` and `note` durable, marks the step as pending, and signs it.
+    pub(crate) async fn log_step(&self, step: Step, note: Vec<u8>) -> Result<Arc<SignedStep>> {
+        let log = self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
+        let header = step.header;
+        let record = Record::StepV1 {
+            step: step.clone(),
+            note,
+        };
+        let (done, result) = oneshot::channel();
+        let write = encode_write(RecordKind::Step, header.slot, Some(&record));
+        let command = LogCommand::Append {
+            write,
+            digest: self.cluster().hash_request(&header),
+            done,
+        };
+        log.commands
+            .send(command)
+            .map_err(|_| ClientError::from_shutdown())?;
+        let signature = result.await.map_err(|_| ClientError::from_shutdown())??;
+        self.load_record(record);
+        Ok(Arc::new(SignedStep { step, signature }))
+    }
+
+    pub(crate) fn schedule_checkpoint(&self, slot: Slot) {
+        let entry = self.shared.slots.get_or_insert_entry(slot);
+        if !std::mem::replace(&mut entry.data.lock().is_checkpoint_scheduled, true) {
+            self.defer_write(RecordKind::Checkpoint, slot);
+        }
+    }
+
+    /// Writes the record's then current value, or deletes it, after [`CHECKPOINT_DELAY`].
+    pub(crate) fn defer_write(&self, kind: RecordKind, slot: Slot) {
+        if let Some(log) = &self.shared.log {
+            log.deferred
+                .lock()
+                .push_back((Instant::now() + CHECKPOINT_DELAY, kind, slot));
+        }
+    }
+
+    pub(crate) async fn flush_log(&self) -> Result<(), LogError> {
+        let (done, result) = oneshot::channel();
+        if let Some(log) = &self.shared.log
+            && log.commands.send(LogCommand::Flush(done)).is_ok()
+        {
+            return result.await.unwrap_or(Ok(()));
+        }
+        Ok(())
+    }
+
+    /// Commits all steps that arrived during the previous commit together, under one signature.
+    pub(crate) async fn run_log_writer(
+        self,
+        log: Arc<dyn StepLog>,
+        mut receiver: mpsc::UnboundedReceiver<LogCommand>,
+    ) {
+        let (mut result, mut has_backlog) = (Ok(()), false);
+        loop {
+            let mut commands = Vec::new();
+            let wait = if has_backlog {
+                Duration::ZERO
+            } else {
+                IDLE_INTERVAL
+            };
+            timeout(wait, receiver.recv_many(&mut commands, MAX_STEP_COUNT))
+                .await
+                .ok();
+            let (mut writes, mut digests, mut appends, mut flushes) =
+                (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+            for command in commands {
+                match command {
+                    LogCommand::Append {
+                        write,
+                        digest,
+                        done,
+                    } => {
+                        writes.push(write);
+                        digests.push(digest);
+                        appends.push(done);
+                    }
+                    LogCommand::Flush(done) => flushes.push(done),
+                }
+            }
+            let deferred = self.take_deferred_writes(writes.len(), !flushes.is_empty());
+            has_backlog = deferred.len() >= MAX_DEFERRED_COUNT;
+            writes.extend(deferred);
+            if result.is_ok() && !writes.is_empty() {
+                result = log
+                    .commit(writes)
+                    .await
+                    .inspect_err(|error| tracing::error!("{error}"));
+            }
+            let identity = &self.shared.options.identity;
+            let key = identity.public_identity();
+            for (done, attestation) in appends.into_iter().zip(identity.attest_batch(&digests)) {
+                done.send(
+                    result
+                        .clone()
+                        .map(|()| CoordinatorSignature { key, attestation }),
+                )
+                .ok();
+            }
+            for done in flushes {
+                done.send(result.clone()).ok();
+            }
+        }
+    }
+
+    /// Encodes due records. The limit grows with `step_count`, so that the queue keeps pace.
+    fn take_deferred_writes(&self, step_count: usize, is_flush: bool) -> Vec<LogWrite> {
+        let Some(log) = &self.shared.log else {
+            return Vec::new();
+        };
+        let now = Instant::now();
+        let limit = if is_flush {
+            usize::MAX
+        } else {
+            MAX_DEFERRED_COUNT.max(step_count)
+        };
+        let pop_due = || {
+            log.deferred
+                .lock()
+                .pop_front_if(|(due_at, ..)| is_flush || *due_at <= now)
+        };
+        let encode = |(_, kind, slot)| {
+            encode_write(kind, slot, self.build_deferred_record(kind, slot).as_ref())
+        };
+        std::iter::from_fn(pop_due)
+            .take(limit)
+            .map(encode)
+            .collect()
+    }
+
+    fn build_deferred_record(&self, kind: RecordKind, slot: Slot) -> Option<Record> {
+        if let RecordKind::FreeSlot = kind {
+            return Some(Record::FreeSlotV1 {
+                slot,
+                statements: self.shared.slot_pool.get_statements(slot)?,
+            });
+        }
+        let entry = self.shared.slots.find_entry(slot)?;
+        let mut data = entry.data.lock();
+        data.is_checkpoint_scheduled = false;
+        Some(Record::CheckpointV1 {
+            certified: data.certified.clone()?,
+            proof: data.proof.clone(),
+        })
+    }
+
+    fn load_record(&self, record: Record) {
+        let slots = &self.shared.slots;
+        match record {
+            Record::CheckpointV1 { certified, proof } => {
+                slots
+                    .get_or_insert_entry(certified.state.slot)
+                    .data
+                    .lock()
+                    .proof = proof;
+                slots.insert_state(certified);
+            }
+            Record::StepV1 { step, note } => {
+                let entry = slots.get_or_insert_entry(step.header.slot);
+                let mut data = entry.data.lock();
+                data.note = Some((step.header, note));
+                if step.header.sequence >= data.get_step_count() {
+                    data.pending_steps.push(step);
+                }
+            }
+            Record::FreeSlotV1 { slot, statements } => {
+                self.shared.slot_pool.insert_slot(slot, statements)
+            }
+        }
+    }
+}

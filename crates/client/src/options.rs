@@ -1,0 +1,72 @@
+//! The inputs of a client.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bitcoin::OutPoint;
+use lnquorum_crypto::IdentityKey;
+use lnquorum_protocol::Cluster;
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+
+use crate::StepLog;
+
+/// Everything that a client takes from its environment, apart from links and `tokio::time`.
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// The manifest.
+    pub cluster: Arc<Cluster>,
+    /// The coordinator's key.
+    pub identity: IdentityKey,
+    /// The node's log. A client without one proposes no steps and fetches nothing ahead.
+    pub log: Option<Arc<dyn StepLog>>,
+    /// The view that evidence from the ledger is checked against before a step is logged.
+    pub ledger: Arc<dyn LedgerView>,
+    /// The seed of nonce salts and challenges. It must differ in every start.
+    pub rng_seed: [u8; 32],
+    /// The Unix time at the start; `tokio::time` advances it.
+    pub start_time_s: u64,
+    /// Whether large computations run on the blocking pool. Deterministic simulations clear it.
+    pub offload_computation: bool,
+    /// How long a request to a voter, and a call that logs nothing, may take.
+    pub request_timeout: Duration,
+    /// Unused key slots to keep. A refill needs all N devices.
+    pub slot_pool_size: usize,
+    /// Nonces to keep for each device. The default covers two commitments with 966 HTLCs.
+    pub nonce_pool_size: usize,
+}
+
+impl ClientOptions {
+    /// Returns the defaults: no log, no ledger view, the system's time and randomness.
+    pub fn new(cluster: Arc<Cluster>, identity: IdentityKey) -> Self {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self {
+            cluster,
+            identity,
+            log: None,
+            ledger: Arc::new(StaleLedger),
+            rng_seed: rand::random(),
+            start_time_s: unix_time.as_secs(),
+            offload_computation: true,
+            request_timeout: Duration::from_secs(10),
+            slot_pool_size: 1024,
+            nonce_pool_size: 2304,
+        }
+    }
+}
+
+/// A view that knows nothing.
+struct StaleLedger;
+
+impl LedgerView for StaleLedger {
+    fn get_height(&self) -> Option<u32> {
+        None
+    }
+
+    fn get_unspent_output(&self, _: &OutPoint) -> Option<ConfirmedOutput> {
+        None
+    }
+
+    fn get_spend(&self, _: &OutPoint) -> Option<ConfirmedSpend> {
+        None
+    }
+}

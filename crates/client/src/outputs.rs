@@ -1,0 +1,298 @@
+//! The outputs of certified states: our secrets, and our signatures on the peer's commitments.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use lnquorum_channel::CommitmentContent;
+use lnquorum_crypto::{
+    CryptoError, Digest, JobSignature, PartialSignature, Point, PublicNonce, SchnorrSignature,
+    Terms, hash_tagged,
+};
+use lnquorum_protocol::{
+    Operation, Refusal, Request, Response, SignatureProof, Slot, SlotState, Subject, VoterIndex,
+};
+use tokio::task::JoinHandle;
+use zeroize::Zeroize;
+
+use crate::Client;
+use crate::client::flatten_task_result;
+use crate::error::{ClientError, Result};
+use crate::exchange::{Exchange, Refusals};
+use crate::slots::SlotEntry;
+
+/// An output that is being collected, whether or not this future is polled.
+#[derive(Debug)]
+pub struct PendingOutput<T>(JoinHandle<Option<Result<T>>>);
+
+/// The secret of a revoked commitment of ours.
+#[derive(Clone, PartialEq, Eq)]
+pub struct RevocationSecret {
+    /// The commitment number.
+    pub number: u64,
+    /// The secret, which matches the certified point.
+    pub secret: [u8; 32],
+}
+
+/// The verified content of our `commitment_signed`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommitmentSignatures {
+    /// The number of the peer's commitment.
+    pub number: u64,
+    /// Our MuSig2 partial signature.
+    pub partial_signature: PartialSignature,
+    /// Our nonce for it.
+    pub nonce: PublicNonce,
+    /// Our signatures on the HTLC transactions, in output order.
+    pub htlc_signatures: Vec<SchnorrSignature>,
+}
+
+impl<T> Future for PendingOutput<T> {
+    type Output = Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map(flatten_task_result)
+    }
+}
+
+impl fmt::Debug for RevocationSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("RevocationSecret")
+            .field("number", &self.number)
+            .finish_non_exhaustive()
+    }
+}
+
+impl Drop for RevocationSecret {
+    fn drop(&mut self) {
+        self.secret.zeroize();
+    }
+}
+
+impl Client {
+    /// Signs the peer's newest certified commitment for `peer_nonce`, with fresh nonces and no vote.
+    pub async fn sign_remote_commitment(
+        &self,
+        slot: Slot,
+        peer_nonce: PublicNonce,
+    ) -> Result<CommitmentSignatures> {
+        self.check_availability()?;
+        self.sign_commitment(self.require_state(slot)?, peer_nonce)
+            .await
+    }
+
+    /// Returns the secret of the last commitment that the certified state revokes.
+    pub async fn fetch_last_secret(&self, slot: Slot) -> Result<RevocationSecret> {
+        self.check_availability()?;
+        self.collect_secret(&*self.require_state(slot)?).await
+    }
+
+    pub(crate) fn spawn_output<T, F>(&self, build_task: impl FnOnce(Self) -> F) -> PendingOutput<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        PendingOutput(self.spawn(build_task))
+    }
+
+    /// Collects terms until they give the last secret that `state` revokes.
+    pub(crate) async fn collect_secret(&self, state: &SlotState) -> Result<RevocationSecret> {
+        let number = state.revoked_count.checked_sub(1);
+        let number =
+            number.ok_or_else(|| ClientError::from_invalid("no commitment has been revoked"))?;
+        let mut exchange = Exchange::start(
+            self,
+            self.list_devices(),
+            Request::GetTerms {
+                slot: state.slot,
+                number,
+            },
+        );
+        let (mut terms, mut refusals) = (Vec::new(), Refusals::default());
+        let deadline = self.compute_deadline();
+        loop {
+            match exchange
+                .require_response(deadline, "terms of K devices")
+                .await?
+            {
+                (device, Response::Terms(device_terms)) => terms.push((device, device_terms)),
+                (device, response) => refusals.insert(device, response),
+            }
+            if let Some(secret) = self.assemble_secret(state, &mut terms)? {
+                return Ok(secret);
+            }
+            refusals
+                .check_count(self.get_signer_count())
+                .map_err(|error| match error {
+                    ClientError::Refused(Refusal::Closing { .. }) => ClientError::Closing,
+                    _ if self
+                        .get_state(state.slot)
+                        .is_some_and(|latest| latest.revoked_count > state.revoked_count) =>
+                    {
+                        ClientError::Superseded
+                    }
+                    error => error,
+                })?;
+        }
+    }
+
+    /// Returns the last secret that `state` revokes if `terms` suffice, and removes invalid ones.
+    pub(crate) fn assemble_secret(
+        &self,
+        state: &SlotState,
+        terms: &mut Vec<(VoterIndex, Terms)>,
+    ) -> Result<Option<RevocationSecret>> {
+        if terms.len() < self.get_signer_count() {
+            return Ok(None);
+        }
+        let number = state.revoked_count - 1;
+        let point = state
+            .get_point(number)
+            .ok_or_else(|| ClientError::from_invalid("the state lacks the revoked point"))?;
+        let pairs = terms.iter().map(|(device, terms)| (*device, terms));
+        let (secret, culprits) = match point.terms.assemble_secret(
+            self.cluster().threshold(),
+            state.slot,
+            number,
+            &point.point,
+            pairs,
+        ) {
+            Ok(assembled) => (
+                Some(RevocationSecret {
+                    number,
+                    secret: assembled.secret,
+                }),
+                assembled.culprits,
+            ),
+            Err(CryptoError::MissingTerms { culprits }) => (None, culprits),
+            Err(error) => return Err(error.into()),
+        };
+        culprits
+            .iter()
+            .for_each(|device| self.report_fault(device, "terms that do not match their points"));
+        terms.retain(|(device, _)| !culprits.contains(*device));
+        Ok(secret)
+    }
+
+    /// Signs the peer's newest commitment in `state`, and keeps the signature as proof.
+    pub(crate) async fn sign_commitment(
+        &self,
+        state: Arc<SlotState>,
+        peer_nonce: PublicNonce,
+    ) -> Result<CommitmentSignatures> {
+        let content = get_newest_remote_commitment(&state)?;
+        let (slot, number) = (state.slot, content.number);
+        let subject = Subject::RemoteCommitment {
+            slot,
+            sequence: state.sequence,
+            number,
+            peer_nonce,
+        };
+        let jobs = self
+            .compute(content.htlcs.len() / 4, move |_| {
+                state.build_remote_commitment_jobs(number, peer_nonce)
+            })
+            .await?;
+        let mut signatures = self.sign_jobs(subject, jobs).await?.into_iter();
+        let Some(JobSignature::Musig {
+            signature: partial_signature,
+            nonce,
+        }) = signatures.next()
+        else {
+            unreachable!("the first job of a commitment is its MuSig2 job");
+        };
+        let proof = Box::new(SignatureProof {
+            partial_signature,
+            nonce,
+            peer_nonce,
+        });
+        self.require_entry(slot)?.data.lock().proof = Some((hash_content(&content), proof));
+        self.schedule_checkpoint(slot);
+        Ok(CommitmentSignatures {
+            number,
+            partial_signature,
+            nonce,
+            htlc_signatures: list_schnorr_signatures(signatures),
+        })
+    }
+
+    /// Gives each `StoreRemoteSecret` that needs one our signature on the peer's newest commitment.
+    /// If a restart lost it, the commitment is signed again.
+    pub(crate) async fn fill_signature_proofs(
+        &self,
+        entry: &SlotEntry,
+        parent: &Arc<SlotState>,
+        operations: &mut [Operation],
+    ) -> Result<()> {
+        // Only a signature that the client has verified is used: devices would refuse an invalid
+        // one after witnesses have locked on the step.
+        let mut is_needed = parent
+            .channel
+            .as_ref()
+            .is_some_and(|channel| channel.needs_signature_proof());
+        for operation in operations {
+            let Operation::StoreRemoteSecret {
+                proof, next_point, ..
+            } = operation
+            else {
+                continue;
+            };
+            *proof = None;
+            if std::mem::take(&mut is_needed) {
+                let digest = hash_content(&get_newest_remote_commitment(parent)?);
+                let find_proof = || {
+                    entry
+                        .data
+                        .lock()
+                        .proof
+                        .clone()
+                        .filter(|(signed, _)| *signed == digest)
+                        .map(|(_, proof)| proof)
+                };
+                if find_proof().is_none() {
+                    self.sign_commitment(
+                        parent.clone(),
+                        build_placeholder_proof(*next_point).peer_nonce,
+                    )
+                    .await?;
+                }
+                *proof = find_proof();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a proof that has the right form and does not verify.
+pub(crate) fn build_placeholder_proof(point: Point) -> Box<SignatureProof> {
+    let nonce = PublicNonce([point; 2]);
+    Box::new(SignatureProof {
+        partial_signature: PartialSignature([0; 32]),
+        nonce,
+        peer_nonce: nonce,
+    })
+}
+
+/// Returns the BIP 340 signatures among `signatures`.
+pub(crate) fn list_schnorr_signatures(
+    signatures: impl IntoIterator<Item = JobSignature>,
+) -> Vec<SchnorrSignature> {
+    let select = |signature| match signature {
+        JobSignature::Bip340(signature) => Some(signature),
+        JobSignature::Musig { .. } => None,
+    };
+    signatures.into_iter().filter_map(select).collect()
+}
+
+fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> {
+    let content = state.channel.as_ref().and_then(|channel| {
+        channel.get_remote_commitment(channel.next_remote_number.checked_sub(1)?)
+    });
+    content.ok_or_else(|| ClientError::from_invalid("the peer has no commitment to sign"))
+}
+
+fn hash_content(content: &CommitmentContent) -> Digest {
+    hash_tagged("lnquorum/client/signed-commitment/v1", content)
+}

@@ -1,0 +1,383 @@
+//! Reading the voters' records: the node's recovery at its start, and the watchtower's poll.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lnquorum_protocol::{
+    Attested, CertifiedState, CloseAuthority, CloseCertificate, CloseRequest, REPORT_SLOT_COUNT,
+    Report, ReportRequest, Request, Response, SignedStep, Slot, SlotReport, SlotState, VoterIndex,
+    hash_operations,
+};
+use rayon::prelude::*;
+use tokio::time::{sleep, timeout_at};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::exchange::{Exchange, compute_backoff};
+
+/// The most pending steps or close certificates that an honest voter reports for one slot.
+const MAX_ITEM_COUNT: usize = 2;
+
+/// What a quorum of voters holds for one slot. All signatures in it are verified.
+#[derive(Clone, Debug, Default)]
+pub struct SlotRecord {
+    /// The slot.
+    pub slot: Slot,
+    /// The latest certified state.
+    pub certified: Option<Arc<CertifiedState>>,
+    /// The reported steps after that state, the most often reported first.
+    pub pending_steps: Vec<Arc<SignedStep>>,
+    /// The states that result from those of the steps that follow `certified` directly.
+    pub pending_states: Vec<Arc<SlotState>>,
+    /// A request to force close, signed by a current coordinator key.
+    pub close_request: Option<Arc<CloseRequest>>,
+    /// The certificates under which our commitments were signed, newest first.
+    /// Only [`Client::read_record`] fills it.
+    pub close_certificates: Vec<Arc<CloseCertificate>>,
+}
+
+/// The verified items that voters reported for one slot, apart from what the slot's entry keeps.
+#[derive(Default)]
+struct ReportedItems {
+    /// Each step with its number of reporters.
+    steps: Vec<(Arc<SignedStep>, usize)>,
+    close_certificates: Vec<Arc<CloseCertificate>>,
+}
+
+impl ReportedItems {
+    fn add_report(&mut self, report: SlotReport) {
+        for step in report.pending {
+            match self
+                .steps
+                .iter_mut()
+                .find(|(known, _)| known.step.header == step.step.header)
+            {
+                Some((_, reporter_count)) => *reporter_count += 1,
+                None => self.steps.push((step, 1)),
+            }
+        }
+        report
+            .close_certificates
+            .into_iter()
+            .for_each(|certificate| self.add_close_certificate(certificate));
+    }
+
+    fn add_close_certificate(&mut self, certificate: Arc<CloseCertificate>) {
+        if self
+            .close_certificates
+            .iter()
+            .all(|known| known.commitment != certificate.commitment)
+        {
+            self.close_certificates.push(certificate);
+        }
+    }
+
+    /// Returns the steps from `sequence` on, the most often reported first.
+    fn list_steps(&mut self, sequence: u64) -> Vec<Arc<SignedStep>> {
+        self.steps
+            .sort_by_key(|(_, reporter_count)| Reverse(*reporter_count));
+        let steps = self.steps.iter().map(|(step, _)| step);
+        steps
+            .filter(|signed| signed.step.header.sequence >= sequence)
+            .cloned()
+            .collect()
+    }
+}
+
+impl Client {
+    /// Reads the record of `slot` from a close quorum.
+    pub async fn read_record(&self, slot: Slot) -> Result<SlotRecord> {
+        let mut exchange = Exchange::start(self, self.list_voters(), Request::GetRecord(slot));
+        let (mut items, mut reporter_count) = (ReportedItems::default(), 0);
+        let deadline = self.compute_deadline();
+        while reporter_count < self.cluster().quorums().close {
+            match exchange
+                .require_response(deadline, "the records of a close quorum")
+                .await?
+            {
+                (voter, Response::Record(report)) if report.slot == slot => {
+                    if let Some(report) = self.merge_slot_report(voter, *report) {
+                        items.add_report(report);
+                        reporter_count += 1;
+                    }
+                }
+                (voter, _) => exchange.schedule_retry(voter),
+            }
+        }
+        Ok(self.build_record(slot, items))
+    }
+
+    /// Returns the records of all slots, from a close quorum. Voters send only what has changed
+    /// since the last call.
+    pub async fn list_records(&self) -> Result<Vec<SlotRecord>> {
+        self.list_records_from(self.cluster().quorums().close).await
+    }
+
+    /// Like [`Self::list_records`], from the first `voter_count` voters that respond. With fewer
+    /// than a close quorum, the latest states may be missing.
+    pub async fn list_records_from(&self, voter_count: usize) -> Result<Vec<SlotRecord>> {
+        let mut reported = self.collect_reports(voter_count, true).await?;
+        let records = self.compute(reported.len(), move |client| {
+            let entries = client.shared.slots.list_entries().into_iter();
+            let records = entries.map(|(slot, _)| {
+                client.build_record(slot, reported.remove(&slot).unwrap_or_default())
+            });
+            records
+                .filter(|record| record.certified.is_some() || !record.pending_steps.is_empty())
+                .collect()
+        });
+        Ok(records.await)
+    }
+
+    /// Merges the reports of a close quorum into what the log held, and finishes pending steps.
+    /// That quorum shares an honest voter with the voters of every certified step.
+    pub(crate) async fn recover_records(&self) {
+        let Ok(reported) = self
+            .collect_reports(self.cluster().quorums().close, false)
+            .await
+        else {
+            unreachable!("a collection without a timeout does not fail");
+        };
+        for (slot, mut items) in reported {
+            let entry = self.shared.slots.get_or_insert_entry(slot);
+            let mut data = entry.data.lock();
+            // A step that voters are locked on takes precedence over one that only an old log has.
+            let steps = items.list_steps(data.get_step_count());
+            data.pending_steps
+                .splice(0..0, steps.iter().map(|signed| signed.step.clone()));
+        }
+        self.shared.recovered.cancel();
+        self.update_availability();
+        for (slot, entry) in self.shared.slots.list_entries() {
+            if !entry.data.lock().pending_steps.is_empty() {
+                self.spawn(async move |client| {
+                    let _step_guard = entry.step_lock.lock().await;
+                    if let Err(error) = client.finish_pending_steps(&entry).await {
+                        tracing::warn!(slot, "cannot finish a pending step: {error}");
+                    }
+                });
+            }
+        }
+    }
+
+    /// Asks a `voter` that claims a close of `slot` for the signed request.
+    pub(crate) async fn fetch_close_request(&self, voter: VoterIndex, slot: Slot) {
+        if let Some(Response::Record(report)) = self.call(voter, Request::GetRecord(slot)).await {
+            self.merge_slot_report(voter, *report);
+        }
+    }
+
+    /// Reads all pages from `voter_count` voters. With `has_timeout`, fails once the client's
+    /// request timeout passes without a new slot or a finished voter.
+    async fn collect_reports(
+        &self,
+        voter_count: usize,
+        has_timeout: bool,
+    ) -> Result<BTreeMap<Slot, ReportedItems>> {
+        let mut readers: FuturesUnordered<_> = self
+            .list_voters()
+            .iter()
+            .map(|voter| self.read_reports(voter))
+            .collect();
+        let mut reported = BTreeMap::<Slot, ReportedItems>::new();
+        let mut finished_count = 0;
+        while finished_count < voter_count.min(self.list_voters().len()) {
+            let slot_count = self.shared.slots.count_entries();
+            match timeout_at(self.compute_deadline(), readers.next()).await {
+                Ok(reports) => {
+                    finished_count += 1;
+                    for report in reports.into_iter().flatten() {
+                        reported.entry(report.slot).or_default().add_report(report);
+                    }
+                }
+                Err(_) if has_timeout && self.shared.slots.count_entries() == slot_count => {
+                    return Err(ClientError::Unavailable(format!(
+                        "{finished_count} voters reported, but {voter_count} are required"
+                    )));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(reported)
+    }
+
+    /// Merges all pages of one voter, and returns its reports that have pending steps.
+    async fn read_reports(&self, voter: VoterIndex) -> Vec<SlotReport> {
+        let (mut reports, mut next_slot, mut retry_count) = (Vec::new(), Some(0), 0);
+        while let Some(first_slot) = next_slot {
+            if let Some((page, next)) = self.read_page(voter, first_slot).await {
+                reports.extend(page);
+                next_slot = next;
+            } else {
+                // A link that is down costs nothing to poll, and at the start it is about to connect.
+                retry_count = if self.lock_link(voter).is_connected() {
+                    retry_count + 1
+                } else {
+                    0
+                };
+                sleep(compute_backoff(retry_count)).await;
+            }
+        }
+        reports
+    }
+
+    async fn read_page(
+        &self,
+        voter: VoterIndex,
+        first_slot: Slot,
+    ) -> Option<(Vec<SlotReport>, Option<Slot>)> {
+        if !self.lock_link(voter).is_connected() {
+            return None;
+        }
+        let request = ReportRequest {
+            challenge: self.generate_randomness(),
+            settings_version: self.get_settings().version,
+            first_slot,
+            step_counts: self
+                .shared
+                .slots
+                .list_step_counts(first_slot..first_slot.saturating_add(REPORT_SLOT_COUNT)),
+        };
+        let Response::Report(report) = self
+            .call(voter, Request::GetReport(request.clone()))
+            .await?
+        else {
+            return None;
+        };
+        self.compute(4 * report.statement.slots.len(), move |client| {
+            if !client.is_valid_page(voter, &request, &report) {
+                client.report_fault(voter, "invalid report");
+                return None;
+            }
+            let Report {
+                amendments,
+                slots,
+                next_slot,
+                ..
+            } = Arc::unwrap_or_clone(report).statement;
+            client.apply_amendments(voter, &amendments).then_some(())?;
+            let min_length = if client.shared.options.offload_computation {
+                16
+            } else {
+                usize::MAX
+            };
+            let merged = slots
+                .into_par_iter()
+                .with_min_len(min_length)
+                .map(|report| client.merge_slot_report(voter, report));
+            let mut page = merged.collect::<Option<Vec<_>>>()?;
+            page.retain(|report| !report.pending.is_empty());
+            Some((page, next_slot))
+        })
+        .await
+    }
+
+    fn is_valid_page(
+        &self,
+        voter: VoterIndex,
+        request: &ReportRequest,
+        report: &Attested<Report>,
+    ) -> bool {
+        let Report {
+            slots, next_slot, ..
+        } = &report.statement;
+        let page = request.first_slot..next_slot.unwrap_or(Slot::MAX);
+        report.vote.voter == voter
+            && report.statement.request == *request
+            && !page.is_empty()
+            && slots.is_sorted_by(|left, right| left.slot < right.slot)
+            && slots.iter().all(|report| page.contains(&report.slot))
+            && self.cluster().verify_attested(report).is_ok()
+    }
+
+    /// Stores the report's certified state and close request, and returns its other items that
+    /// verify. Returns `None` if the state is forged.
+    fn merge_slot_report(&self, voter: VoterIndex, mut report: SlotReport) -> Option<SlotReport> {
+        let (slot, cluster) = (report.slot, self.cluster());
+        if report
+            .certified
+            .take()
+            .is_some_and(|certified| !self.adopt_state(voter, &certified))
+        {
+            return None;
+        }
+        if let Some(request) = report.close_request.take()
+            && request.commitment.slot == slot
+            && self
+                .shared
+                .approvals
+                .read()
+                .is_coordinator_key(&request.signature.key)
+            && request
+                .signature
+                .verify(cluster, &request.commitment)
+                .is_ok()
+        {
+            self.shared
+                .slots
+                .get_or_insert_entry(slot)
+                .data
+                .lock()
+                .close_request
+                .get_or_insert(request);
+        }
+        report.pending.truncate(MAX_ITEM_COUNT);
+        report.pending.retain(|signed| {
+            let header = &signed.step.header;
+            header.slot == slot
+                && header.operations == hash_operations(&signed.step.operations)
+                && self
+                    .shared
+                    .approvals
+                    .read()
+                    .is_node_key_since(header.settings_version, &signed.signature.key)
+                && signed.signature.verify(cluster, header).is_ok()
+        });
+        if !report.pending.is_empty() {
+            self.shared.slots.get_or_insert_entry(slot);
+        }
+        report.close_certificates.truncate(MAX_ITEM_COUNT);
+        report.close_certificates.retain(|certificate| {
+            certificate.commitment.slot == slot
+                && matches!(certificate.authority, CloseAuthority::Votes(_))
+                && self
+                    .with_facts(&self.get_settings(), |facts| certificate.verify(facts))
+                    .is_ok()
+        });
+        Some(report)
+    }
+
+    fn build_record(&self, slot: Slot, mut items: ReportedItems) -> SlotRecord {
+        let Some(entry) = self.shared.slots.find_entry(slot) else {
+            return SlotRecord {
+                slot,
+                ..SlotRecord::default()
+            };
+        };
+        let data = entry.data.lock();
+        let (certified, close_request) = (data.certified.clone(), data.close_request.clone());
+        let pending_steps = items.list_steps(data.get_step_count());
+        data.close_certificate
+            .iter()
+            .for_each(|certificate| items.add_close_certificate(certificate.clone()));
+        drop(data);
+        let transitions = pending_steps
+            .iter()
+            .filter_map(|signed| self.replay_step(certified.as_deref(), &signed.step).ok());
+        let pending_states = transitions.map(|transition| transition.state).collect();
+        let mut close_certificates = items.close_certificates;
+        close_certificates
+            .sort_by_key(|certificate| Reverse(certificate.commitment.content.number));
+        SlotRecord {
+            slot,
+            certified,
+            pending_steps,
+            pending_states,
+            close_request,
+            close_certificates,
+        }
+    }
+}

@@ -1,0 +1,376 @@
+//! FROST signing: one session with the K fastest devices, and further ones if it fails or is late.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use lnquorum_crypto::{
+    AggregateNonce, CryptoError, DeviceSet, JobSignature, KeyLabel, ShareCombiner, SignatureShare,
+    SignerResponse, SigningJob,
+};
+use lnquorum_protocol::{Refusal, Request, Response, SigningPlan, Subject, VoterIndex};
+use rayon::prelude::*;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::exchange::{Refusals, compute_backoff};
+use crate::nonces::Nonces;
+
+/// Jobs that are worth a task of their own.
+const JOBS_PER_TASK: usize = 16;
+
+/// A session is late after twice its signers' latency, this margin, and a time for each job.
+const HEDGE_MARGIN: Duration = Duration::from_millis(10);
+const HEDGE_TIME_PER_JOB: Duration = Duration::from_micros(300);
+
+/// The signers of one attempt, with their nonces.
+#[derive(Clone, Debug)]
+pub(crate) struct Session {
+    pub signers: DeviceSet,
+    /// For each signer in index order, one nonce for each job.
+    nonces: Vec<Nonces>,
+    pub aggregate_nonces: Arc<Vec<AggregateNonce>>,
+}
+
+/// Why a session yields no signatures.
+pub(crate) enum SessionError {
+    /// The device sent this instead of shares; `None` if its link failed.
+    Device(VoterIndex, Option<Box<Response>>),
+    /// The shares do not combine.
+    Shares(CryptoError),
+}
+
+/// The signers that a session is waiting for.
+#[derive(Default)]
+pub(crate) struct AwaitedSigners(AtomicU16);
+
+/// What the sessions of one subject have found out about the devices.
+#[derive(Default)]
+struct Failures {
+    /// Devices that will not sign this subject.
+    refusals: Refusals,
+    /// Devices that may sign it later.
+    deferred: DeviceSet,
+    /// Devices that were given what they lacked, and a second attempt at once.
+    supplied: DeviceSet,
+    last_refusal: Option<Refusal>,
+}
+
+type SessionResult = Result<Vec<JobSignature>, SessionError>;
+
+impl AwaitedSigners {
+    fn set(&self, devices: DeviceSet) {
+        self.0.store(devices.0, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> DeviceSet {
+        DeviceSet(self.0.load(Ordering::Relaxed))
+    }
+}
+
+impl Session {
+    pub fn new(signers: DeviceSet, nonces: Vec<Nonces>) -> Self {
+        let job_indexes = (0..nonces[0].len())
+            .into_par_iter()
+            .with_min_len(4 * JOBS_PER_TASK);
+        let sums = job_indexes
+            .map(|index| AggregateNonce::from_nonces(nonces.iter().map(|list| &list[index].1)));
+        Self {
+            signers,
+            aggregate_nonces: Arc::new(sums.collect()),
+            nonces,
+        }
+    }
+
+    /// Returns the plan of each signer.
+    pub fn iter_plans(&self) -> impl Iterator<Item = (VoterIndex, SigningPlan)> {
+        let build_plan = |nonces: &Nonces| SigningPlan {
+            signers: self.signers,
+            aggregate_nonces: self.aggregate_nonces.clone(),
+            nonce_ids: nonces.iter().map(|(id, _)| *id).collect(),
+        };
+        self.signers.iter().zip(self.nonces.iter().map(build_plan))
+    }
+}
+
+impl Client {
+    /// Signs the `jobs` of `subject`, and returns verified signatures.
+    pub(crate) async fn sign_jobs(
+        &self,
+        subject: Subject,
+        jobs: Vec<SigningJob>,
+    ) -> Result<Vec<JobSignature>> {
+        let (subject, jobs) = (Arc::new(subject), Arc::new(jobs));
+        let deadline = self.compute_deadline();
+        let mut sessions: FuturesUnordered<BoxFuture<SessionResult>> = FuturesUnordered::new();
+        let mut awaited_sets: Vec<Arc<AwaitedSigners>> = Vec::new();
+        let (mut failures, mut retry_count) = (Failures::default(), 0);
+        while Instant::now() < deadline {
+            let late = awaited_sets
+                .iter()
+                .fold(0, |late, awaited| late | awaited.get().0);
+            let excluded =
+                DeviceSet(late | failures.deferred.0 | failures.refusals.list_voters().0);
+            // A session that only combines its shares needs no second one.
+            let selected = self
+                .select_signers(excluded, jobs.len())
+                .filter(|_| sessions.is_empty() || late != 0);
+            let wait = if let Some((signers, hedge_timeout)) = selected {
+                let awaited = Arc::new(AwaitedSigners::default());
+                awaited_sets.push(awaited.clone());
+                sessions.push(Box::pin(
+                    self.run_session(&subject, &jobs, signers, awaited),
+                ));
+                hedge_timeout
+            } else {
+                if sessions.is_empty() && failures.deferred.is_empty() {
+                    failures.check_refusals(self.get_signer_count())?;
+                }
+                failures.deferred = DeviceSet::EMPTY;
+                retry_count += 1;
+                compute_backoff(retry_count)
+            };
+            let wake_time = deadline.min(Instant::now() + wait);
+            match timeout_at(wake_time, sessions.next()).await {
+                Ok(Some(Ok(signatures))) => return Ok(signatures),
+                Ok(Some(Err(error))) => self.handle_session_error(error, &mut failures)?,
+                Ok(None) => sleep_until(wake_time).await,
+                Err(_) => {}
+            }
+        }
+        failures.check_refusals(self.get_signer_count())?;
+        let cause = failures
+            .last_refusal
+            .map(|refusal| format!(" ({refusal})"))
+            .unwrap_or_default();
+        Err(ClientError::Unavailable(format!(
+            "timed out waiting for signature shares of K devices{cause}"
+        )))
+    }
+
+    /// Returns K signers outside `excluded`, and the time after which they are late.
+    pub(crate) fn select_signers(
+        &self,
+        excluded: DeviceSet,
+        job_count: usize,
+    ) -> Option<(DeviceSet, Duration)> {
+        let ranking = self.rank_devices();
+        let rotation = self.shared.signer_rotation.fetch_add(1, Ordering::Relaxed);
+        let signers = ranking.select_signers(self.get_signer_count(), excluded, rotation)?;
+        Some((
+            signers,
+            ranking.get_latency(signers) * 2 + HEDGE_MARGIN + HEDGE_TIME_PER_JOB * job_count as u32,
+        ))
+    }
+
+    /// Asks the signers of `session` for their shares, and combines them.
+    pub(crate) async fn collect_shares(
+        &self,
+        subject: &Arc<Subject>,
+        jobs: &Arc<Vec<SigningJob>>,
+        session: Session,
+        plans: Vec<(VoterIndex, SigningPlan)>,
+        awaited: &AwaitedSigners,
+    ) -> SessionResult {
+        let calls = plans.into_iter().map(|(device, plan)| {
+            let response = self.call(
+                device,
+                Request::Sign {
+                    subject: subject.clone(),
+                    plan,
+                },
+            );
+            async move {
+                match response.await {
+                    Some(Response::Shares(shares)) => (device, Ok(shares)),
+                    other => (device, Err(other.map(Box::new))),
+                }
+            }
+        });
+        let shares = gather_results(calls.collect(), session.signers, awaited).await?;
+        self.combine_shares(jobs, session, shares).await
+    }
+
+    /// Combines `shares`, which has one list for each signer in index order.
+    pub(crate) async fn combine_shares(
+        &self,
+        jobs: &Arc<Vec<SigningJob>>,
+        session: Session,
+        shares: Vec<Vec<SignatureShare>>,
+    ) -> SessionResult {
+        let lists = session.signers.iter().zip(&shares);
+        let culprits: DeviceSet = lists
+            .filter(|(_, list)| list.len() != jobs.len())
+            .map(|(device, _)| device)
+            .collect();
+        if !culprits.is_empty() {
+            return Err(SessionError::Shares(CryptoError::InvalidShares {
+                culprits,
+            }));
+        }
+        let jobs = jobs.clone();
+        self.compute(2 * jobs.len(), move |client| {
+            let combine_job = |combiner: &mut ShareCombiner, (index, job): (usize, &SigningJob)| {
+                let signers = session.signers.iter().zip(&session.nonces).zip(&shares);
+                let responses: Vec<_> = signers
+                    .map(|((device, nonces), shares)| SignerResponse {
+                        device,
+                        nonce: nonces[index].1,
+                        share: shares[index],
+                    })
+                    .collect();
+                client.combine_job(combiner, job, &responses)
+            };
+            let indexed_jobs = jobs.par_iter().enumerate().with_min_len(JOBS_PER_TASK);
+            // Collected in order, so that the reported error does not depend on the threads.
+            let results: Vec<_> = indexed_jobs
+                .map_init(ShareCombiner::default, combine_job)
+                .collect();
+            results
+                .into_iter()
+                .collect::<Result<_, _>>()
+                .map_err(SessionError::Shares)
+        })
+        .await
+    }
+
+    /// Names the devices with invalid shares, and returns them.
+    pub(crate) fn report_invalid_shares(&self, error: CryptoError) -> Result<DeviceSet> {
+        match error {
+            CryptoError::InvalidShares { culprits } if !culprits.is_empty() => {
+                culprits
+                    .iter()
+                    .for_each(|device| self.report_fault(device, "invalid signature share"));
+                Ok(culprits)
+            }
+            error => Err(error.into()),
+        }
+    }
+
+    fn combine_job(
+        &self,
+        combiner: &mut ShareCombiner,
+        job: &SigningJob,
+        responses: &[SignerResponse],
+    ) -> Result<JobSignature, CryptoError> {
+        match job.key.label {
+            KeyLabel::Wallet => {
+                combiner.combine_shares(job, &self.cluster().manifest().wallet_key, responses)
+            }
+            KeyLabel::Slot(slot, kind) => {
+                let state = self
+                    .get_state(slot)
+                    .ok_or(CryptoError::KeyMismatch("the job's slot is not reserved"))?;
+                combiner.combine_shares(job, state.keys.get_key(kind), responses)
+            }
+        }
+    }
+
+    async fn run_session(
+        &self,
+        subject: &Arc<Subject>,
+        jobs: &Arc<Vec<SigningJob>>,
+        signers: DeviceSet,
+        awaited: Arc<AwaitedSigners>,
+    ) -> SessionResult {
+        let acquisitions = signers.iter().map(async |device| {
+            (
+                device,
+                self.acquire_nonces(device, jobs.len()).await.ok_or(None),
+            )
+        });
+        let nonces = gather_results(acquisitions.collect(), signers, &awaited).await?;
+        let session = self
+            .compute(jobs.len() / 4, move |_| Session::new(signers, nonces))
+            .await;
+        let plans = session.iter_plans().collect();
+        self.collect_shares(subject, jobs, session, plans, &awaited)
+            .await
+    }
+
+    fn handle_session_error(&self, error: SessionError, failures: &mut Failures) -> Result<()> {
+        let (device, response) = match error {
+            SessionError::Device(device, response) => (device, response.map(|response| *response)),
+            SessionError::Shares(error) => {
+                for device in self.report_invalid_shares(error)?.iter() {
+                    failures
+                        .refusals
+                        .insert(device, Response::Shares(Vec::new()));
+                }
+                return Ok(());
+            }
+        };
+        if let Some(Response::Refused(refusal)) = &response {
+            tracing::debug!(device, "a device does not sign: {refusal}");
+            failures.last_refusal = Some(refusal.clone());
+        }
+        let can_retry_at_once = match response {
+            None => false,
+            Some(Response::Refused(Refusal::NotYet(missing))) => {
+                self.supply_missing(device, missing)
+            }
+            Some(Response::Refused(Refusal::UnknownNonce)) => {
+                self.lock_link(device).nonces.clear();
+                self.refill_nonces(device);
+                false
+            }
+            Some(response) => {
+                if let Response::Refused(Refusal::Superseded(certified)) = &response {
+                    self.adopt_state(device, certified);
+                }
+                failures.refusals.insert(device, response);
+                return Ok(());
+            }
+        };
+        if !(can_retry_at_once && failures.supplied.insert(device)) {
+            failures.deferred.insert(device);
+        }
+        Ok(())
+    }
+}
+
+impl Failures {
+    /// Fails if the refusals are final, given that no K other devices can be found. Dropping an
+    /// HTLC is harmless, so one device's word suffices for that; any other refusal takes K.
+    fn check_refusals(&self, signer_count: usize) -> Result<()> {
+        if let Some(error) = self.refusals.find_sign_check() {
+            return Err(error);
+        }
+        self.refusals
+            .check_count(signer_count)
+            .map_err(|error| match error {
+                ClientError::Refused(Refusal::Superseded(_)) => ClientError::Superseded,
+                error => error,
+            })
+    }
+}
+
+/// Returns the results of all `signers` in index order, or the first failure.
+pub(crate) async fn gather_results<T>(
+    mut calls: FuturesUnordered<
+        impl Future<Output = (VoterIndex, Result<T, Option<Box<Response>>>)>,
+    >,
+    mut signers: DeviceSet,
+    awaited: &AwaitedSigners,
+) -> Result<Vec<T>, SessionError> {
+    let mut results = Vec::new();
+    awaited.set(signers);
+    while let Some((device, result)) = calls.next().await {
+        signers.remove(device);
+        awaited.set(if result.is_ok() {
+            signers
+        } else {
+            DeviceSet::EMPTY
+        });
+        results.push((
+            device,
+            result.map_err(|response| SessionError::Device(device, response))?,
+        ));
+    }
+    results.sort_by_key(|(device, _)| *device);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}

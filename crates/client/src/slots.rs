@@ -1,0 +1,200 @@
+//! What the client keeps for each slot.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use lnquorum_crypto::{Digest, PublicNonce};
+use lnquorum_protocol::{
+    CertifiedState, CloseCertificate, CloseRequest, SignatureProof, Slot, SlotState, StateSource,
+    Step, StepHeader, VoterIndex,
+};
+use parking_lot::{Mutex, RwLock};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::points::PointQueue;
+
+#[derive(Default)]
+pub(crate) struct SlotTable {
+    entries: RwLock<BTreeMap<Slot, Arc<SlotEntry>>>,
+    step_count: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct SlotEntry {
+    /// Held while a step is prepared, logged and certified.
+    pub step_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held while term points are fetched.
+    pub point_lock: Arc<tokio::sync::Mutex<()>>,
+    pub data: Mutex<SlotData>,
+}
+
+#[derive(Default)]
+pub(crate) struct SlotData {
+    pub certified: Option<Arc<CertifiedState>>,
+    /// Steps that voters may have voted for. Of those with one sequence number, the first is preferred.
+    pub pending_steps: Vec<Step>,
+    /// The last logged step's header and note.
+    pub note: Option<(StepHeader, Vec<u8>)>,
+    /// Our last signature on a commitment of the peer, with the digest of its content.
+    pub proof: Option<(Digest, Box<SignatureProof>)>,
+    pub points: PointQueue,
+    pub close_request: Option<Arc<CloseRequest>>,
+    /// The certificate under which this client signed our commitment.
+    pub close_certificate: Option<Arc<CloseCertificate>>,
+    pub is_checkpoint_scheduled: bool,
+}
+
+impl SlotData {
+    /// Returns the number of certified steps, which is the sequence number of the next one.
+    pub fn get_step_count(&self) -> u64 {
+        self.certified
+            .as_ref()
+            .map_or(0, |certified| certified.state.sequence + 1)
+    }
+}
+
+impl SlotTable {
+    pub fn find_entry(&self, slot: Slot) -> Option<Arc<SlotEntry>> {
+        self.entries.read().get(&slot).cloned()
+    }
+
+    pub fn get_or_insert_entry(&self, slot: Slot) -> Arc<SlotEntry> {
+        self.find_entry(slot)
+            .unwrap_or_else(|| self.entries.write().entry(slot).or_default().clone())
+    }
+
+    pub fn list_entries(&self) -> Vec<(Slot, Arc<SlotEntry>)> {
+        self.entries
+            .read()
+            .iter()
+            .map(|(slot, entry)| (*slot, entry.clone()))
+            .collect()
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.read().len()
+    }
+
+    /// Returns the highest slot that has an entry.
+    pub fn get_last_slot(&self) -> Option<Slot> {
+        self.entries.read().last_key_value().map(|(slot, _)| *slot)
+    }
+
+    /// Tells whether `slot` has a certified or a pending step.
+    pub fn is_used(&self, slot: Slot) -> bool {
+        self.find_entry(slot).is_some_and(|entry| {
+            let data = entry.data.lock();
+            data.certified.is_some() || !data.pending_steps.is_empty()
+        })
+    }
+
+    /// Returns the number of certified steps over all slots.
+    pub fn get_step_count(&self) -> u64 {
+        self.step_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the number of certified steps of each of `slots`, without trailing zeros.
+    pub fn list_step_counts(&self, slots: Range<Slot>) -> Vec<u64> {
+        let mut step_counts = Vec::new();
+        for (slot, entry) in self.entries.read().range(slots.clone()) {
+            step_counts.resize((slot - slots.start) as usize, 0);
+            step_counts.push(entry.data.lock().get_step_count());
+        }
+        step_counts
+    }
+
+    /// Stores a trusted state, unless the slot is already that far. Returns whether it did.
+    pub fn insert_state(&self, certified: Arc<CertifiedState>) -> bool {
+        let entry = self.get_or_insert_entry(certified.state.slot);
+        let mut data = entry.data.lock();
+        let step_count = certified.state.sequence + 1;
+        let added_count = step_count.saturating_sub(data.get_step_count());
+        if added_count > 0 {
+            self.step_count.fetch_add(added_count, Ordering::Relaxed);
+            data.pending_steps
+                .retain(|step| step.header.sequence >= step_count);
+            data.pending_steps.shrink_to_fit();
+            data.certified = Some(certified);
+        }
+        added_count > 0
+    }
+}
+
+impl StateSource for SlotTable {
+    fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
+        self.find_entry(slot)?.data.lock().certified.clone()
+    }
+
+    /// The node finishes a slot's steps before it relies on the slot's state.
+    fn list_pending_states(&self, _: Slot) -> Vec<Arc<SlotState>> {
+        Vec::new()
+    }
+}
+
+impl Client {
+    /// Returns the latest known state of `slot` with its certificate.
+    pub fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
+        self.shared.slots.get_certified(slot)
+    }
+
+    /// Returns the latest known certified state of `slot`.
+    pub fn get_state(&self, slot: Slot) -> Option<Arc<SlotState>> {
+        Some(self.get_certified(slot)?.state.clone())
+    }
+
+    /// Returns the latest known certified state of every slot, in slot order.
+    pub fn list_states(&self) -> Vec<Arc<SlotState>> {
+        let entries = self.shared.slots.list_entries().into_iter();
+        entries
+            .filter_map(|(_, entry)| Some(entry.data.lock().certified.as_ref()?.state.clone()))
+            .collect()
+    }
+
+    /// Returns the nonce that the peer needs to sign our commitment `number`.
+    pub fn compute_verification_nonce(&self, slot: Slot, number: u64) -> Result<PublicNonce> {
+        let state = self.require_state(slot)?;
+        Ok(state
+            .keys
+            .to_public_keys()
+            .compute_verification_nonce(&state.nonce_salt, number)?)
+    }
+
+    pub(crate) fn require_state(&self, slot: Slot) -> Result<Arc<SlotState>> {
+        self.get_state(slot).ok_or(ClientError::UnknownSlot(slot))
+    }
+
+    pub(crate) fn require_entry(&self, slot: Slot) -> Result<Arc<SlotEntry>> {
+        self.shared
+            .slots
+            .find_entry(slot)
+            .ok_or(ClientError::UnknownSlot(slot))
+    }
+
+    /// Stores a verified state, and schedules its checkpoint.
+    pub(crate) fn install_state(&self, certified: Arc<CertifiedState>) {
+        let slot = certified.state.slot;
+        if self.shared.slots.insert_state(certified) {
+            self.schedule_checkpoint(slot);
+        }
+    }
+
+    /// Verifies and stores a state from `voter`, unless it is not newer. Returns `false` if the
+    /// state is newer and invalid.
+    pub(crate) fn adopt_state(&self, voter: VoterIndex, certified: &Arc<CertifiedState>) -> bool {
+        let known = self.get_state(certified.state.slot);
+        if known.is_some_and(|known| known.sequence >= certified.state.sequence) {
+            return true;
+        }
+        let result = certified.verify(self.cluster());
+        match &result {
+            Ok(()) => self.install_state(certified.clone()),
+            Err(refusal) => {
+                self.report_fault(voter, format_args!("invalid certified state: {refusal}"))
+            }
+        }
+        result.is_ok()
+    }
+}

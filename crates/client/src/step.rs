@@ -1,0 +1,338 @@
+//! Submitting steps, and finishing those that a restart left pending.
+
+use std::sync::Arc;
+
+use lnquorum_crypto::PublicNonce;
+use lnquorum_protocol::{
+    CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, Settings,
+    SignedStep, Slot, SlotState, Statement, Step, Transition,
+};
+
+use crate::client::flatten_task_result;
+use crate::error::{ClientError, Result};
+use crate::outputs::build_placeholder_proof;
+use crate::slots::SlotEntry;
+use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
+
+/// The largest note.
+const MAX_NOTE_BYTES: usize = 16 << 20;
+
+/// A step to certify.
+#[derive(Clone, Debug)]
+pub struct StepRequest {
+    /// The slot.
+    pub slot: Slot,
+    /// The operations. The client fills in the `proof` of `StoreRemoteSecret`.
+    pub operations: Vec<Operation>,
+    /// What the node needs after a restart, such as the peer messages behind the step. It is
+    /// logged with the step, and replaces the slot's previous note.
+    pub note: Vec<u8>,
+    /// If present, the peer's newest commitment in the resulting state is signed for this nonce.
+    pub peer_nonce: Option<PublicNonce>,
+}
+
+/// A step that an update quorum has durably recorded.
+#[derive(Debug)]
+pub struct CertifiedStep {
+    /// The resulting state.
+    pub state: Arc<SlotState>,
+    /// What else follows from the operations.
+    pub effects: Effects,
+    /// The secret, if the step revokes a commitment of ours.
+    pub secret: Option<PendingOutput<RevocationSecret>>,
+    /// The signatures, if the request has a `peer_nonce`.
+    pub signatures: Option<PendingOutput<CommitmentSignatures>>,
+}
+
+/// A slot without a pending step, or with one that a force close blocks.
+#[derive(Clone, Debug)]
+pub struct ResumedSlot {
+    /// The latest certified state.
+    pub state: Arc<SlotState>,
+    /// The last note in the log.
+    pub note: Option<Note>,
+    /// Whether a coordinator has requested a force close.
+    pub is_closing: bool,
+}
+
+/// The note of a logged step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Note {
+    /// The step's sequence number.
+    pub sequence: u64,
+    /// Whether that step produced the latest state. If not, the log is old.
+    pub is_current: bool,
+    /// The note.
+    pub bytes: Vec<u8>,
+}
+
+impl Client {
+    /// Checks, logs and certifies a step, and starts to collect its outputs.
+    ///
+    /// Steps on one slot run in the order of the calls. A logged step is never abandoned: the call
+    /// waits through the loss of a quorum, and the step continues if the future is dropped.
+    pub async fn submit(&self, request: StepRequest) -> Result<CertifiedStep> {
+        self.check_proposing()?;
+        if request.note.len() > MAX_NOTE_BYTES {
+            let length = request.note.len();
+            return Err(ClientError::from_invalid(format_args!(
+                "the note has {length} bytes, above the limit of {MAX_NOTE_BYTES}"
+            )));
+        }
+        let entry = self.require_entry(request.slot)?;
+        let step_guard = entry.step_lock.clone().lock_owned().await;
+        let task = self.spawn(async move |client| {
+            let _step_guard = step_guard;
+            if client.finish_pending_steps(&entry).await? {
+                return Err(ClientError::Superseded);
+            }
+            client.run_step(&entry, request).await
+        });
+        flatten_task_result(task.await)
+    }
+
+    /// Returns what `operations` would do to the latest certified state of `slot`, without
+    /// checking the peer's signatures.
+    pub fn dry_run(&self, slot: Slot, operations: &[Operation]) -> Result<Transition> {
+        let parent = self
+            .get_certified(slot)
+            .ok_or(ClientError::UnknownSlot(slot))?;
+        let mut operations = operations.to_vec();
+        for operation in &mut operations {
+            if let Operation::StoreRemoteSecret {
+                proof, next_point, ..
+            } = operation
+            {
+                *proof = Some(build_placeholder_proof(*next_point));
+            }
+        }
+        self.check_operations(slot, Some(&parent), &operations)
+    }
+
+    /// Finishes the pending steps of `slot`. Call it before every `channel_reestablish`.
+    pub async fn resume_slot(&self, slot: Slot) -> Result<ResumedSlot> {
+        if !self.shared.recovered.is_cancelled() {
+            self.check_availability()?;
+        }
+        let entry = self.require_entry(slot)?;
+        let _step_guard = entry.step_lock.lock().await;
+        match self.finish_pending_steps(&entry).await {
+            Ok(_) | Err(ClientError::Closing) => {}
+            Err(error) => return Err(error),
+        }
+        let data = entry.data.lock();
+        let certified = data
+            .certified
+            .as_ref()
+            .ok_or(ClientError::UnknownSlot(slot))?;
+        Ok(ResumedSlot {
+            state: certified.state.clone(),
+            note: data.note.as_ref().map(|(header, bytes)| Note {
+                sequence: header.sequence,
+                is_current: *header == certified.certificate.header,
+                bytes: bytes.clone(),
+            }),
+            is_closing: data.close_request.is_some(),
+        })
+    }
+
+    pub(crate) fn check_proposing(&self) -> Result<()> {
+        self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
+        self.check_availability()
+    }
+
+    /// Runs one step. The caller holds the slot's step lock, and the slot has no pending step.
+    pub(crate) async fn run_step(
+        &self,
+        entry: &SlotEntry,
+        request: StepRequest,
+    ) -> Result<CertifiedStep> {
+        let StepRequest {
+            slot,
+            mut operations,
+            note,
+            peer_nonce,
+        } = request;
+        let (parent, is_closing) = {
+            let data = entry.data.lock();
+            (data.certified.clone(), data.close_request.is_some())
+        };
+        if is_closing
+            && operations
+                .iter()
+                .any(|operation| matches!(operation, Operation::RevokeLocal { .. }))
+        {
+            return Err(ClientError::Closing);
+        }
+        if let Some(parent) = &parent {
+            self.fill_signature_proofs(entry, &parent.state, &mut operations)
+                .await?;
+        }
+        self.prefetch_points(slot);
+        let _permit = self.shared.step_permits.acquire().await;
+        let checked = self.compute(count_peer_signatures(&operations), move |client| {
+            let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
+            transition.check_peer_signatures()?;
+            Ok::<_, ClientError>((
+                Step {
+                    header: transition.header,
+                    operations,
+                },
+                transition,
+            ))
+        });
+        let (step, Transition { state, effects, .. }) = checked.await?;
+        if peer_nonce.is_some()
+            && state
+                .channel
+                .as_ref()
+                .is_none_or(|channel| channel.next_remote_number == 0)
+        {
+            return Err(ClientError::from_invalid(
+                "peer_nonce is set, but the peer has no commitment to sign",
+            ));
+        }
+        self.check_availability()?;
+        let step = self.log_step(step, note).await?;
+        self.certify_step(entry, step, &state).await?;
+
+        let secret = effects.revoked_number.map(|_| {
+            entry.data.lock().points.record_revocation();
+            self.prefetch_points(slot);
+            let state = state.clone();
+            self.spawn_output(async move |client| client.collect_secret(&state).await)
+        });
+        let signatures = peer_nonce.map(|peer_nonce| {
+            let state = state.clone();
+            self.spawn_output(async move |client| client.sign_commitment(state, peer_nonce).await)
+        });
+        Ok(CertifiedStep {
+            state,
+            effects,
+            secret,
+            signatures,
+        })
+    }
+
+    /// Certifies the steps that the log or the voters hold, and returns whether there were any.
+    /// The caller holds the slot's step lock.
+    pub(crate) async fn finish_pending_steps(&self, entry: &SlotEntry) -> Result<bool> {
+        let mut has_changed = false;
+        loop {
+            let (parent, step) = {
+                let mut data = entry.data.lock();
+                let sequence = data.get_step_count();
+                let Some(step) = data
+                    .pending_steps
+                    .iter()
+                    .find(|step| step.header.sequence == sequence)
+                    .cloned()
+                else {
+                    // The parent of a later step was certified, so a close quorum reported it.
+                    data.pending_steps.clear();
+                    return Ok(has_changed);
+                };
+                (data.certified.clone(), step)
+            };
+            let header = step.header;
+            let checked = self.compute(count_peer_signatures(&step.operations), move |client| {
+                let transition = client.replay_step(parent.as_deref(), &step)?;
+                transition
+                    .check_peer_signatures()
+                    .map(|()| (step, transition.state))
+            });
+            let (step, state) = match checked.await {
+                Ok(checked) => checked,
+                Err(Refusal::NotYet(missing)) => {
+                    return Err(ClientError::from_unavailable(missing));
+                }
+                Err(refusal) => {
+                    tracing::warn!(
+                        header.slot,
+                        header.sequence,
+                        "a pending step does not follow from its parent: {refusal}"
+                    );
+                    entry
+                        .data
+                        .lock()
+                        .pending_steps
+                        .retain(|step| step.header != header);
+                    continue;
+                }
+            };
+            let signature = self.sign_request(&header);
+            let _permit = self.shared.step_permits.acquire().await;
+            match self
+                .certify_step(entry, Arc::new(SignedStep { step, signature }), &state)
+                .await
+            {
+                Ok(()) | Err(ClientError::Superseded) => has_changed = true,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Applies an existing `step` to `parent`, and checks that the result is the step's header.
+    pub(crate) fn replay_step(
+        &self,
+        parent: Option<&CertifiedState>,
+        step: &Step,
+    ) -> Result<Transition, Refusal> {
+        let version = step.header.settings_version;
+        let settings = self
+            .shared
+            .approvals
+            .read()
+            .get_version(version)
+            .ok_or(Missing::Settings(version))?;
+        let transition =
+            self.compute_transition(&settings, step.header.slot, parent, &step.operations)?;
+        if transition.header != step.header {
+            return Err(Refusal::from_invalid(
+                "the header does not match the operations",
+            ));
+        }
+        Ok(transition)
+    }
+
+    /// Signs a request for votes on `statement`.
+    pub(crate) fn sign_request(&self, statement: &impl Statement) -> CoordinatorSignature {
+        let identity = &self.shared.options.identity;
+        CoordinatorSignature {
+            key: identity.public_identity(),
+            attestation: identity.attest(&self.cluster().hash_request(statement)),
+        }
+    }
+
+    /// Runs the voters' checks that need no curve operation, under the latest settings.
+    fn check_operations(
+        &self,
+        slot: Slot,
+        parent: Option<&CertifiedState>,
+        operations: &[Operation],
+    ) -> Result<Transition> {
+        let settings = self.get_settings();
+        let transition = self.compute_transition(&settings, slot, parent, operations)?;
+        self.with_facts(&settings, |facts| transition.check_links(facts))?;
+        Ok(transition)
+    }
+
+    fn compute_transition(
+        &self,
+        settings: &Settings,
+        slot: Slot,
+        parent: Option<&CertifiedState>,
+        operations: &[Operation],
+    ) -> Result<Transition, Refusal> {
+        let parent = parent.map(|parent| (&*parent.state, parent.certificate.header.state));
+        Transition::compute(self.cluster(), settings, slot, parent, operations)
+    }
+}
+
+fn count_peer_signatures(operations: &[Operation]) -> usize {
+    let count_signatures = |operation: &Operation| match operation {
+        Operation::HoldLocal { signatures, .. } => signatures.htlc_signatures.len() + 1,
+        _ => 0,
+    };
+    operations.iter().map(count_signatures).sum()
+}

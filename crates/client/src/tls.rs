@@ -1,0 +1,159 @@
+//! The default links: TLS connections in either dial direction.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Cluster, VoterIndex};
+use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_transport::{Connection, Endpoint, FrameReceiver, FrameSender, Listener};
+use tokio::time::{Instant, sleep};
+
+use crate::error::{ClientError, Result};
+use crate::exchange::compute_backoff;
+use crate::{Client, ClientOptions, RequestReceiver, ResponseSender, StoreLog, VoterLink};
+
+/// The subdirectory of the node's data directory that holds the log.
+const LOG_DIRECTORY: &str = "client";
+
+/// A frame is sent once it reaches this size.
+const TARGET_FRAME_BYTES: usize = 256 << 10;
+
+/// A connection that lasted this long resets the redial backoff.
+const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Starts the node's client, with its log in the data directory.
+    pub async fn open(
+        directory: &CoordinatorDirectory,
+        ledger: Arc<dyn LedgerView>,
+    ) -> Result<Self> {
+        let log = StoreLog::open(directory.data_directory.join(LOG_DIRECTORY)).await?;
+        let options = ClientOptions {
+            log: Some(Arc::new(log)),
+            ledger,
+            ..build_options(directory)?
+        };
+        Self::start_with_tls(directory, options).await
+    }
+
+    /// Starts a client that proposes no steps, for a watchtower or a command-line tool.
+    pub async fn connect(directory: &CoordinatorDirectory) -> Result<Self> {
+        Self::start_with_tls(directory, build_options(directory)?).await
+    }
+
+    /// Starts a client with `options`, and keeps it connected to the voters that `directory` names.
+    pub async fn start_with_tls(
+        directory: &CoordinatorDirectory,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let voter_keys = options
+            .cluster
+            .voters()
+            .iter()
+            .map(|identity| identity.signing_key);
+        let endpoint = Endpoint::new(options.identity.ed25519_seed(), voter_keys);
+        let client = Self::start(options).await?;
+        if let Some(address) = directory.config.listen {
+            let listener = endpoint
+                .listen(address)
+                .map_err(|error| ClientError::Listen(format!("{address}: {error}")))?;
+            client.spawn(|client| client.accept_voters(listener));
+        }
+        for (voter, address) in (0..).zip(directory.voter_addresses()) {
+            if let Some(address) = address {
+                client.spawn(|client| client.dial_voter(endpoint.clone(), voter, address));
+            }
+        }
+        Ok(client)
+    }
+
+    async fn dial_voter(self, endpoint: Endpoint, voter: VoterIndex, address: String) {
+        let key = self.cluster().voters()[usize::from(voter)].signing_key;
+        let mut retry_count = 0;
+        loop {
+            match endpoint.connect(address.as_str(), key).await {
+                Ok(connection) => {
+                    let connected_at = Instant::now();
+                    self.serve_connection(voter, connection).await;
+                    if connected_at.elapsed() >= STABLE_CONNECTION_AGE {
+                        retry_count = 0;
+                    }
+                }
+                Err(error) => tracing::debug!(voter, address, "cannot connect: {error}"),
+            }
+            sleep(compute_backoff(retry_count)).await;
+            retry_count = retry_count.saturating_add(1);
+        }
+    }
+
+    async fn accept_voters(self, mut listener: Listener) {
+        loop {
+            let connection = match listener.accept().await {
+                Ok(connection) => connection,
+                Err(error) => return tracing::error!("cannot accept voters: {error}"),
+            };
+            let mut voters = (0..).zip(self.cluster().voters());
+            if let Some((voter, _)) =
+                voters.find(|(_, identity)| identity.signing_key == connection.peer_key)
+            {
+                self.spawn(async move |client| client.serve_connection(voter, connection).await);
+            }
+        }
+    }
+
+    async fn serve_connection(&self, voter: VoterIndex, connection: Connection) {
+        let VoterLink {
+            requests,
+            responses,
+        } = self.connect_voter(voter);
+        let writer = self.spawn(|_| write_requests(requests, connection.sender));
+        let reason = read_responses(connection.receiver, responses).await;
+        writer.abort();
+        tracing::debug!(voter, "the connection ended: {reason}");
+    }
+}
+
+fn build_options(directory: &CoordinatorDirectory) -> Result<ClientOptions> {
+    let cluster = Cluster::new(directory.manifest.clone()).map_err(ClientError::from_invalid)?;
+    Ok(ClientOptions::new(
+        Arc::new(cluster),
+        directory.identity.clone(),
+    ))
+}
+
+/// Writes frames that each decode as a `Vec<(u64, Request)>`.
+async fn write_requests(mut requests: RequestReceiver, sender: FrameSender) {
+    'connection: while let Some(batch) = requests.receive_batch().await {
+        let mut remaining = batch.into_iter().peekable();
+        while remaining.peek().is_some() {
+            let (mut frame, mut request_count) = (vec![0; 4], 0u32);
+            while frame.len() < TARGET_FRAME_BYTES
+                && let Some(request) = remaining.next()
+            {
+                borsh::to_writer(&mut frame, &request).expect("writing to a vector cannot fail");
+                request_count += 1;
+            }
+            frame[..4].copy_from_slice(&request_count.to_le_bytes());
+            if sender.send(&frame).await.is_err() {
+                break 'connection;
+            }
+        }
+    }
+    sender.close();
+}
+
+/// Returns why the connection ended.
+async fn read_responses(mut receiver: FrameReceiver, responses: ResponseSender) -> String {
+    loop {
+        match receiver
+            .receive()
+            .await
+            .map(|frame| borsh::from_slice(&frame))
+        {
+            Ok(Ok(batch)) => responses.deliver_batch(batch),
+            Ok(Err(error)) => return format!("a frame does not decode: {error}"),
+            Err(error) => return error.to_string(),
+        }
+    }
+}

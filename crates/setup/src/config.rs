@@ -22,6 +22,11 @@ pub struct VoterConfig {
     pub metrics_listen: Option<SocketAddr>,
     /// Threads that validate and sign. The default is the core count, from 2 to 8.
     pub worker_count: Option<NonZeroU8>,
+    /// Keep only this many peer secrets of each channel, dropping older ones once K other voters
+    /// have signed that they store them. It saves 33 bytes a secret on a phone or a hardware
+    /// signer. It is off by default because this disk then no longer suffices to punish an old
+    /// breach; see `journal/secret-layout.md`.
+    pub recent_history_count: Option<u64>,
     /// The voter's own bitcoind.
     pub ledger: RpcConfig,
 }

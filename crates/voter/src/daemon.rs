@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use crate::clock::Clock;
 use crate::committer::{run_committer, sync_writes};
 use crate::exporter::serve_metrics;
+use crate::history::run_history_maintenance;
 use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::scheduler::Scheduler;
@@ -48,6 +49,7 @@ pub async fn run_voter(
     let mut threads = Threads {
         service: service.clone(),
         handles: Vec::new(),
+        maintenance_stop: None,
         failure_sender,
     };
     threads.start(
@@ -78,6 +80,10 @@ fn load_service(
     background: &BackgroundRuntime,
 ) -> Result<Service, VoterError> {
     let store = Store::open(directory.data_directory.join(STORE_DIRECTORY))?;
+    let recent_history_count = directory.config.recent_history_count;
+    if recent_history_count.is_none() {
+        store.unprune_history()?;
+    }
     let keys = VoterKeys {
         identity: directory.identity,
         group_keys: directory.group_keys,
@@ -104,6 +110,8 @@ fn load_service(
         metrics: Metrics::new(),
         update_jobs: Scheduler::new(),
         bulk_jobs: Scheduler::new(),
+        history_jobs: Scheduler::new(),
+        recent_history_count,
     })
 }
 
@@ -173,6 +181,8 @@ async fn watch_status(service: Arc<Service>) {
 struct Threads {
     service: Arc<Service>,
     handles: Vec<JoinHandle<()>>,
+    /// Dropping it stops the history's maintenance thread.
+    maintenance_stop: Option<std::sync::mpsc::SyncSender<()>>,
     failure_sender: mpsc::Sender<VoterError>,
 }
 
@@ -193,7 +203,14 @@ impl Threads {
                 run_worker(service, &service.bulk_jobs, &replies)
             })?;
         }
-        Ok(())
+        self.spawn("history", move |service| {
+            run_worker(service, &service.history_jobs, &reply_sender)
+        })?;
+        let (stop_sender, stop) = std::sync::mpsc::sync_channel(0);
+        self.maintenance_stop = Some(stop_sender);
+        self.spawn("maintenance", move |service| {
+            run_history_maintenance(service, &stop)
+        })
     }
 
     fn spawn(
@@ -220,6 +237,8 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.service.update_jobs.close();
         self.service.bulk_jobs.close();
+        self.service.history_jobs.close();
+        self.maintenance_stop = None;
         self.handles
             .drain(..)
             .for_each(|handle| drop(handle.join()));

@@ -10,6 +10,7 @@ mod committer;
 mod daemon;
 mod error;
 mod exporter;
+mod history;
 mod interceptor;
 mod metrics;
 mod network;

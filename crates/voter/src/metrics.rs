@@ -109,6 +109,7 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
     let quorums = voter.cluster().quorums();
     let is_ready = status.reporters.is_none() && status.freeze.is_none();
     let overview = voter.compute_overview(&service.ledger);
+    let history = service.store.get_history_progress();
     vec![
         (
             "ready",
@@ -164,6 +165,21 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
             "nearest_htlc_expiry_height",
             "Lowest HTLC expiry on an unspent channel",
             overview.nearest_htlc_expiry.map(u64::from),
+        ),
+        (
+            "history_stored_secrets",
+            "Peer secrets on this disk",
+            Some(history.stored_count),
+        ),
+        (
+            "history_missing_secrets",
+            "Peer secrets that remain to be copied",
+            Some(history.missing_count),
+        ),
+        (
+            "history_corruptions",
+            "Damaged history pages found since the start",
+            Some(history.corruption_count),
         ),
     ]
 }

@@ -26,6 +26,9 @@ pub(crate) struct Service {
     pub update_jobs: Scheduler<Job>,
     /// Long requests, which have their own workers so that they cannot occupy all others.
     pub bulk_jobs: Scheduler<Job>,
+    /// The requests that wait for the history's disk.
+    pub history_jobs: Scheduler<Job>,
+    pub recent_history_count: Option<u64>,
 }
 
 /// One request, from its arrival until its response is queued.

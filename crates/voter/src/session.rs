@@ -9,6 +9,7 @@ use lnquorum_protocol::{Refusal, Request, Response, Slot};
 use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveError, SendError};
 use tokio::sync::Semaphore;
 
+use crate::scheduler::Scheduler;
 use crate::service::{Job, Origin, Service};
 use crate::worker::is_bulk_request;
 
@@ -77,11 +78,15 @@ pub(crate) async fn read_requests(
 }
 
 fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<Slot>, Job)>) {
-    if jobs.iter().any(|(_, job)| is_bulk_request(&job.request)) {
-        service
-            .bulk_jobs
-            .push_jobs(jobs.extract_if(.., |(_, job)| is_bulk_request(&job.request)));
-    }
+    let mut divert_jobs = |scheduler: &Scheduler<Job>, is_diverted: fn(&Request) -> bool| {
+        if jobs.iter().any(|(_, job)| is_diverted(&job.request)) {
+            scheduler.push_jobs(jobs.extract_if(.., |(_, job)| is_diverted(&job.request)));
+        }
+    };
+    divert_jobs(&service.bulk_jobs, is_bulk_request);
+    divert_jobs(&service.history_jobs, |request| {
+        matches!(request, Request::History(_))
+    });
     if !jobs.is_empty() {
         service.update_jobs.push_jobs(jobs.drain(..));
     }

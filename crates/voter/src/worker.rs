@@ -2,11 +2,12 @@
 
 use std::sync::mpsc::Sender;
 
-use lnquorum_protocol::{Context, Refusal, Reply, Request, Response};
+use lnquorum_protocol::{Context, Reply, Request, Response};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
 use crate::VoterError;
+use crate::history::serve_history;
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
 
@@ -20,7 +21,6 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
             | Request::GetOverview
             | Request::GetReport(_)
             | Request::DeliverReport(_)
-            | Request::History(_)
     )
 }
 
@@ -51,8 +51,15 @@ pub(crate) fn run_worker(
 }
 
 fn serve_job(service: &Service, job: &Job) -> Result<Reply, VoterError> {
-    if let Request::History(_) = &job.request {
-        return Ok(Response::Refused(Refusal::from_invalid("history is not served")).into());
+    if let Request::History(request) = &job.request {
+        let response = match service
+            .voter
+            .authorize_request(&job.origin.identity, &job.request)
+        {
+            Ok(()) => serve_history(service, request)?,
+            Err(refusal) => Response::Refused(refusal),
+        };
+        return Ok(response.into());
     }
     let mut context = Context {
         sender: job.origin.identity,

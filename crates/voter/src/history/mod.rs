@@ -1,0 +1,105 @@
+//! The peer secret history: its requests, its scrubbing and its deletion. All of it runs on
+//! threads of its own, so no vote waits for it.
+
+mod requests;
+mod resolution;
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use lnquorum_protocol::history::HistoryRange;
+use lnquorum_protocol::{Slot, StateSource};
+use lnquorum_storage::{Batch, HistorySummary, StorageError, Store};
+use rand::seq::IndexedRandom;
+
+pub(crate) use self::requests::serve_history;
+use crate::VoterError;
+use crate::service::Service;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// At 2,000 entries a chunk, two billion entries are verified in about six days.
+const SCRUBBED_CHUNKS_PER_INTERVAL: usize = 4;
+
+/// Deletes resolved histories and scrubs the others, until the sender of `stop` is dropped.
+pub(crate) fn run_history_maintenance(
+    service: &Service,
+    stop: &Receiver<()>,
+) -> Result<(), VoterError> {
+    let mut scrubber = Scrubber::default();
+    while stop.recv_timeout(MAINTENANCE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        let histories = service.store.list_histories();
+        let status = service.voter.get_status(&service.ledger);
+        // A starting voter's states may be old, and a revoked commitment would look current.
+        if status.reporters.is_none() && status.ledger_height.is_some() {
+            delete_resolved_histories(service, &histories)?;
+        }
+        for _ in 0..SCRUBBED_CHUNKS_PER_INTERVAL {
+            scrubber.verify_next_chunk(&service.store, &histories)?;
+        }
+    }
+    Ok(())
+}
+
+fn delete_resolved_histories(
+    service: &Service,
+    histories: &[HistorySummary],
+) -> Result<(), StorageError> {
+    let confirmation_depth = service.voter.get_settings().limits.confirmation_depth;
+    let mut batch = Batch::default();
+    for &HistorySummary { slot, .. } in histories {
+        let is_resolved = service.voter.get_certified(slot).is_some_and(|certified| {
+            resolution::is_resolved(
+                &certified.state,
+                &service.ledger,
+                confirmation_depth,
+                service.voter.cluster().wallet_script(),
+            )
+        });
+        if is_resolved {
+            tracing::info!(slot, "the channel is resolved; deleting its history");
+            batch.delete_history(slot);
+        }
+    }
+    if batch.is_empty() {
+        return Ok(());
+    }
+    service.store.commit(batch)?;
+    service.store.flush_history()
+}
+
+/// Reads every history backward, slot after slot. A read turns damaged data into a gap, so it is
+/// repaired while the other voters' copies are still intact.
+#[derive(Default)]
+struct Scrubber {
+    /// The slot in progress, and the end of its unread part.
+    position: Option<(Slot, u64)>,
+}
+
+impl Scrubber {
+    fn verify_next_chunk(
+        &mut self,
+        store: &Store,
+        histories: &[HistorySummary],
+    ) -> Result<(), StorageError> {
+        let start_history = |history: &HistorySummary| (history.slot, history.entry_count);
+        let position = match self.position {
+            // A random start covers every slot even if the voter restarts often.
+            None => histories.choose(&mut rand::rng()).map(start_history),
+            Some((slot, 0)) => {
+                let index = histories.partition_point(|history| history.slot <= slot);
+                histories
+                    .get(index)
+                    .or(histories.first())
+                    .map(start_history)
+            }
+            position => position,
+        };
+        if let Some((slot, end)) = position {
+            // The entries before a gap are read in the next pass, after the gap is filled.
+            let chunk = store.read_chunk(slot, HistoryRange { start: 0, end })?;
+            self.position = Some((slot, chunk.map_or(0, |chunk| chunk.previous.count)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! Serves [`HistoryRequest`] from the store.
+
+use lnquorum_protocol::history::{
+    HistoryRequest, HistoryResponse, MAX_CHUNK_ENTRY_COUNT, MAX_PREFIX_COUNT, StoredPrefixes,
+};
+use lnquorum_protocol::{Attested, Refusal, Response, Slot, Vote};
+use lnquorum_storage::{HistorySummary, SECRETS_PER_PAGE, StorageError};
+
+use crate::service::Service;
+
+/// Serves an authorized `request`.
+pub(crate) fn serve_history(
+    service: &Service,
+    request: &HistoryRequest,
+) -> Result<Response, StorageError> {
+    let store = &service.store;
+    let response = match *request {
+        HistoryRequest::ReadRange { slot, range } => store
+            .read_chunk(slot, range)?
+            .map_or(HistoryResponse::Missing, HistoryResponse::Chunk),
+        HistoryRequest::ReadHtlcs { slot, end } => match store.read_htlcs(slot, end)? {
+            Some((start, htlcs)) => HistoryResponse::Htlcs { start, htlcs },
+            None => HistoryResponse::Missing,
+        },
+        HistoryRequest::ListGaps { first_slot } => {
+            let (gaps, next_slot) = store.list_gaps(first_slot);
+            HistoryResponse::Gaps {
+                gaps,
+                next_slot,
+                has_prunable_entries: !list_prunable_ends(service).is_empty(),
+            }
+        }
+        HistoryRequest::DeliverChunk { slot, ref chunk } => {
+            let entry_count = chunk.entries.len();
+            if entry_count > MAX_CHUNK_ENTRY_COUNT {
+                return Ok(Response::Refused(Refusal::Invalid(format!(
+                    "a chunk has at most {MAX_CHUNK_ENTRY_COUNT} entries, got {entry_count}"
+                ))));
+            }
+            if store.fill_gap(slot, chunk.clone())? {
+                HistoryResponse::Stored
+            } else {
+                HistoryResponse::Rejected
+            }
+        }
+        HistoryRequest::GetProgress => {
+            store.flush_history()?;
+            HistoryResponse::Progress(store.get_history_progress())
+        }
+        // Two pruning voters must not rely on each other.
+        HistoryRequest::GetPrefixes { .. } if service.recent_history_count.is_some() => {
+            HistoryResponse::Missing
+        }
+        HistoryRequest::GetPrefixes { first_slot } => attest_prefixes(service, first_slot),
+        HistoryRequest::Prune(ref statements) => return prune_histories(service, statements),
+    };
+    Ok(Response::History(response))
+}
+
+fn attest_prefixes(service: &Service, first_slot: Slot) -> HistoryResponse {
+    let histories = service.store.list_histories();
+    let slots = first_slot..first_slot.saturating_add(MAX_PREFIX_COUNT as Slot);
+    let statement = StoredPrefixes {
+        prefix_ends: histories
+            .iter()
+            .filter(|history| slots.contains(&history.slot))
+            .map(|history| (history.slot, history.prefix_end))
+            .collect(),
+    };
+    let digest = service.voter.cluster().hash_statement(&statement);
+    let vote = Vote {
+        voter: service.voter.index(),
+        attestation: service.voter.identity().attest(&digest),
+    };
+    HistoryResponse::Prefixes {
+        attested: Attested { statement, vote },
+        has_more: histories.last().is_some_and(|last| last.slot >= slots.end),
+    }
+}
+
+fn prune_histories(
+    service: &Service,
+    statements: &[Attested<StoredPrefixes>],
+) -> Result<Response, StorageError> {
+    let cluster = service.voter.cluster();
+    let confirmed_ends = match cluster.verify_stored_prefixes(service.voter.index(), statements) {
+        Ok(confirmed_ends) => confirmed_ends,
+        Err(refusal) => return Ok(Response::Refused(refusal)),
+    };
+    for (slot, prunable_end) in list_prunable_ends(service) {
+        if let Some(&confirmed_end) = confirmed_ends.get(&slot) {
+            let end = prunable_end.min(confirmed_end);
+            service.store.prune_history(slot, end)?;
+        }
+    }
+    Ok(Response::History(HistoryResponse::Stored))
+}
+
+/// Returns the start of the recent entries of each slot that has a whole page of older ones.
+fn list_prunable_ends(service: &Service) -> Vec<(Slot, u64)> {
+    let Some(recent_count) = service.recent_history_count else {
+        return Vec::new();
+    };
+    let find_prunable_end = |history: HistorySummary| {
+        let end = history.entry_count.saturating_sub(recent_count);
+        (end >= history.pruned_end + SECRETS_PER_PAGE).then_some((history.slot, end))
+    };
+    let histories = service.store.list_histories().into_iter();
+    histories.filter_map(find_prunable_end).collect()
+}

@@ -19,6 +19,7 @@ mod error;
 mod exchange;
 mod force_close;
 mod health;
+mod history;
 mod latency;
 mod link;
 mod log;

@@ -25,6 +25,7 @@ impl Client {
             biased;
             () = self.poll_status(voter, connection_id) => {}
             () = self.run_catch_up(voter) => {}
+            () = self.run_history_relay(voter) => {}
         }
     }
 

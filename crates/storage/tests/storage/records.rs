@@ -12,7 +12,9 @@ fn put_record(store: &Store, key: &[u8], value: &[u8]) {
     store.commit(batch).unwrap();
 }
 
-fn scan_records(store: &Store, table: Table) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StorageError> {
+type Record = (Vec<u8>, Vec<u8>);
+
+fn scan_records(store: &Store, table: Table) -> Result<Vec<Record>, StorageError> {
     let mut records = Vec::new();
     store.scan::<StorageError>(table, |key, value| {
         records.push((key.to_vec(), value.to_vec()));

@@ -6,4 +6,5 @@ pub mod ledger;
 pub mod link;
 pub mod load;
 pub mod peers;
+pub mod script;
 pub mod workload;

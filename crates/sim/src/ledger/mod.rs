@@ -13,6 +13,7 @@ mod server;
 mod state;
 #[cfg(test)]
 mod tests;
+mod view;
 
 use std::sync::Arc;
 

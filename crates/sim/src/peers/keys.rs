@@ -57,7 +57,7 @@ impl PeerSeed {
 }
 
 /// One peer's secrets for one channel.
-pub(super) struct ChannelKeys {
+pub(crate) struct ChannelKeys {
     pub seed: PeerSeed,
     pub funding_keypair: Keypair,
     pub public_keys: PartyKeys,
@@ -67,7 +67,7 @@ pub(super) struct ChannelKeys {
 
 /// Regenerates a secret nonce. Its holder must use it for one signature at most.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct NonceIndex(u64);
+pub(crate) struct NonceIndex(u64);
 
 impl ChannelKeys {
     pub fn new(seed: PeerSeed, uses_shachain: bool) -> Self {

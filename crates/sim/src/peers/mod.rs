@@ -9,8 +9,8 @@ mod channel;
 mod connection;
 mod control;
 mod funding;
-mod keys;
-mod musig;
+pub(crate) mod keys;
+pub(crate) mod musig;
 mod peer;
 
 use std::collections::HashMap;

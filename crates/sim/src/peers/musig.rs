@@ -7,7 +7,7 @@ use super::channel::Violation;
 use super::keys::{ChannelKeys, NonceIndex};
 
 /// One signing session between the peer and the node.
-pub(super) struct FundingSession {
+pub(crate) struct FundingSession {
     pub cache: KeyAggCache,
     pub remote_key: PublicKey,
     pub sighash: [u8; 32],

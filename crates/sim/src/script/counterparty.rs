@@ -1,0 +1,363 @@
+//! The single-key peer of a scripted channel. It takes each commitment's content from our state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::transaction::Version;
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut};
+use lnquorum_channel::{
+    Basepoint, ChannelContext, Claim, Commitment, CommitmentContent, FundingKey, PartyConfig, Side,
+    attach_funding_signature,
+};
+use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature};
+use lnquorum_protocol::{
+    Cluster, Opening, Operation, PeerSignatures, RemoteSecret, RemoteUpdate, Settings,
+    SignatureProof, SlotState, Transition, get_party_keys,
+};
+use secp256k1::{SecretKey, musig, schnorr};
+
+use super::ScriptError;
+use crate::peers::PeerSeed;
+use crate::peers::keys::{ChannelKeys, NonceIndex};
+use crate::peers::musig::FundingSession;
+
+/// What the two parties agree on at `Open`.
+#[derive(Clone, Copy)]
+pub struct ChannelTerms {
+    /// Who funds the channel.
+    pub funder: Side,
+    /// The capacity.
+    pub funding_sat: u64,
+    /// What the funder gives to the other party.
+    pub push_msat: u64,
+    /// The first feerate.
+    pub feerate_per_kw: u32,
+    /// What each party sends.
+    pub config: PartyConfig,
+}
+
+impl Default for ChannelTerms {
+    /// The peer funds 10,000,000 sat and gives us half.
+    fn default() -> Self {
+        Self {
+            funder: Side::Remote,
+            funding_sat: 10_000_000,
+            push_msat: 5_000_000_000,
+            feerate_per_kw: 500,
+            config: PartyConfig {
+                dust_limit_sat: 354,
+                to_self_delay: 144,
+                channel_reserve_sat: 1_000,
+                max_accepted_htlcs: 483,
+                max_htlc_value_in_flight_msat: u64::MAX,
+                htlc_minimum_msat: 1,
+            },
+        }
+    }
+}
+
+/// The content of our `commitment_signed`.
+#[derive(Clone, Debug)]
+pub struct CommitmentSignatures {
+    /// The partial signature and both nonces.
+    pub proof: SignatureProof,
+    /// The signatures on the peer's HTLC transactions, in output order.
+    pub htlc_signatures: Vec<[u8; 64]>,
+}
+
+/// A commitment that the peer can broadcast.
+#[derive(Clone)]
+pub struct PeerCommitment {
+    /// The content, in which `Side::Local` is the cluster.
+    pub content: CommitmentContent,
+    /// The outputs, in which `Side::Local` is the cluster.
+    pub commitment: Commitment,
+    /// The transaction with its witness.
+    pub transaction: Transaction,
+    /// What the cluster sent.
+    pub signatures: CommitmentSignatures,
+}
+
+/// A peer that signs whatever it is asked to, and keeps every commitment that it was given.
+pub struct Counterparty {
+    /// The peer's commitments in the order of receipt, revoked and replaced ones included.
+    pub commitments: Vec<PeerCommitment>,
+    keys: ChannelKeys,
+    nonces: BTreeMap<[u8; 66], NonceIndex>,
+}
+
+impl Counterparty {
+    /// Derives a peer's keys for one channel.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            commitments: Vec::new(),
+            keys: ChannelKeys::new(PeerSeed::new(seed), false),
+            nonces: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the script to which the peer's claims pay.
+    pub fn build_payout_script(&self) -> ScriptBuf {
+        self.keys.build_payout_script()
+    }
+
+    /// Returns the peer's secret `number`.
+    pub fn derive_secret(&self, number: u64) -> [u8; 32] {
+        self.keys.derive_commitment_secret(number)
+    }
+
+    /// Returns the peer's point `number`.
+    pub fn derive_point(&self, number: u64) -> Point {
+        self.keys.derive_commitment_point(number)
+    }
+
+    /// Builds the content of `Open` on a reserved slot. `fund` creates the funding output.
+    pub fn build_opening(
+        &self,
+        state: &SlotState,
+        terms: ChannelTerms,
+        fund: impl FnOnce(TxOut) -> OutPoint,
+    ) -> Result<Opening, ScriptError> {
+        let remote_keys = self.keys.public_keys;
+        let funding_key = FundingKey::new(
+            &get_party_keys(&state.keys).funding_key,
+            &remote_keys.funding_key,
+        )?;
+        Ok(Opening {
+            peer_id: self.keys.seed.derive_node_id(0).to_compressed(),
+            open_height: 0,
+            funder: terms.funder,
+            funding_outpoint: fund(TxOut {
+                value: bitcoin::Amount::from_sat(terms.funding_sat),
+                script_pubkey: funding_key.build_script_pubkey(),
+            }),
+            funding_sat: terms.funding_sat,
+            push_msat: terms.push_msat,
+            push_approval: None,
+            feerate_per_kw: terms.feerate_per_kw,
+            local_config: terms.config,
+            remote_config: terms.config,
+            remote_keys,
+            remote_point: self.derive_point(0),
+        })
+    }
+
+    /// Builds `HoldLocal` for our next commitment after `state`. If the updates break a rule, the
+    /// signatures are invalid, and voters name that rule first.
+    pub fn build_hold(
+        &mut self,
+        cluster: &Cluster,
+        settings: &Settings,
+        state: &SlotState,
+        updates: Vec<RemoteUpdate>,
+    ) -> Result<Operation, ScriptError> {
+        let number = state.get_next_local_number();
+        let build_operation = |signatures| Operation::HoldLocal {
+            number,
+            updates: updates.clone(),
+            signatures: Arc::new(signatures),
+        };
+        let unsigned = [build_operation(PeerSignatures {
+            partial_signature: PartialSignature([0; 32]),
+            nonce: PublicNonce([self.keys.public_keys.funding_key; 2]),
+            htlc_signatures: Vec::new(),
+        })];
+        let result = Transition::compute(
+            cluster,
+            settings,
+            state.slot,
+            Some((state, [0; 32])),
+            &unsigned,
+        );
+        match result
+            .ok()
+            .and_then(|transition| transition.state.get_local_commitment(number))
+        {
+            Some(local) => Ok(build_operation(
+                self.sign_commitment(state, &local.content)?,
+            )),
+            None => Ok(unsigned[0].clone()),
+        }
+    }
+
+    /// Signs a commitment of ours with a fresh nonce. `state` is any state of the open channel.
+    pub fn sign_commitment(
+        &mut self,
+        state: &SlotState,
+        content: &CommitmentContent,
+    ) -> Result<PeerSignatures, ScriptError> {
+        let commitment = state
+            .get_channel()?
+            .setup
+            .context
+            .build_commitment(content)?;
+        let keys = state.keys.to_public_keys();
+        let remote_nonce = keys.compute_verification_nonce(&state.nonce_salt, content.number)?;
+        let local_nonce = self.keys.take_nonce_index();
+        let session = self.build_session(
+            state,
+            commitment.funding_sighash,
+            local_nonce,
+            &remote_nonce,
+        )?;
+        let (signature, nonce) = session.sign_partial(&self.keys);
+        let mut htlc_signatures = Vec::new();
+        if let Some(htlc_keys) = &commitment.htlc_keys {
+            let secret = self.keys.derive_basepoint_secret(Basepoint::Htlc);
+            let keypair = htlc_keys
+                .remote
+                .to_signing_key(Basepoint::Htlc)
+                .derive_keypair(&secret, None)?;
+            let signatures = commitment
+                .htlcs
+                .iter()
+                .map(|htlc| schnorr::sign_no_aux_rand(&htlc.sighash, &keypair));
+            htlc_signatures
+                .extend(signatures.map(|signature| SchnorrSignature(signature.to_byte_array())));
+        }
+        Ok(PeerSignatures {
+            partial_signature: PartialSignature(signature.serialize()),
+            nonce: PublicNonce::from_bytes(&nonce.serialize())?,
+            htlc_signatures,
+        })
+    }
+
+    /// Returns a fresh verification nonce for the peer's next commitment.
+    pub fn generate_nonce(&mut self) -> Result<PublicNonce, ScriptError> {
+        let (index, nonce) = self.keys.generate_nonce();
+        self.nonces.insert(nonce.serialize(), index);
+        Ok(PublicNonce::from_bytes(&nonce.serialize())?)
+    }
+
+    /// Verifies our signatures on the peer's newest commitment in `state`, and keeps it.
+    pub fn receive_commitment(
+        &mut self,
+        state: &SlotState,
+        signatures: CommitmentSignatures,
+    ) -> Result<(), ScriptError> {
+        let channel = state.get_channel()?;
+        let content = (channel.get_remote_commitment(channel.next_remote_number.saturating_sub(1)))
+            .ok_or_else(|| ScriptError::from_reason("the state has no commitment of the peer"))?;
+        let commitment = channel.setup.context.build_commitment(&content)?;
+        let is_valid = |(htlc, signature): (&lnquorum_channel::CommitmentHtlc, &[u8; 64])| {
+            (commitment.htlc_keys.as_ref()).is_some_and(|keys| {
+                SchnorrSignature(*signature).verify(&keys.local.key, &htlc.sighash)
+            })
+        };
+        if commitment.htlcs.len() != signatures.htlc_signatures.len()
+            || !commitment
+                .htlcs
+                .iter()
+                .zip(&signatures.htlc_signatures)
+                .all(is_valid)
+        {
+            return Err(ScriptError::from_reason(
+                "an HTLC signature does not verify",
+            ));
+        }
+        let signature =
+            self.complete_signature(state, commitment.funding_sighash, &signatures.proof)?;
+        self.commitments.push(PeerCommitment {
+            transaction: attach_funding_signature(&commitment.transaction, &signature),
+            content,
+            commitment,
+            signatures,
+        });
+        Ok(())
+    }
+
+    /// Adds the peer's partial signature to ours, and verifies the result.
+    pub fn complete_signature(
+        &self,
+        state: &SlotState,
+        sighash: [u8; 32],
+        proof: &SignatureProof,
+    ) -> Result<[u8; 64], ScriptError> {
+        let local_nonce = (self.nonces.get(&proof.peer_nonce.to_bytes()))
+            .ok_or_else(|| ScriptError::from_reason("peer_nonce is not one of this peer's"))?;
+        let signature = musig::PartialSignature::from_byte_array(&proof.partial_signature.0)
+            .map_err(ScriptError::from_reason)?;
+        self.build_session(state, sighash, *local_nonce, &proof.nonce)?
+            .complete_signature(&self.keys, &signature)
+            .map_err(ScriptError::from_reason)
+    }
+
+    /// Builds `StoreRemoteSecret` for the peer's oldest unrevoked commitment. The proof is our last
+    /// signature on its successor, if the peer got one.
+    pub fn build_revocation(&self, state: &SlotState) -> Result<Operation, ScriptError> {
+        let number = state.get_channel()?.history.count;
+        let successor = self
+            .commitments
+            .iter()
+            .rfind(|signed| signed.content.number == number + 1);
+        Ok(Operation::StoreRemoteSecret {
+            number,
+            secret: RemoteSecret(self.derive_secret(number)),
+            next_point: self.derive_point(number + 2),
+            proof: successor.map(|signed| Box::new(signed.signatures.proof.clone())),
+        })
+    }
+
+    /// Spends the output of `parent` that `claim` names, from the peer's side and without a fee.
+    /// `point` is that of the commitment, and `secret` its revealed secret, for a penalty.
+    pub fn build_claim(
+        &self,
+        state: &SlotState,
+        parent: &Transaction,
+        claim: &Claim,
+        point: Point,
+        secret: Option<[u8; 32]>,
+    ) -> Result<Transaction, ScriptError> {
+        let context = ChannelContext::new(state.get_channel()?.parameters().swap_sides())?;
+        let plan = claim.resolve(&context, point)?;
+        let (vout, spent) = (0..)
+            .zip(&parent.output)
+            .find(|(_, output)| output.script_pubkey == plan.script_pubkey)
+            .ok_or_else(|| {
+                ScriptError::from_reason("the transaction has no output for the claim")
+            })?;
+        let mut transaction = Transaction {
+            version: Version::TWO,
+            lock_time: plan.lock_time.get_minimum(),
+            input: vec![plan.build_input(OutPoint::new(parent.compute_txid(), vout))],
+            output: vec![TxOut {
+                value: spent.value,
+                script_pubkey: (plan.second_level_script.clone())
+                    .unwrap_or_else(|| self.build_payout_script()),
+            }],
+        };
+        let secret = secret
+            .map(SecretKey::from_secret_bytes)
+            .transpose()
+            .map_err(ScriptError::from_reason)?;
+        let basepoint_secret = self
+            .keys
+            .derive_basepoint_secret(plan.signing_key.basepoint);
+        let keypair = plan
+            .signing_key
+            .derive_keypair(&basepoint_secret, secret.as_ref())?;
+        let sighash = plan.compute_sighash(&transaction, 0, std::slice::from_ref(spent))?;
+        transaction.input[0].witness =
+            plan.build_witness(&schnorr::sign_no_aux_rand(&sighash, &keypair).to_byte_array());
+        Ok(transaction)
+    }
+
+    fn build_session(
+        &self,
+        state: &SlotState,
+        sighash: [u8; 32],
+        local_nonce: NonceIndex,
+        remote_nonce: &PublicNonce,
+    ) -> Result<FundingSession, ScriptError> {
+        let remote_key = state.get_channel()?.parameters().local_keys.funding_key;
+        Ok(FundingSession {
+            cache: FundingKey::new(&remote_key, &self.keys.public_keys.funding_key)?
+                .build_key_agg_cache()?,
+            remote_key: remote_key.0,
+            sighash,
+            local_nonce,
+            remote_nonce: musig::PublicNonce::from_byte_array(&remote_nonce.to_bytes())
+                .map_err(ScriptError::from_reason)?,
+        })
+    }
+}

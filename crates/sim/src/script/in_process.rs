@@ -1,0 +1,271 @@
+//! Real voter cores in this process, each over a disk in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::constants::ChainHash;
+use lnquorum_crypto::{
+    GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
+    generate_local_group_keys,
+};
+use lnquorum_protocol::history::HistoryEntry;
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{
+    Act, Approval, Cluster, Context, Limits, Manifest, Proposal, Reply, Request, Response, Roster,
+    Settings, Slot, Vote, Voter, VoterIndex, VoterKeys, Writes,
+};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::{Colluder, Coordinator, ScriptError, VoterLinks};
+use crate::ledger::Ledger;
+
+/// Every secret of a cluster, derived from a seed.
+#[derive(Clone)]
+pub struct ClusterKeys {
+    /// The validated manifest.
+    pub cluster: Arc<Cluster>,
+    /// The voters' identities, devices first.
+    pub identities: Vec<IdentityKey>,
+    /// The devices' group keys.
+    pub group_keys: Vec<GroupKeys>,
+    /// The node's identity.
+    pub node: IdentityKey,
+    /// The watchtower's identity.
+    pub watchtower: IdentityKey,
+}
+
+impl ClusterKeys {
+    /// The Unix time of in-process voters.
+    pub const NOW_S: u64 = 1_800_000_000;
+
+    /// Runs key generation for `k`-of-`n` devices and `witness_count` witnesses.
+    pub fn generate(
+        (k, n, witness_count): (u8, u8, u8),
+        limits: Limits,
+        seed: u64,
+    ) -> Result<Self, ScriptError> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let threshold = Threshold::new(k, n).map_err(ScriptError::from_reason)?;
+        let [node, watchtower] = [(); 2].map(|()| IdentityKey::generate(&mut rng));
+        let identities: Vec<_> = (0..n + witness_count)
+            .map(|_| IdentityKey::generate(&mut rng))
+            .collect();
+        let roster = Roster {
+            chain_hash: ChainHash::REGTEST.to_bytes(),
+            threshold,
+            voters: identities
+                .iter()
+                .map(IdentityKey::public_identity)
+                .collect(),
+        };
+        let devices = &identities[..n.into()];
+        let group_keys =
+            generate_local_group_keys(threshold, &roster.compute_fingerprint(), devices, &mut rng)?;
+        let commitments: Vec<_> = group_keys
+            .iter()
+            .map(GroupKeys::compute_commitments)
+            .collect();
+        let wallet_points: Vec<_> = (group_keys.iter())
+            .map(|keys| keys.compute_share_point(KeyLabel::Wallet))
+            .collect();
+        let manifest = Manifest {
+            roster,
+            group_commitments: GroupCommitments::merge_all(threshold, &commitments)?,
+            wallet_key: SharedKey::from_share_points(threshold, &wallet_points)?,
+            settings: Settings {
+                version: 0,
+                node_key: node.public_identity(),
+                watchtower_keys: vec![watchtower.public_identity()],
+                suspended: false,
+                limits,
+            },
+        };
+        Ok(Self {
+            cluster: Arc::new(Cluster::new(manifest).map_err(ScriptError::from_reason)?),
+            identities,
+            group_keys,
+            node,
+            watchtower,
+        })
+    }
+
+    /// Returns a copy of one voter's secrets.
+    pub fn get_voter_keys(&self, voter: VoterIndex) -> VoterKeys {
+        VoterKeys {
+            identity: self.identities[usize::from(voter)].clone(),
+            group_keys: self.group_keys.get(usize::from(voter)).cloned(),
+        }
+    }
+
+    /// Hands one voter's secrets to the adversary.
+    pub fn create_colluder(&self, voter: VoterIndex) -> Result<Colluder, ScriptError> {
+        Colluder::new(self.cluster.clone(), self.get_voter_keys(voter))
+    }
+
+    /// Approves `act` on the consoles of the first K devices.
+    pub fn approve_act(&self, act: Act, expires_at_s: u64) -> Approval {
+        let proposal = Proposal { expires_at_s, act };
+        let digest = self.cluster.hash_statement(&proposal);
+        let votes = (0..self.cluster.threshold().k()).zip(&self.identities);
+        let votes = votes.map(|(voter, identity)| Vote {
+            voter,
+            attestation: identity.attest(&digest),
+        });
+        Approval {
+            votes: votes.collect(),
+            proposal,
+        }
+    }
+}
+
+/// What survives a voter's crash.
+#[derive(Clone, Default)]
+pub struct Disk {
+    /// The stored values by key.
+    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The peer's secrets by slot and commitment number.
+    pub history: BTreeMap<(Slot, u64), HistoryEntry>,
+}
+
+impl Disk {
+    /// Makes `writes` durable.
+    pub fn apply_writes(&mut self, writes: Writes) {
+        self.records.extend(writes.records);
+        let entries = writes.history.into_iter();
+        self.history
+            .extend(entries.map(|(slot, previous, entry)| ((slot, previous.count), entry)));
+    }
+}
+
+/// One voter's core and disk.
+pub struct VoterHost {
+    /// The running state machine.
+    pub core: Voter,
+    /// The durable records. Replace it before [`VoterHost::reboot`] for a rollback or a wipe.
+    pub disk: Disk,
+    /// While set, the voter is unreachable.
+    pub is_down: bool,
+    /// The Unix time.
+    pub now_s: u64,
+    /// The voter's view of the ledger.
+    pub ledger: Arc<dyn LedgerView>,
+    keys: VoterKeys,
+    rng: StdRng,
+}
+
+impl VoterHost {
+    /// Starts a voter with an empty disk.
+    pub fn new(
+        keys: &ClusterKeys,
+        voter: VoterIndex,
+        ledger: Arc<dyn LedgerView>,
+        seed: u64,
+    ) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed ^ (u64::from(voter) + 1) << 56);
+        Self {
+            core: create_core(&keys.get_voter_keys(voter), &keys.cluster, &mut rng),
+            disk: Disk::default(),
+            is_down: false,
+            now_s: ClusterKeys::NOW_S,
+            ledger,
+            keys: keys.get_voter_keys(voter),
+            rng,
+        }
+    }
+
+    /// Drops all memory and loads the disk. The voter then needs reports.
+    pub fn reboot(&mut self) {
+        self.core = create_core(&self.keys, self.core.cluster(), &mut self.rng);
+        for value in self.disk.records.values() {
+            self.core
+                .load_record(value)
+                .expect("the core encoded this record");
+        }
+        self.is_down = false;
+    }
+
+    /// Serves `request` in memory. The reply may leave only after the next sync.
+    pub fn handle_request(&mut self, sender: PublicIdentity, request: Request) -> Reply {
+        let mut context = Context {
+            sender,
+            now_s: self.now_s,
+            ledger: &*self.ledger,
+            rng: &mut self.rng,
+        };
+        self.core.handle_request(request, &mut context)
+    }
+
+    /// Serves `request`, syncs, and releases the response.
+    pub fn call(&mut self, sender: PublicIdentity, request: Request) -> Option<Response> {
+        if self.is_down {
+            return None;
+        }
+        let reply = self.handle_request(sender, request);
+        self.disk.apply_writes(self.core.take_writes());
+        self.core.release_replies(vec![reply]).pop()
+    }
+}
+
+fn create_core(keys: &VoterKeys, cluster: &Arc<Cluster>, rng: &mut StdRng) -> Voter {
+    let keys = VoterKeys {
+        identity: keys.identity.clone(),
+        group_keys: keys.group_keys.clone(),
+    };
+    Voter::new(keys, cluster.clone(), rng).expect("the keys come from the cluster's own generation")
+}
+
+/// All voters of a cluster and their ledger.
+pub struct InProcessCluster {
+    /// The secrets.
+    pub keys: ClusterKeys,
+    /// The ledger that all voters see.
+    pub ledger: Ledger,
+    /// The voters, devices first.
+    pub hosts: Arc<Vec<Mutex<VoterHost>>>,
+}
+
+impl InProcessCluster {
+    /// Starts every voter, and relays the reports that they wait for.
+    pub fn start(keys: ClusterKeys) -> Self {
+        let ledger = Ledger::new();
+        let hosts = (0..keys.identities.len() as u8)
+            .map(|voter| Mutex::new(VoterHost::new(&keys, voter, Arc::new(ledger.clone()), 0)));
+        let cluster = Self {
+            hosts: Arc::new(hosts.collect()),
+            keys,
+            ledger,
+        };
+        cluster.connect_node().relay_reports();
+        cluster
+    }
+
+    /// Returns a coordinator with the node's key.
+    pub fn connect_node(&self) -> Coordinator {
+        self.connect(self.keys.node.clone())
+    }
+
+    /// Returns a coordinator with `identity`.
+    pub fn connect(&self, identity: IdentityKey) -> Coordinator {
+        let links = InProcessLinks {
+            hosts: self.hosts.clone(),
+            sender: identity.public_identity(),
+        };
+        Coordinator::new(self.keys.cluster.clone(), identity, links, 0)
+    }
+}
+
+/// Direct calls to the voters of an [`InProcessCluster`].
+pub struct InProcessLinks {
+    hosts: Arc<Vec<Mutex<VoterHost>>>,
+    sender: PublicIdentity,
+}
+
+impl VoterLinks for InProcessLinks {
+    fn call(&mut self, voter: VoterIndex, request: Request) -> Option<Response> {
+        self.hosts[usize::from(voter)]
+            .lock()
+            .call(self.sender, request)
+    }
+}

@@ -1,0 +1,5 @@
+//! Tests that drive real voter cores in this process.
+
+#![allow(clippy::unwrap_used)]
+
+mod life_cycle;

@@ -54,6 +54,34 @@ pub struct NodeConfig {
     pub peer_listen: SocketAddr,
     /// Where the command-line tools connect.
     pub control_listen: SocketAddr,
+    /// The bounds on the node's resources.
+    #[serde(default)]
+    pub limits: NodeLimits,
+}
+
+/// The bounds on the reference node's resources.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeLimits {
+    /// The most peer connections.
+    pub max_connection_count: usize,
+    /// The most key slots that peers' `open_channel` messages may use up in an hour.
+    pub max_reservations_per_hour: u32,
+    /// New forwards, payments and channels are refused while this many steps are in flight.
+    pub max_in_flight_step_count: usize,
+    /// How long a step waits for a message that the peer owes and that could share the step.
+    pub merge_timeout_ms: u64,
+}
+
+impl Default for NodeLimits {
+    fn default() -> Self {
+        Self {
+            max_connection_count: 16_384,
+            max_reservations_per_hour: 5_000,
+            max_in_flight_step_count: 8_192,
+            merge_timeout_ms: 5,
+        }
+    }
 }
 
 /// Returns the port of `address`, which must have the form `host:port`.

@@ -11,8 +11,8 @@ use lnquorum_crypto::{
 };
 
 use super::{Generation, Link, LiveHtlc, Outcome, Slot, SlotState, Source, Stage, Ticket};
-use crate::CommitmentId;
 use crate::history::HistoryHead;
+use crate::{CommitmentId, RemoteSecret};
 
 /// What `Open` fixes for the life of a channel.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -54,6 +54,8 @@ pub struct Channel {
     pub next_remote_number: u64,
     /// The running hash of the peer's secrets. Its count is the peer's oldest unrevoked number.
     pub history: HistoryHead,
+    /// The peer's last secret, for `channel_reestablish`; zero before the first.
+    pub last_remote_secret: RemoteSecret,
     /// The peer's points from `history.count` on: one before `Ready`, then two.
     pub remote_points: Vec<Point>,
     /// The lowest and the highest of the peer's commitments with a replaced version, until the

@@ -103,6 +103,7 @@ impl Draft<'_> {
         let previous = channel.history;
         channel.history = previous.append(&entry);
         self.effects.history.push((previous, entry));
+        channel.last_remote_secret = *secret;
         channel.remote_points = vec![channel.remote_points[1], next_point];
         if channel
             .replaced_numbers

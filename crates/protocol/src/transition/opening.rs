@@ -9,7 +9,7 @@ use super::updates::{check_feerate, check_funder_balance};
 use super::{CryptographicCheck, Draft, Effects, get_channel, require_phase};
 use crate::{
     Act, Channel, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase, Refusal,
-    Reservation, Rule, Slot, SlotState, Violation,
+    RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
 };
 
 /// The lowest dust limit that BOLT 2 allows.
@@ -131,6 +131,7 @@ impl Draft<'_> {
             local_versions: Vec::new(),
             next_remote_number: 0,
             history: Default::default(),
+            last_remote_secret: RemoteSecret([0; 32]),
             remote_points: vec![opening.remote_point],
             replaced_numbers: None,
             replaced_htlcs: Vec::new(),

@@ -358,6 +358,11 @@ impl LocalCluster {
         NodeConfig {
             peer_listen: self.peer_port.address(),
             control_listen: self.ports[&Process::Node].address(),
+            limits: lnquorum_setup::NodeLimits {
+                // A benchmark opens all its channels within seconds.
+                max_reservations_per_hour: 1_000_000,
+                ..Default::default()
+            },
         }
     }
 

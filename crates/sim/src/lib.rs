@@ -1,7 +1,10 @@
 //! Simulated ledger, peers, links and faults, with the load generator and checkers.
 
+pub mod bench;
+pub mod checker;
 pub mod clock;
 pub mod cluster;
+pub mod faulty_voter;
 pub mod ledger;
 pub mod link;
 pub mod load;

@@ -1,14 +1,20 @@
 //! The subcommands, one file each. Each file exports `Args` and `run`.
 
+#[cfg(feature = "sim")]
+mod bench;
 mod bench_storage;
 #[cfg(feature = "sim")]
 mod cluster;
 mod completions;
+#[cfg(feature = "sim")]
+mod demo;
 mod setup;
 #[cfg(feature = "sim")]
 mod sim_ledger;
 #[cfg(feature = "sim")]
 mod sim_peers;
+#[cfg(feature = "sim")]
+mod sim_voter;
 mod voter;
 
 use std::future::Future;
@@ -19,6 +25,12 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Every subcommand of `lnquorum`.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run 2,000 channels through a local 3-of-5 cluster while devices fail.
+    #[cfg(feature = "sim")]
+    Demo(demo::Args),
+    /// Run a workload file, measure it and check its history.
+    #[cfg(feature = "sim")]
+    Bench(bench::Args),
     /// Set up a cluster on real hosts, and back up or restore keys.
     Setup(setup::Args),
     /// Run one device or witness.
@@ -36,12 +48,19 @@ pub enum Command {
     /// Run simulated single-key peers that dial a node.
     #[cfg(feature = "sim")]
     SimPeers(sim_peers::Args),
+    /// Run a voter with a slow disk, or one that lies.
+    #[cfg(feature = "sim")]
+    SimVoter(sim_voter::Args),
 }
 
 impl Command {
     /// Runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "sim")]
+            Self::Demo(args) => demo::run(args),
+            #[cfg(feature = "sim")]
+            Self::Bench(args) => bench::run(args),
             Self::Setup(args) => setup::run(args),
             Self::Voter(args) => voter::run(args),
             #[cfg(feature = "sim")]
@@ -52,6 +71,8 @@ impl Command {
             Self::SimLedger(args) => sim_ledger::run(args),
             #[cfg(feature = "sim")]
             Self::SimPeers(args) => sim_peers::run(args),
+            #[cfg(feature = "sim")]
+            Self::SimVoter(args) => sim_voter::run(args),
         }
     }
 }

@@ -222,12 +222,17 @@ impl LocalCluster {
 
     /// Kills `process` and starts it from its last [`Self::snapshot`].
     pub fn rollback(&mut self, process: Process) -> Result<(), ClusterError> {
+        self.restore_snapshot(process)?;
+        self.start(process)
+    }
+
+    /// Kills `process` and replaces its records with its last [`Self::snapshot`]. It stays down.
+    pub fn restore_snapshot(&mut self, process: Process) -> Result<(), ClusterError> {
         self.kill(process);
-        copy_directory(
+        Ok(copy_directory(
             &self.get_snapshot_path(process),
             &self.get_data_directory(process),
-        )?;
-        self.start(process)
+        )?)
     }
 
     /// Replaces the subcommand of later starts of `process`, as in `["sim-voter", "--flag"]`.

@@ -74,15 +74,15 @@ impl ChannelLoad {
 }
 
 impl LoadGenerator {
-    /// Creates a generator for open channels, given in order of rank.
-    pub fn new(workload: &Workload, plans: &[ChannelPlan], channel_ids: &[ChannelId]) -> Self {
-        let build_load = |(plan, id): (&ChannelPlan, &ChannelId)| {
+    /// Creates a generator for `plans`. Each channel needs [`Self::set_channel_id`] before its first forward.
+    pub fn new(workload: &Workload, plans: &[ChannelPlan]) -> Self {
+        let build_load = |plan: &ChannelPlan| {
             let direction = Direction {
                 used_slot_count: 0,
                 affordable_count: plan.liquidity_htlc_count as i64,
             };
             ChannelLoad {
-                id: *id,
+                id: ChannelId::ALL,
                 liquidity_htlc_count: plan.liquidity_htlc_count,
                 incoming: direction,
                 outgoing: direction,
@@ -95,7 +95,7 @@ impl LoadGenerator {
                 forwards: Vec::new(),
                 channels: vec![ChannelHistory::default(); plans.len()],
             },
-            channels: plans.iter().zip(channel_ids).map(build_load).collect(),
+            channels: plans.iter().map(build_load).collect(),
             distribution: ChannelDistribution::new(
                 workload.channel_count,
                 workload.traffic.zipf_exponent,
@@ -109,6 +109,11 @@ impl LoadGenerator {
             released_count: 0,
             commands: Vec::new(),
         }
+    }
+
+    /// Records the id of a funded channel.
+    pub fn set_channel_id(&mut self, channel: u32, id: ChannelId) {
+        self.channels[channel as usize].id = id;
     }
 
     /// Sets the ledger height from which expiries are computed.

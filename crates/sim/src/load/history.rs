@@ -73,6 +73,16 @@ pub enum Outcome {
     Stuck,
 }
 
+impl Arrival {
+    /// Returns the latency, if the arrival completed.
+    pub fn get_latency(&self) -> Option<Duration> {
+        match self.outcome {
+            Outcome::Completed(latency) => Some(latency),
+            Outcome::Refused | Outcome::Stuck => None,
+        }
+    }
+}
+
 impl ChannelHistory {
     /// Records that the node had stored `count` peer secrets by `time`.
     pub fn record_stored_secrets(&mut self, count: u64, time: Timestamp) {
@@ -121,6 +131,22 @@ impl ForwardRecord {
 }
 
 impl History {
+    /// Returns, for each channel, the change in the node's spendable balance that the committed
+    /// forwards imply.
+    pub fn compute_balance_changes_msat(&self) -> Vec<i64> {
+        let mut changes_msat = vec![0; self.channels.len()];
+        for forward in &self.forwards {
+            let (incoming, outgoing) = forward.get_fulfillments();
+            if incoming == Some(true) {
+                changes_msat[forward.incoming_channel as usize] += forward.amount_msat as i64;
+            }
+            if forward.commits[OUTGOING_ADD].is_some() && outgoing != Some(false) {
+                changes_msat[forward.outgoing_channel as usize] -= forward.amount_msat as i64;
+            }
+        }
+        changes_msat
+    }
+
     /// Returns the arrivals of the timed load, in order of their start.
     pub fn list_arrivals(&self) -> Vec<Arrival> {
         let mut arrivals = Vec::with_capacity(self.forwards.len() * ARRIVALS_PER_FORWARD);

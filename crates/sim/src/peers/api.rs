@@ -4,6 +4,7 @@ use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Htlc, Side, borsh_adapter, wire::ChannelId};
 
+use super::CommitmentSecrets;
 use crate::clock::Timestamp;
 
 /// The payment id of a received HTLC whose preimage the peers do not know. They fail it.
@@ -266,9 +267,14 @@ pub enum HtlcChange {
 }
 
 /// The purpose of a transaction that a peer broadcasts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TransactionKind {
-    Commitment { number: u64, is_revoked: bool },
+    Commitment {
+        number: u64,
+        is_revoked: bool,
+        /// The peer's balance and the HTLCs: the outputs that a penalty takes.
+        revocable_output_indexes: Vec<u32>,
+    },
     Closing,
     HtlcClaim,
 }
@@ -291,4 +297,6 @@ pub struct ChannelSnapshot {
     pub feerate_per_kw: u32,
     /// HTLC signatures of the node that the peer has verified so far.
     pub verified_htlc_signature_count: u64,
+    /// Regenerates the peer's secrets, for comparison with those that the voters store.
+    pub secrets: CommitmentSecrets,
 }

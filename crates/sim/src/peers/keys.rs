@@ -4,13 +4,14 @@
 
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::{ScriptBuf, WitnessProgram, WitnessVersion};
+use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Basepoint, MAX_COMMITMENT_NUMBER, PartyKeys};
 use lnquorum_crypto::Point;
 use secp256k1::musig::{PublicNonce, SecretNonce, SessionSecretRand, new_nonce_pair};
 use secp256k1::{Keypair, SecretKey};
 
 /// The root of all secrets of a set of simulated peers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerSeed([u8; 32]);
 
 impl PeerSeed {
@@ -56,12 +57,37 @@ impl PeerSeed {
     }
 }
 
+/// The generator of one channel's per-commitment secrets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitmentSecrets {
+    seed: PeerSeed,
+    uses_shachain: bool,
+}
+
+impl CommitmentSecrets {
+    /// Returns the generator of the channel with `seed`.
+    pub fn new(seed: PeerSeed, uses_shachain: bool) -> Self {
+        Self {
+            seed,
+            uses_shachain,
+        }
+    }
+
+    /// Returns the secret of commitment `number`.
+    pub fn derive_secret(&self, number: u64) -> [u8; 32] {
+        match self.uses_shachain {
+            true => derive_shachain_secret(self.seed.derive_bytes(b"shachain", 0), number),
+            false => self.seed.derive_bytes(b"commitment", number),
+        }
+    }
+}
+
 /// One peer's secrets for one channel.
 pub(crate) struct ChannelKeys {
     pub seed: PeerSeed,
     pub funding_keypair: Keypair,
     pub public_keys: PartyKeys,
-    uses_shachain: bool,
+    pub secrets: CommitmentSecrets,
     nonce_count: u64,
 }
 
@@ -85,7 +111,7 @@ impl ChannelKeys {
             seed,
             funding_keypair,
             public_keys,
-            uses_shachain,
+            secrets: CommitmentSecrets::new(seed, uses_shachain),
             nonce_count: 0,
         }
     }
@@ -94,15 +120,9 @@ impl ChannelKeys {
         derive_basepoint_secret(&self.seed, basepoint)
     }
 
-    pub fn derive_commitment_secret(&self, number: u64) -> [u8; 32] {
-        match self.uses_shachain {
-            true => derive_shachain_secret(self.seed.derive_bytes(b"shachain", 0), number),
-            false => self.seed.derive_bytes(b"commitment", number),
-        }
-    }
-
     pub fn derive_commitment_point(&self, number: u64) -> Point {
-        Point(to_secret_key(self.derive_commitment_secret(number)).public_key())
+        Point::from_secret(&self.secrets.derive_secret(number))
+            .expect("a hash is out of range with probability 2^-127")
     }
 
     /// Returns a nonce that this channel has not used before.

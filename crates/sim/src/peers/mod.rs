@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 
 pub use api::*;
 pub use control::serve_control_socket;
-pub use keys::PeerSeed;
+pub use keys::{CommitmentSecrets, PeerSeed};
 
 use crate::clock::Timestamp;
 use crate::ledger::LedgerClient;

@@ -160,6 +160,14 @@ impl std::fmt::Display for FaultKind {
 }
 
 impl Fault {
+    /// Returns when the fault ends: infinity if it lasts until the end, `at_s` for a single event.
+    pub fn get_end_s(&self) -> f64 {
+        match self.kind.is_instantaneous() {
+            true => self.at_s,
+            false => self.at_s + self.duration_s.unwrap_or(f64::INFINITY),
+        }
+    }
+
     pub(super) fn validate_values(&self, workload: &Workload) -> Result<(), String> {
         check_range("at_s", self.at_s, 0.0, workload.duration_s)?;
         check_range(

@@ -111,7 +111,7 @@ impl PeerChannel {
     /// Revokes the commitment before the current one.
     pub(super) fn send_revocation(&mut self, outbox: &mut Outbox) {
         let number = self.local.state.number;
-        let mut per_commitment_secret = self.keys.derive_commitment_secret(number - 1);
+        let mut per_commitment_secret = self.keys.secrets.derive_secret(number - 1);
         if self.take_misbehavior(Misbehavior::WrongSecret) {
             per_commitment_secret[31] ^= 1;
         }

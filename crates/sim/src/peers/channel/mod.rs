@@ -296,6 +296,7 @@ impl PeerChannel {
             htlcs: state.htlcs.clone(),
             feerate_per_kw: state.feerate_per_kw,
             verified_htlc_signature_count: self.verified_htlc_signature_count,
+            secrets: self.keys.secrets,
         }
     }
 }

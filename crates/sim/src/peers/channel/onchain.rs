@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use lnquorum_channel::{
-    Basepoint, Claim, Commitment, Htlc, Side, SpendPlan, attach_funding_signature,
+    Basepoint, Claim, Commitment, Htlc, OutputKind, Side, SpendPlan, attach_funding_signature,
 };
 use lnquorum_crypto::Point;
 use secp256k1::{Keypair, schnorr};
@@ -96,7 +96,13 @@ impl PeerChannel {
         let signature = (self.build_session(commitment.funding_sighash, local.nonce, remote_nonce))
             .complete_signature(&self.keys, &remote_signature)?;
         let number = local.state.number;
+        let revocable_output_indexes = (0..)
+            .zip(&commitment.output_kinds)
+            .filter(|(_, kind)| matches!(kind, OutputKind::ToLocal | OutputKind::Htlc(_)))
+            .map(|(index, _)| index)
+            .collect();
         let kind = TransactionKind::Commitment {
+            revocable_output_indexes,
             number,
             is_revoked: number < oldest_unrevoked.state.number,
         };

@@ -107,7 +107,7 @@ impl PeerChannel {
             )));
         }
         let expected_secret = (revocation_number.checked_sub(1))
-            .map_or([0; 32], |number| self.keys.derive_commitment_secret(number));
+            .map_or([0; 32], |number| self.keys.secrets.derive_secret(number));
         let is_secret_correct = claim.your_last_per_commitment_secret == expected_secret;
         ensure(
             is_secret_correct,

@@ -1,0 +1,252 @@
+//! The result of a run: the JSON object and `arrivals.csv`.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::resources::ResourceUsage;
+use crate::checker::{Category, Finding};
+use crate::clock::{Timestamp, to_milliseconds};
+use crate::cluster::Process;
+use crate::load::{Arrival, Outcome};
+
+const MAX_LISTED_FINDING_COUNT: usize = 20;
+
+/// The figures of one run. `docs/benchmark.md` defines each key.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub passed: bool,
+    pub channel_count: u32,
+    pub witness_count: u8,
+    pub node_balance_sat: u64,
+    pub setup_s: f64,
+    pub arrival_count: usize,
+    pub completed_count: usize,
+    pub refused_count: usize,
+    pub update_count: u64,
+    pub updates_per_s: f64,
+    pub htlc_signatures_per_s: f64,
+    pub latency_ms: Latency,
+    pub released_held_forward_count: u64,
+    pub failed_channel_count: usize,
+    pub lost_update_count: u64,
+    pub audit_violation_count: usize,
+    pub unpunished_breach_count: usize,
+    pub reconnect_ms: Option<f64>,
+    pub force_close_ms: Option<f64>,
+    pub penalty_ms: Option<f64>,
+    pub device_cpu_us_per_update: Option<f64>,
+    pub device_peak_rss_mib: Option<f64>,
+    /// By process name; empty for a deployed cluster.
+    pub processes: BTreeMap<String, ProcessReport>,
+    /// The first findings of the history checker and the audit.
+    pub findings: Vec<Finding>,
+}
+
+/// What one process consumed.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ProcessReport {
+    /// During the load; `None` if there was no update.
+    pub cpu_us_per_update: Option<f64>,
+    /// Since the process started, set-up included.
+    pub peak_rss_mib: f64,
+}
+
+/// Nearest-rank percentiles in milliseconds; `None` without a completed arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Latency {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl Report {
+    pub(super) fn add_arrivals(&mut self, arrivals: &[Arrival]) {
+        self.arrival_count = arrivals.len();
+        self.completed_count = arrivals.iter().filter_map(Arrival::get_latency).count();
+        self.refused_count = self.arrival_count - self.completed_count;
+        self.latency_ms = Latency::from_arrivals(arrivals);
+    }
+
+    /// Requires `update_count` to be set.
+    pub(super) fn add_usage(
+        &mut self,
+        before: &BTreeMap<Process, (String, ResourceUsage)>,
+        after: &BTreeMap<Process, (String, ResourceUsage)>,
+        device_count: u8,
+    ) {
+        let select_max = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(f64::max);
+        for (process, (name, usage)) in after {
+            let earlier_time = before
+                .get(process)
+                .map_or(Duration::ZERO, |(_, usage)| usage.cpu_time);
+            let cpu_us = usage.cpu_time.saturating_sub(earlier_time).as_micros() as f64;
+            let report = ProcessReport {
+                cpu_us_per_update: (self.update_count > 0)
+                    .then(|| (cpu_us / self.update_count as f64).round()),
+                peak_rss_mib: (usage.peak_rss_kib as f64 / 102.4).round() / 10.0,
+            };
+            if matches!(process, Process::Voter(voter) if *voter < device_count) {
+                self.device_cpu_us_per_update =
+                    select_max(self.device_cpu_us_per_update, report.cpu_us_per_update);
+                self.device_peak_rss_mib =
+                    select_max(self.device_peak_rss_mib, Some(report.peak_rss_mib));
+            }
+            self.processes.insert(name.clone(), report);
+        }
+    }
+
+    pub(super) fn add_findings(&mut self, mut findings: Vec<Finding>) {
+        for finding in &findings {
+            match finding.category {
+                Category::FailedChannel => self.failed_channel_count += 1,
+                Category::LostUpdates(count) => self.lost_update_count += count,
+                Category::Violation => self.audit_violation_count += 1,
+                Category::UnpunishedBreach => self.unpunished_breach_count += 1,
+            }
+        }
+        self.passed = findings.is_empty();
+        findings.truncate(MAX_LISTED_FINDING_COUNT);
+        self.findings = findings;
+    }
+}
+
+impl std::fmt::Display for Report {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let format_value =
+            |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.0}"));
+        let Latency {
+            p50,
+            p99,
+            p999,
+            max,
+        } = self.latency_ms;
+        let [p50, p99, p999, max] = [p50, p99, p999, max].map(format_value);
+        writeln!(
+            formatter,
+            "Updates      {} ({:.0}/s)",
+            self.update_count, self.updates_per_s
+        )?;
+        writeln!(
+            formatter,
+            "Arrivals     {} completed, {} refused",
+            self.completed_count, self.refused_count
+        )?;
+        writeln!(
+            formatter,
+            "Latency      p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms"
+        )?;
+        for (label, time_ms) in [
+            ("Reconnect", self.reconnect_ms),
+            ("Force close", self.force_close_ms),
+            ("Penalty", self.penalty_ms),
+        ] {
+            if let Some(time_ms) = time_ms {
+                writeln!(formatter, "{label:<12} {time_ms:.0} ms")?;
+            }
+        }
+        if let (Some(cpu_us), Some(rss_mib)) =
+            (self.device_cpu_us_per_update, self.device_peak_rss_mib)
+        {
+            writeln!(
+                formatter,
+                "Device       {cpu_us:.0} us of CPU per update, {rss_mib:.0} MiB at peak"
+            )?;
+        }
+        for finding in &self.findings {
+            writeln!(formatter, "{finding}")?;
+        }
+        write!(
+            formatter,
+            "{:<12} {} failed channels, {} lost updates, {} violations, {} unpunished breaches",
+            if self.passed { "PASSED" } else { "FAILED" },
+            self.failed_channel_count,
+            self.lost_update_count,
+            self.audit_violation_count,
+            self.unpunished_breach_count
+        )
+    }
+}
+
+impl Latency {
+    /// Summarizes the completed ones of `arrivals`.
+    pub fn from_arrivals(arrivals: &[Arrival]) -> Self {
+        let mut latencies: Vec<Duration> =
+            arrivals.iter().filter_map(Arrival::get_latency).collect();
+        latencies.sort();
+        let get_percentile = |per_mille: usize| {
+            let rank = (latencies.len() * per_mille).div_ceil(1000);
+            Some(to_milliseconds(latencies[rank.checked_sub(1)?]))
+        };
+        Self {
+            p50: get_percentile(500),
+            p99: get_percentile(990),
+            p999: get_percentile(999),
+            max: get_percentile(1000),
+        }
+    }
+}
+
+/// Writes one row per arrival. A refused arrival has an empty `latency_ms`.
+pub fn write_arrivals(
+    arrivals: &[Arrival],
+    load_start: Timestamp,
+    writer: impl Write,
+) -> io::Result<()> {
+    let mut writer = io::BufWriter::new(writer);
+    writeln!(writer, "start_ms,channel,latency_ms,outcome")?;
+    for Arrival {
+        start,
+        channel,
+        outcome,
+    } in arrivals
+    {
+        write!(
+            writer,
+            "{:.3},{channel},",
+            to_milliseconds(start.duration_since(load_start))
+        )?;
+        match outcome {
+            Outcome::Completed(latency) => {
+                writeln!(writer, "{:.3},completed", to_milliseconds(*latency))?
+            }
+            Outcome::Refused | Outcome::Stuck => writeln!(writer, ",refused")?,
+        }
+    }
+    writer.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank_of_completed_arrivals() {
+        let outcomes =
+            (1..=200).map(|latency_ms| Outcome::Completed(Duration::from_millis(latency_ms)));
+        let arrivals: Vec<_> = (outcomes.chain([Outcome::Refused]))
+            .map(|outcome| Arrival {
+                start: Timestamp::default(),
+                channel: 3,
+                outcome,
+            })
+            .collect();
+        let expected = Latency {
+            p50: Some(100.0),
+            p99: Some(198.0),
+            p999: Some(200.0),
+            max: Some(200.0),
+        };
+        assert_eq!(Latency::from_arrivals(&arrivals), expected);
+        assert_eq!(Latency::from_arrivals(&arrivals[200..]), Latency::default());
+
+        let mut csv = Vec::new();
+        write_arrivals(&arrivals[199..], Timestamp::default(), &mut csv).unwrap();
+        let expected =
+            "start_ms,channel,latency_ms,outcome\n0.000,3,200.000,completed\n0.000,3,,refused\n";
+        assert_eq!(String::from_utf8(csv).unwrap(), expected);
+    }
+}

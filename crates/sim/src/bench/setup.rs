@@ -1,0 +1,290 @@
+//! The untimed set-up: opens the channels, funds both sides, and commits the held HTLCs.
+
+use std::time::Duration;
+
+use bitcoin::{Amount, ScriptBuf, TxOut};
+use lnquorum_node::control::{NodeInfo, OpenRequest, OpenedChannel, Request};
+
+use super::BenchError;
+use super::session::{IDLE_TIMEOUT, Session, Watchdog};
+use crate::clock::Timestamp;
+use crate::ledger::LedgerClient;
+use crate::load::{ChannelPlan, plan_held_forwards};
+use crate::peers::{ChannelAction, Command, FEERATE_PER_KW, PeerSeed};
+use crate::workload::Workload;
+
+/// Openings, or updates, that are outstanding at a time.
+const WINDOW_SIZE: usize = 2048;
+/// The node funds this many channels; peers fund the others and push the node's balance.
+const MAX_NODE_FUNDED_COUNT: u32 = 4;
+const MAX_FAILED_OPENING_COUNT: usize = 100;
+const WALLET_OUTPUT_SAT: u64 = 200_000;
+const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
+const CONFIRMATION_DEPTH: u32 = 3;
+const MINING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The steps of the set-up, with what they share.
+pub struct Setup<'a> {
+    pub session: &'a mut Session,
+    pub workload: &'a Workload,
+    pub plans: &'a [ChannelPlan],
+    pub ledger: &'a LedgerClient,
+    pub wallet_script: &'a ScriptBuf,
+}
+
+impl Setup<'_> {
+    /// Opens every channel, and returns the node's balance on each at that moment.
+    pub async fn open_channels(&mut self) -> Result<Vec<u64>, BenchError> {
+        let peer_count = self.workload.get_peer_count() as usize;
+        self.session
+            .wait_for_all("peer connections", |session| {
+                peer_count - session.connected_peers.len()
+            })
+            .await?;
+        self.fund_wallet().await?;
+        let miner = self
+            .session
+            .tasks
+            .spawn(confirm_transactions(self.ledger.clone()));
+        let mut balances_sat: Vec<u64> = self.plans.iter().map(|plan| plan.node_sat).collect();
+        for (donor, channel) in self.list_transfers() {
+            let transfer_sat = self.plans[channel as usize].peer_sat;
+            balances_sat[donor as usize] -= transfer_sat;
+            balances_sat[channel as usize] += transfer_sat;
+            self.open_from_node(channel).await?;
+        }
+        self.open_from_peers(&balances_sat).await?;
+        let count_unusable = |session: &Session| {
+            session
+                .channels
+                .iter()
+                .filter(|state| state.find_usable_time(Timestamp::default()).is_none())
+                .count()
+        };
+        self.session
+            .wait_for_all("channel_ready exchanges", count_unusable)
+            .await?;
+        miner.abort();
+        Ok(balances_sat)
+    }
+
+    /// Funds the peers' side of the node's channels, commits the held HTLCs, and gives every
+    /// channel a revoked state.
+    pub async fn prepare_channels(&mut self) -> Result<(), BenchError> {
+        let height = self.ledger.get_rpc().get_tip().await?.height;
+        self.session.generator.set_height(height);
+        for channels in self.list_transfers() {
+            self.session
+                .generator
+                .start_transfer(channels, self.plans[channels.1 as usize].peer_sat * 1000);
+        }
+        self.wait_for_forwards(0).await?;
+        for channels in plan_held_forwards(self.plans) {
+            self.wait_for_forwards(WINDOW_SIZE).await?;
+            self.session.generator.start_held_forward(channels);
+        }
+        self.wait_for_forwards(0).await?;
+        let history = self.session.generator.get_history();
+        if let Some(forward) = history
+            .forwards
+            .iter()
+            .find(|forward| forward.commits[1].is_none())
+        {
+            let channel = forward.incoming_channel;
+            let reason = self.session.channels[channel as usize]
+                .failure
+                .as_deref()
+                .unwrap_or("it was refused");
+            return Err(BenchError::Setup(format!(
+                "a forward from channel {channel} failed: {reason}"
+            )));
+        }
+        for channel in 0..self.workload.channel_count {
+            self.session.generator.free_slots(channel);
+        }
+        self.wait_for_forwards(0).await?;
+        self.revoke_first_states().await
+    }
+
+    /// Pairs each channel that the node funds with the channel whose peer pays its peer's balance.
+    fn list_transfers(&self) -> Vec<(u32, u32)> {
+        let channel_count = self.workload.channel_count;
+        let count = MAX_NODE_FUNDED_COUNT
+            .min(channel_count / 4)
+            .min(self.workload.get_peer_count());
+        (channel_count - count..channel_count)
+            .map(|channel| (channel - count, channel))
+            .collect()
+    }
+
+    fn get_peer_index(&self, channel: u32) -> u32 {
+        channel % self.workload.get_peer_count()
+    }
+
+    fn get_funding_sat(&self, channel: u32) -> u64 {
+        let plan = &self.plans[channel as usize];
+        plan.node_sat + plan.peer_sat
+    }
+
+    /// Gives the wallet one output for each anchor and each funding transaction.
+    async fn fund_wallet(&mut self) -> Result<(), BenchError> {
+        let closed_count: u32 = self
+            .workload
+            .faults
+            .iter()
+            .map(|fault| fault.kind.get_closed_channel_count())
+            .sum();
+        let funding_amounts_sat = self
+            .list_transfers()
+            .into_iter()
+            .map(|(_, channel)| self.get_funding_sat(channel));
+        let outputs: Vec<TxOut> = (funding_amounts_sat
+            .chain((0..closed_count + SPARE_WALLET_OUTPUT_COUNT).map(|_| 0)))
+        .map(|amount_sat| TxOut {
+            value: Amount::from_sat(amount_sat + WALLET_OUTPUT_SAT),
+            script_pubkey: self.wallet_script.clone(),
+        })
+        .collect();
+        self.ledger.fund(&outputs).await?;
+        self.ledger.mine_mempool().await?;
+        let height = self.ledger.mine(CONFIRMATION_DEPTH).await?;
+        let wait_for_node = async {
+            while self
+                .session
+                .node
+                .call::<NodeInfo>(Request::GetInfo)
+                .await?
+                .height
+                < Some(height)
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Ok(())
+        };
+        let timeout = BenchError::Timeout {
+            subject: "the node's view of the wallet",
+            remaining_count: 1,
+        };
+        tokio::time::timeout(IDLE_TIMEOUT, wait_for_node)
+            .await
+            .unwrap_or(Err(timeout))
+    }
+
+    async fn open_from_node(&mut self, channel: u32) -> Result<(), BenchError> {
+        let peer_index = self.get_peer_index(channel);
+        let request = Request::OpenChannel(OpenRequest {
+            peer_id: PeerSeed::new(self.workload.seed)
+                .derive_node_id(peer_index)
+                .to_compressed(),
+            funding_sat: self.get_funding_sat(channel),
+            push_approval: Vec::new(),
+        });
+        let node = self.session.node.clone();
+        self.session.node_openings.insert(peer_index, channel);
+        self.session
+            .tasks
+            .spawn(async move { Ok(node.call::<OpenedChannel>(request).await.map(drop)?) });
+        self.session
+            .wait_for_all("channels that the node funds", |session| {
+                session.node_openings.len()
+            })
+            .await
+    }
+
+    async fn open_from_peers(&mut self, balances_sat: &[u64]) -> Result<(), BenchError> {
+        let mut unsent = self
+            .session
+            .list_channels(|_, state| state.funding.is_none());
+        unsent.reverse();
+        let (mut watchdog, mut failed_count) = (Watchdog::new(IDLE_TIMEOUT), 0);
+        loop {
+            let remaining_count = self.plans.len() - self.session.indexes.len();
+            if remaining_count == 0 {
+                return Ok(());
+            }
+            if watchdog.has_expired(remaining_count) {
+                return Err(BenchError::Timeout {
+                    subject: "funding_signed messages",
+                    remaining_count,
+                });
+            }
+            for (channel, reason) in std::mem::take(&mut self.session.failed_openings) {
+                failed_count += 1;
+                if failed_count > MAX_FAILED_OPENING_COUNT {
+                    return Err(BenchError::Setup(format!(
+                        "cannot open channel {channel}: {reason}"
+                    )));
+                }
+                unsent.insert(0, channel);
+            }
+            while remaining_count.saturating_sub(unsent.len()) < WINDOW_SIZE
+                && let Some(channel) = unsent.pop()
+            {
+                let command = Command::OpenChannel {
+                    peer_index: self.get_peer_index(channel),
+                    request_id: channel,
+                    funding_sat: self.get_funding_sat(channel),
+                    push_msat: balances_sat[channel as usize] * 1000,
+                };
+                self.session.send_command(command).await?;
+            }
+            self.session.process_events().await?;
+        }
+    }
+
+    async fn wait_for_forwards(&mut self, max_count: usize) -> Result<(), BenchError> {
+        let count_excess = |session: &Session| {
+            session
+                .generator
+                .get_active_count()
+                .saturating_sub(max_count)
+        };
+        self.session
+            .wait_for_all("forwards of the set-up", count_excess)
+            .await
+    }
+
+    /// Makes one update, an `update_fee`, on each channel that has had none.
+    async fn revoke_first_states(&mut self) -> Result<(), BenchError> {
+        let mut is_updated = vec![false; self.plans.len()];
+        for forward in &self.session.generator.get_history().forwards {
+            is_updated[forward.incoming_channel as usize] = true;
+            is_updated[forward.outgoing_channel as usize] = true;
+        }
+        let channels = self
+            .session
+            .list_channels(|channel, _| !is_updated[channel as usize]);
+        for (sent_count, channel) in channels.iter().enumerate() {
+            let count_excess = |session: &Session| {
+                sent_count.saturating_sub(session.committed_fee_count + WINDOW_SIZE)
+            };
+            self.session
+                .wait_for_all("fee updates", count_excess)
+                .await?;
+            self.session
+                .send_action(
+                    *channel,
+                    ChannelAction::UpdateFee {
+                        feerate_per_kw: FEERATE_PER_KW + 1,
+                    },
+                )
+                .await?;
+        }
+        self.session
+            .wait_for_all("fee updates", |session| {
+                channels.len().saturating_sub(session.committed_fee_count)
+            })
+            .await
+    }
+}
+
+/// Brings whatever reaches the mempool to the confirmation depth.
+async fn confirm_transactions(ledger: LedgerClient) -> Result<(), BenchError> {
+    loop {
+        tokio::time::sleep(MINING_INTERVAL).await;
+        if ledger.get_mempool_size().await? > 0 {
+            ledger.mine(CONFIRMATION_DEPTH).await?;
+        }
+        ledger.mine(1).await?;
+    }
+}

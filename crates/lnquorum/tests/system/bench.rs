@@ -1,0 +1,108 @@
+//! `lnquorum bench` on small workloads that together use every kind of fault.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const HEADER: &str = "seed = 7\nchannel_count = 12\npeer_count = 5\nduration_s = 3\n";
+const TWO_OF_THREE: &str = "threshold = 2\ndevice_count = 3\n";
+const THREE_OF_FIVE: &str = "threshold = 3\ndevice_count = 5\n";
+const TRAFFIC: &str = "[traffic]\nupdates_per_s = 40\nzipf_exponent = 1.0\npending_htlcs = 3\n\
+    failed_forward_fraction = 0.2\n";
+
+fn run_bench(settings: &str, arguments: &[&str]) -> (Output, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("workload.toml");
+    std::fs::write(&path, format!("{HEADER}{settings}\n{TRAFFIC}")).unwrap();
+    let output = Command::new(crate::command::EXECUTABLE)
+        .args(["bench", "--json", "--workload"])
+        .arg(path)
+        .arg("--dir")
+        .arg(directory.path().join("run"))
+        .args(arguments)
+        .output()
+        .unwrap();
+    (output, directory)
+}
+
+/// Runs the workload, and requires that it passes and that `arrivals.csv` matches the report.
+fn run_passing_bench(settings: &str, arguments: &[&str]) -> Value {
+    let (output, directory) = run_bench(settings, arguments);
+    let (stdout, stderr) = (
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr),
+    );
+    assert!(output.status.success(), "{stderr}\n{stdout}");
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    for key in [
+        "failed_channel_count",
+        "lost_update_count",
+        "audit_violation_count",
+        "unpunished_breach_count",
+    ] {
+        assert_eq!(report[key], 0, "{key}");
+    }
+    assert!(report["update_count"].as_u64().unwrap() > 0);
+    let arrivals = std::fs::read_to_string(directory.path().join("run/arrivals.csv")).unwrap();
+    assert_eq!(report["arrival_count"], arrivals.lines().count() - 1);
+    assert_eq!(
+        report["completed_count"],
+        arrivals.matches(",completed").count()
+    );
+    assert!(directory.path().join("run/latency.svg").exists());
+    report
+}
+
+#[test]
+fn slow_and_crashed_voters_refuse_nothing() {
+    let faults = "devices = [{ index = 1, round_trip_ms = 4, jitter_ms = 2, fsync_ms = 1 }]\n\
+        faults = [{ at_s = 0.5, kind = 'slow', devices = [0], delay_ms = 300 },\
+        { at_s = 1, duration_s = 1, kind = 'crash', devices = [2] }]";
+    let report = run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
+    assert_eq!(report["refused_count"], 0);
+    assert!(report["reconnect_ms"].is_null() && report["penalty_ms"].is_null());
+}
+
+#[test]
+fn lost_quorum_and_reconnections_fail_no_channel() {
+    let faults = "faults = [{ at_s = 0.3, duration_s = 0.5, kind = 'partition', devices = [0] },\
+        { at_s = 1, duration_s = 0.3, kind = 'pause', devices = [1] },\
+        { at_s = 1.5, duration_s = 0.2, kind = 'node_restart' },\
+        { at_s = 2.6, kind = 'reconnect_all' }]";
+    let report = run_passing_bench(&format!("{TWO_OF_THREE}{faults}"), &["--witnesses", "0"]);
+    assert!(report["reconnect_ms"].is_number());
+}
+
+#[test]
+fn wiped_and_rolled_back_voters_lose_no_update() {
+    let faults = "faults = [{ at_s = 0.5, duration_s = 0.5, kind = 'wipe', devices = [0] },\
+        { at_s = 2, kind = 'rollback', witnesses = [1] }]";
+    run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
+}
+
+#[test]
+fn lying_voters_block_no_update_close_or_penalty() {
+    for (first, second) in [
+        ("wrong_point", "wrong_signature"),
+        ("wrong_share", "false_ack"),
+        ("equivocate", "silent"),
+    ] {
+        let faults = format!(
+            "faults = [{{ at_s = 0, kind = 'lie', devices = [0], behavior = '{first}' }},\
+             {{ at_s = 0.5, kind = 'lie', devices = [1], behavior = '{second}' }},\
+             {{ at_s = 2, kind = 'force_close', channel_count = 3 }},\
+             {{ at_s = 2.5, kind = 'peer_breach', channel_count = 5 }}]"
+        );
+        let report = run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
+        assert!(report["force_close_ms"].is_number() && report["penalty_ms"].is_number());
+    }
+}
+
+#[test]
+fn invalid_workload_is_reported_before_anything_starts() {
+    let (output, directory) = run_bench("threshold = 4\ndevice_count = 3", &[]);
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("threshold is 4"));
+    assert!(!directory.path().join("run").exists());
+}

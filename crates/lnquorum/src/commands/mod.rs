@@ -16,6 +16,7 @@ mod sim_peers;
 #[cfg(feature = "sim")]
 mod sim_voter;
 mod voter;
+mod watchtower;
 
 use std::future::Future;
 
@@ -40,6 +41,8 @@ pub enum Command {
     Cluster(cluster::Args),
     /// Measure the peer secret store on this disk.
     BenchStorage(bench_storage::Args),
+    /// Close, sweep and punish from the voters' records, beside the node or without it.
+    Watchtower(watchtower::Args),
     /// Print a completion script for a shell.
     Completions(completions::Args),
     /// Run the simulated regtest ledger.
@@ -66,6 +69,7 @@ impl Command {
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
             Self::BenchStorage(args) => bench_storage::run(args),
+            Self::Watchtower(args) => watchtower::run(args),
             Self::Completions(args) => completions::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),

@@ -6,6 +6,7 @@
 
 mod backend;
 mod broadcast;
+mod client_backend;
 mod closing;
 mod coins;
 mod deadlines;
@@ -74,6 +75,13 @@ pub enum OnChainEvent {
         slot: Slot,
         /// Why.
         reason: CloseReason,
+    },
+    /// The closing transaction is at depth, and all its outputs are identified.
+    Confirmed {
+        /// The channel.
+        slot: Slot,
+        /// The evidence for `UnrouteHtlc` of a forward that the transaction does not have.
+        evidence: Evidence,
     },
     /// The peer of a closed channel has revealed the preimage of an offered HTLC.
     HtlcFulfilled {

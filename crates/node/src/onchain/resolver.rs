@@ -35,6 +35,7 @@ pub(super) struct Memo {
 #[derive(PartialEq, Eq, Hash)]
 enum EventKey {
     Closing,
+    Confirmed,
     HtlcFulfilled(Ticket),
     HtlcFailed(Ticket),
     Resolved,
@@ -260,6 +261,17 @@ impl<'a> Pass<'a> {
         let is_at_depth = closing.is_complete() && closing_depth >= limits.confirmation_depth;
         self.report_offered_htlcs(record, &outputs, is_at_depth.then_some(evidence))
             .await;
+
+        if is_at_depth {
+            self.send_event(
+                EventKey::Confirmed,
+                OnChainEvent::Confirmed {
+                    slot: self.slot,
+                    evidence,
+                },
+            )
+            .await;
+        }
 
         let claimable = std::mem::take(&mut outputs.claimable);
         let claimable_sat: u64 = claimable.iter().map(|output| output.input.value_sat).sum();

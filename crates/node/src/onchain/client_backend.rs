@@ -1,0 +1,83 @@
+//! The resolver's backend on a running cluster.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bitcoin::Transaction;
+use lnquorum_client::{Client, ClientError, SlotRecord};
+use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
+use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Request, Response, Slot, VoterIndex};
+
+use super::{Backend, ChannelRecord, OnChainError, SignedCommitment};
+
+impl From<ClientError> for OnChainError {
+    fn from(error: ClientError) -> Self {
+        if error.is_retryable() {
+            Self::Unavailable(error.to_string())
+        } else {
+            Self::Refused(error.to_string())
+        }
+    }
+}
+
+impl ChannelRecord {
+    /// Converts the merged reports of the voters. Returns `None` if no state is certified.
+    pub fn from_slot_record(record: SlotRecord) -> Option<Self> {
+        Some(Self {
+            state: record.certified?.state.clone(),
+            pending_steps: record.pending_steps,
+            is_close_requested: record.close_request.is_some(),
+        })
+    }
+}
+
+#[async_trait]
+impl Backend for Client {
+    fn get_cluster(&self) -> &Cluster {
+        self.cluster()
+    }
+
+    fn get_limits(&self) -> Limits {
+        self.get_settings().limits.clone()
+    }
+
+    async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError> {
+        Ok(Client::sign_spend(self, request).await?)
+    }
+
+    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError> {
+        let signed = Client::force_close(self, slot).await?;
+        Ok(SignedCommitment {
+            transaction: signed.transaction,
+            certificate: signed.certificate,
+        })
+    }
+
+    async fn certify_close(
+        &self,
+        slot: Slot,
+        number: u64,
+    ) -> Result<Arc<CloseCertificate>, OnChainError> {
+        Ok(Client::certify_close(self, slot, number).await?)
+    }
+
+    async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError> {
+        ChannelRecord::from_slot_record(Client::read_record(self, slot).await?).ok_or_else(|| {
+            OnChainError::Unavailable(format!("no voter reported a state of slot {slot}"))
+        })
+    }
+
+    async fn request_history(
+        &self,
+        voter: VoterIndex,
+        request: HistoryRequest,
+    ) -> Result<HistoryResponse, OnChainError> {
+        match self.request(voter, Request::History(request)).await? {
+            Response::History(response) => Ok(response),
+            _ => Err(OnChainError::Unavailable(format!(
+                "voter {voter} did not serve a history request"
+            ))),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The watchtower: a resolver that learns about channels from the voters alone.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_client::Client;
+
+use crate::onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Closes, sweeps and punishes until the future is dropped. It reads the voters' records after
+/// each block, and at least once per `poll_interval`.
+pub async fn run_watchtower(client: Client, rpc: RpcClient, poll_interval: Duration) -> Infallible {
+    let wallet_script = Some(client.cluster().wallet_script().clone());
+    let follower = Follower::start(
+        rpc,
+        FollowerConfig {
+            wallet_script,
+            ..FollowerConfig::default()
+        },
+    );
+    let mut ledger_changes = follower.subscribe_changes();
+    let (onchain, _) = OnChain::start(
+        Arc::new(client.clone()),
+        follower,
+        OnChainConfig::for_watchtower(),
+    );
+    let mut reported_channel_count = None;
+    let mut is_failing = false;
+    loop {
+        let result = load_records(&client, &onchain).await;
+        match &result {
+            Ok(channel_count)
+                if reported_channel_count.replace(*channel_count) != Some(*channel_count)
+                    || is_failing =>
+            {
+                tracing::info!(channel_count, "watching channels");
+            }
+            Err(error) if !is_failing => {
+                tracing::warn!(%error, "cannot read the voters' records; retrying")
+            }
+            _ => {}
+        }
+        is_failing = result.is_err();
+        // A timeout starts the next poll too.
+        let _ = tokio::time::timeout(
+            if is_failing {
+                RETRY_DELAY
+            } else {
+                poll_interval
+            },
+            ledger_changes.changed(),
+        )
+        .await;
+    }
+}
+
+/// Passes every record to the resolver, and returns the number of channels.
+async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnChainError> {
+    let records = client
+        .list_records()
+        .await?
+        .into_iter()
+        .filter_map(ChannelRecord::from_slot_record);
+    let records: Vec<_> = records
+        .filter(|record| record.state.channel.is_some())
+        .collect();
+    let channel_count = records.len();
+    onchain.update_records(records);
+    Ok(channel_count)
+}

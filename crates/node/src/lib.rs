@@ -1,5 +1,17 @@
 //! Reference routing node, on-chain resolution and watchtower.
+//!
+//! [`run_node`] starts the node. `docs/node.md` describes its tasks and its configuration.
 
+mod channel;
 pub mod control;
+mod invoices;
+mod monitor;
+mod node;
 pub mod onchain;
+mod opening;
+mod payments;
+mod peer;
+mod registry;
 pub mod watchtower;
+
+pub use node::{StartError, run_node};

@@ -3,11 +3,16 @@
 #[cfg(feature = "sim")]
 mod bench;
 mod bench_storage;
+mod channel;
 #[cfg(feature = "sim")]
 mod cluster;
 mod completions;
 #[cfg(feature = "sim")]
 mod demo;
+mod invoice;
+mod node;
+mod node_control;
+mod pay;
 mod setup;
 #[cfg(feature = "sim")]
 mod sim_ledger;
@@ -36,6 +41,14 @@ pub enum Command {
     Setup(setup::Args),
     /// Run one device or witness.
     Voter(voter::Args),
+    /// Run the reference routing node.
+    Node(node::Args),
+    /// Open, list and close the channels of a running node.
+    Channel(channel::Args),
+    /// Pay a peer from the node's own funds.
+    Pay(pay::Args),
+    /// Create a payment hash that the node settles.
+    Invoice(invoice::Args),
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
@@ -66,6 +79,10 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::Setup(args) => setup::run(args),
             Self::Voter(args) => voter::run(args),
+            Self::Node(args) => node::run(args),
+            Self::Channel(args) => channel::run(args),
+            Self::Pay(args) => pay::run(args),
+            Self::Invoice(args) => invoice::run(args),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
             Self::BenchStorage(args) => bench_storage::run(args),

@@ -4,10 +4,14 @@
 //! of the private token file; after that, requests may be pipelined and are answered in any order.
 
 mod client;
+mod handlers;
 mod message;
+mod server;
 
 pub use client::ControlClient;
+pub(crate) use handlers::decode_approval;
 pub use message::*;
+pub(crate) use server::{create_token, serve_clients};
 
 /// The name of the token file in the node's directory.
 pub const TOKEN_FILE: &str = "control.token";

@@ -1,0 +1,217 @@
+//! `lnquorum channel`: opens, lists and closes the channels of a running node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_node::control::{
+    ChannelPhase, ChannelSummary, ControlClient, OpenRequest, OpenedChannel, Request,
+};
+
+use super::node_control::{NodeDirectory, parse_hex};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Open a channel with a connected peer, funded from the wallet.
+    Open {
+        #[command(flatten)]
+        node: NodeDirectory,
+        /// The peer's node id.
+        #[arg(long, value_parser = parse_hex::<33>)]
+        peer_id: [u8; 33],
+        /// The capacity.
+        #[arg(long)]
+        amount_sat: u64,
+        /// An approved push, which gives part of the capacity to the peer.
+        #[arg(long)]
+        push_approval: Option<PathBuf>,
+    },
+    /// Reserve a key slot for the approval of a push, and print it.
+    Reserve {
+        #[command(flatten)]
+        node: NodeDirectory,
+    },
+    /// List all channels.
+    List {
+        #[command(flatten)]
+        node: NodeDirectory,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print one channel as JSON, with the progress of its on-chain resolution.
+    Show {
+        #[command(flatten)]
+        node: NodeDirectory,
+        /// The channel.
+        channel_id: ChannelId,
+    },
+    /// Close one channel or all, and print each closing transaction's id.
+    Close {
+        #[command(flatten)]
+        node: NodeDirectory,
+        /// The channel.
+        #[arg(required_unless_present = "all", conflicts_with = "all")]
+        channel_id: Option<ChannelId>,
+        /// Close every channel, in order of HTLC deadline.
+        #[arg(long)]
+        all: bool,
+        /// Broadcast our commitment instead of negotiating with the peer.
+        #[arg(long)]
+        force: bool,
+        /// How long to wait. The node continues the close afterwards.
+        #[arg(long, default_value_t = 60)]
+        timeout_s: u64,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(async {
+        match args.action {
+            Action::Open {
+                node,
+                peer_id,
+                amount_sat,
+                push_approval,
+            } => {
+                let push_approval = match push_approval {
+                    Some(path) => borsh::to_vec(&node.load_approval(&path)?)?,
+                    None => Vec::new(),
+                };
+                let request = OpenRequest {
+                    peer_id,
+                    funding_sat: amount_sat,
+                    push_approval,
+                };
+                let opened: OpenedChannel = node
+                    .connect()
+                    .await?
+                    .call(Request::OpenChannel(request))
+                    .await?;
+                println!(
+                    "channel {} funded by {}",
+                    opened.channel_id, opened.funding_txid
+                );
+            }
+            Action::Reserve { node } => println!(
+                "{}",
+                node.connect()
+                    .await?
+                    .call::<u32>(Request::ReserveSlot)
+                    .await?
+            ),
+            Action::List { node, json } => {
+                let channels = node.connect().await?.list_channels().await?;
+                if json {
+                    println!("{}", serde_json::to_string_pretty(&channels)?);
+                } else {
+                    print_table(&channels);
+                }
+            }
+            Action::Show { node, channel_id } => {
+                println!(
+                    "{}",
+                    serde_json::to_string_pretty(
+                        &node.connect().await?.show_channel(channel_id).await?
+                    )?
+                );
+            }
+            Action::Close {
+                node,
+                channel_id,
+                all: _,
+                force,
+                timeout_s,
+            } => {
+                close_channels(
+                    &node.connect().await?,
+                    channel_id,
+                    force,
+                    Duration::from_secs(timeout_s),
+                )
+                .await?;
+            }
+        }
+        Ok(())
+    })
+}
+
+fn print_table(channels: &[ChannelSummary]) {
+    println!(
+        "{:<64}  {:<13}  {:>12}  {:>12}  {:>5}  {:>8}",
+        "CHANNEL", "STATE", "OURS (SAT)", "PEER (SAT)", "HTLCS", "UPDATES"
+    );
+    for channel in channels {
+        let state = match channel.phase {
+            ChannelPhase::Opening => "opening",
+            ChannelPhase::Ready if channel.is_usable => "usable",
+            ChannelPhase::Ready => "offline",
+            ChannelPhase::ShuttingDown => "shutting down",
+            ChannelPhase::Closing => "closing",
+            ChannelPhase::Closed => "closed",
+        };
+        let (local_sat, remote_sat) = (
+            channel.local_balance_msat / 1000,
+            channel.remote_balance_msat / 1000,
+        );
+        println!(
+            "{}  {state:<13}  {local_sat:>12}  {remote_sat:>12}  {:>5}  {:>8}",
+            channel.channel_id, channel.pending_htlc_count, channel.local_number
+        );
+    }
+}
+
+/// Closes `channel_id`, or every open channel if it is `None`.
+async fn close_channels(
+    client: &ControlClient,
+    channel_id: Option<ChannelId>,
+    force: bool,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let channel_ids = match channel_id {
+        Some(channel_id) => vec![channel_id],
+        None => {
+            let mut channels = client.list_channels().await?;
+            channels.retain(|channel| {
+                !matches!(channel.phase, ChannelPhase::Closing | ChannelPhase::Closed)
+            });
+            channels.sort_by_key(|channel| channel.nearest_htlc_expiry.unwrap_or(u32::MAX));
+            channels.iter().map(|channel| channel.channel_id).collect()
+        }
+    };
+    let close = |channel_id| async move {
+        (
+            channel_id,
+            tokio::time::timeout(timeout, client.close_channel(channel_id, force)).await,
+        )
+    };
+    let mut closes: FuturesUnordered<_> = channel_ids.iter().copied().map(close).collect();
+    let mut closed_count = 0;
+    while let Some((channel_id, result)) = closes.next().await {
+        match result {
+            Ok(Ok(txid)) => {
+                closed_count += 1;
+                println!("channel {channel_id} closed by {txid}");
+            }
+            Ok(Err(error)) => eprintln!("channel {channel_id}: {error}"),
+            Err(_) => eprintln!(
+                "channel {channel_id}: not closed within {timeout:?}; the node keeps trying"
+            ),
+        }
+    }
+    ensure!(
+        closed_count == channel_ids.len(),
+        "{closed_count} of {} channels are closed",
+        channel_ids.len()
+    );
+    Ok(())
+}

@@ -1,0 +1,31 @@
+//! `lnquorum node`: runs the reference routing node.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use lnquorum_setup::CoordinatorDirectory;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's directory, with config.toml, keys.bin and manifest.bin.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // Each peer takes a file descriptor, and the usual soft limit is 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .context("cannot raise the limit on open files")?;
+    let directory = CoordinatorDirectory::load(&args.dir)?;
+    super::block_on(async {
+        Ok(lnquorum_node::run_node(&args.dir, directory, super::listen_for_shutdown()?).await?)
+    })
+}

@@ -1,0 +1,56 @@
+//! What the commands that talk to a running node share.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use lnquorum_node::control::ControlClient;
+use lnquorum_protocol::{Approval, Cluster};
+use lnquorum_setup::{
+    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, ProposalFile, get_unix_time_s, read_toml,
+};
+
+/// The directory of a running node.
+#[derive(clap::Args)]
+pub struct NodeDirectory {
+    /// The node's directory, or that of a local cluster.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl NodeDirectory {
+    /// Connects to the node's control socket.
+    pub async fn connect(&self) -> anyhow::Result<ControlClient> {
+        let directory = self.resolve_path();
+        let path = directory.join(CONFIG_FILE);
+        let config: CoordinatorConfig = read_toml(&path)?;
+        let node = config
+            .node
+            .with_context(|| format!("{} has no table [node]", path.display()))?;
+        Ok(ControlClient::connect(node.control_listen, &directory).await?)
+    }
+
+    /// Loads the proposal file at `path`, which must have K unexpired approvals.
+    pub fn load_approval(&self, path: &Path) -> anyhow::Result<Approval> {
+        let cluster = Cluster::new(CoordinatorDirectory::load(&self.resolve_path())?.manifest)?;
+        let file = ProposalFile::load(path, &cluster)?;
+        file.check_approved(&cluster, get_unix_time_s())?;
+        Ok(file.approval)
+    }
+
+    fn resolve_path(&self) -> PathBuf {
+        let nested = self.dir.join("node");
+        if nested.is_dir() {
+            nested
+        } else {
+            self.dir.clone()
+        }
+    }
+}
+
+/// Parses exactly `N` bytes in hexadecimal.
+pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], String> {
+    let mut bytes = [0; N];
+    hex::decode_to_slice(text, &mut bytes)
+        .map_err(|_| format!("expected {} hexadecimal digits", 2 * N))?;
+    Ok(bytes)
+}

@@ -1,0 +1,51 @@
+//! `lnquorum pay`: pays a peer from the node's own funds.
+
+use std::path::PathBuf;
+
+use lnquorum_node::control::{PayRequest, PaymentReceipt, Request};
+
+use super::node_control::{NodeDirectory, parse_hex};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: NodeDirectory,
+    /// The recipient's node id.
+    #[arg(long, value_parser = parse_hex::<33>)]
+    peer_id: [u8; 33],
+    /// The hash to pay.
+    #[arg(long, value_parser = parse_hex::<32>)]
+    payment_hash: [u8; 32],
+    /// The total amount.
+    #[arg(long)]
+    amount_msat: u64,
+    /// 32 bytes for the recipient, such as a payment secret. The default is zeros.
+    #[arg(long, value_parser = parse_hex::<32>)]
+    payload: Option<[u8; 32]>,
+    /// The approved payment. Without it, the amount counts against the daily limit.
+    #[arg(long)]
+    approval: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let request = PayRequest {
+        peer_id: args.peer_id,
+        payment_hash: args.payment_hash,
+        amount_msat: args.amount_msat,
+        payload: args.payload.unwrap_or_default(),
+        approval: match &args.approval {
+            Some(path) => borsh::to_vec(&args.node.load_approval(path)?)?,
+            None => Vec::new(),
+        },
+    };
+    super::block_on(async {
+        let receipt: PaymentReceipt = args
+            .node
+            .connect()
+            .await?
+            .call(Request::Pay(request))
+            .await?;
+        println!("{}", serde_json::to_string_pretty(&receipt)?);
+        Ok(())
+    })
+}

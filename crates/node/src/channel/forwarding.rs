@@ -1,0 +1,448 @@
+//! Both halves of a forward.
+//!
+//! The incoming channel allocates a ticket of the outgoing one, certifies the route, and sends an
+//! [`Offer`] once its HTLC is irrevocable. The outgoing channel answers with an [`Outcome`], and
+//! keeps the evidence for it until the incoming channel drops the ticket.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering;
+
+use lnquorum_channel::{Htlc, Side};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Backing, Evidence, LiveHtlc, Operation, Route, Source, Stage};
+use tokio::time::Instant;
+
+use super::handle::OFFER_TIMEOUT;
+use super::note::Instruction;
+use super::{ChannelTask, Input, Offer, Outcome, get_channel};
+use crate::node::Node;
+
+/// What the node adds to the devices' `min_expiry_gap_blocks`.
+const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
+/// How far the node stays from the devices' limits on a new HTLC's expiry, so that a device on
+/// another block still signs.
+const EXTRA_EXPIRY_MARGIN_BLOCKS: u32 = 10;
+
+pub(super) struct QueuedOffer {
+    pub offer: Offer,
+    /// When the ticket is cancelled if the HTLC is still not offered.
+    pub deadline: Instant,
+}
+
+/// How to remove an incoming HTLC.
+#[derive(Clone, Copy)]
+pub(super) enum Resolution {
+    Fulfill([u8; 32]),
+    /// The evidence is used if the HTLC has a route.
+    Fail(Evidence),
+}
+
+/// What has been started for an incoming HTLC.
+pub(super) struct RouteEntry {
+    /// The route whose ticket this channel retains; `None` if the HTLC pays an invoice.
+    route: Option<Route>,
+    /// Whether the outgoing channel, or the invoice, has been told.
+    is_dispatched: bool,
+}
+
+/// Checks with the node's wider margins what the devices check before they sign a new HTLC.
+pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), &'static str> {
+    let settings = node.client.get_settings();
+    if settings.suspended {
+        return Err("new HTLCs are suspended");
+    }
+    let height = node
+        .follower
+        .get_height()
+        .ok_or("the ledger view is stale")?;
+    let min_distance = settings
+        .limits
+        .min_expiry_margin_blocks
+        .saturating_add(EXTRA_EXPIRY_MARGIN_BLOCKS);
+    let max_distance = settings
+        .limits
+        .max_expiry_distance_blocks
+        .saturating_sub(EXTRA_EXPIRY_MARGIN_BLOCKS);
+    if !(min_distance..=max_distance).contains(&cltv_expiry.saturating_sub(height)) {
+        return Err("cltv_expiry is too near or too far");
+    }
+    Ok(())
+}
+
+/// The incoming half.
+impl ChannelTask {
+    /// Allocates the route that `instruction` asks for, or decides to fail `htlc`.
+    pub(super) fn select_route(&mut self, htlc: &Htlc, instruction: Instruction) -> Option<Route> {
+        let result = self.allocate_route(htlc, instruction);
+        match result {
+            Ok(route) => drop(self.routes.insert(
+                htlc.id,
+                RouteEntry {
+                    route: Some(route),
+                    is_dispatched: false,
+                },
+            )),
+            Err(reason) => {
+                tracing::debug!(channel_id = %self.handle.id, htlc_id = htlc.id, reason, "refusing a forward");
+                self.resolutions
+                    .insert(htlc.id, Resolution::Fail(Evidence::Certified));
+            }
+        }
+        result.ok()
+    }
+
+    fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, &'static str> {
+        let Instruction::Forward {
+            channel_id,
+            amount_msat,
+            cltv_expiry,
+            ..
+        } = instruction
+        else {
+            return Err("the routing packet is malformed");
+        };
+        // A step that was not accepted has left its route behind.
+        if let Some(route) = self.routes.get(&htlc.id).and_then(|entry| entry.route) {
+            return Ok(route);
+        }
+        if let Some(reason) = self.node.find_overload() {
+            return Err(reason);
+        }
+        let min_gap_blocks = self
+            .node
+            .client
+            .get_settings()
+            .limits
+            .min_expiry_gap_blocks
+            .saturating_add(EXTRA_EXPIRY_GAP_BLOCKS);
+        if amount_msat > htlc.amount_msat
+            || htlc.cltv_expiry.saturating_sub(cltv_expiry) < min_gap_blocks
+        {
+            return Err("the incoming HTLC does not cover the amount or the expiry gap");
+        }
+        check_offer_expiry(&self.node, cltv_expiry)?;
+        let outgoing = self
+            .node
+            .registry
+            .find_by_id(&channel_id)
+            .ok_or("the outgoing channel is unknown")?;
+        Ok(Route {
+            slot: outgoing.slot,
+            ticket: outgoing.allocate_ticket()?,
+            amount_msat,
+            cltv_expiry,
+        })
+    }
+
+    pub(super) fn receive_outcome(&mut self, htlc_id: u64, outcome: Outcome) {
+        if self
+            .get_channel()
+            .find_htlc(Side::Remote, htlc_id)
+            .is_none_or(|live| live.removal.is_some())
+        {
+            return;
+        }
+        match outcome {
+            Outcome::Fulfilled(preimage) => drop(
+                self.resolutions
+                    .insert(htlc_id, Resolution::Fulfill(preimage)),
+            ),
+            Outcome::Released(evidence) => drop(
+                self.resolutions
+                    .entry(htlc_id)
+                    .or_insert(Resolution::Fail(evidence)),
+            ),
+            Outcome::Forgotten => {
+                tracing::error!(channel_id = %self.handle.id, htlc_id, "the outgoing channel has no record of the forward")
+            }
+        }
+    }
+
+    /// Removes from the queues what the state covers, and starts what it allows.
+    pub(super) fn reconcile_queues(&mut self) {
+        let state = self.state.clone();
+        let channel = get_channel(&state);
+        let all_htlcs = channel.htlcs.iter().chain(&channel.replaced_htlcs);
+        let incoming: HashMap<u64, &LiveHtlc> = all_htlcs
+            .filter(|live| live.htlc.offerer == Side::Remote)
+            .map(|live| (live.htlc.id, live))
+            .collect();
+
+        let registry = &self.node.registry;
+        self.routes.retain(|id, entry| {
+            let is_current = incoming
+                .get(id)
+                .is_some_and(|live| live.get_route() == entry.route);
+            if !is_current
+                && let Some(route) = entry.route
+                && let Some(outgoing) = registry.find_by_slot(route.slot)
+            {
+                outgoing.drop_ticket(route.ticket);
+            }
+            is_current
+        });
+        self.resolutions
+            .retain(|id, _| incoming.get(id).is_some_and(|live| live.removal.is_none()));
+        for live in channel
+            .htlcs
+            .iter()
+            .filter(|live| live.htlc.offerer == Side::Remote)
+        {
+            self.dispatch_incoming(live, channel.is_irrevocable(live));
+        }
+
+        let registry = &self.node.registry;
+        let is_unoffered = |route: Route| {
+            registry.find_by_slot(route.slot).is_some_and(|outgoing| {
+                get_channel(&outgoing.get_state())
+                    .tickets
+                    .is_unused(route.ticket)
+            })
+        };
+        self.note.instructions.retain(|id, _| {
+            incoming
+                .get(id)
+                .is_some_and(|live| live.get_route().is_none_or(is_unoffered))
+        });
+        self.note.payloads.retain(|&ticket, _| {
+            channel
+                .find_offered_htlc(ticket)
+                .is_some_and(LiveHtlc::is_newly_offered)
+        });
+        let taken: Vec<_> = self
+            .offers
+            .extract_if(.., |queued| {
+                !channel.tickets.is_unused(queued.offer.route.ticket)
+            })
+            .collect();
+        taken
+            .iter()
+            .for_each(|queued| self.report_known_outcome(&queued.offer));
+    }
+
+    /// Retains the ticket of an incoming HTLC and, once it is irrevocable, passes it on.
+    fn dispatch_incoming(&mut self, live: &LiveHtlc, is_irrevocable: bool) {
+        let (htlc, route) = (&live.htlc, live.get_route());
+        if self
+            .routes
+            .get(&htlc.id)
+            .is_some_and(|entry| entry.is_dispatched)
+        {
+            return;
+        }
+        let source = Source {
+            slot: self.handle.slot,
+            htlc_id: htlc.id,
+        };
+        let instruction = self.note.instructions.get(&htlc.id);
+        let is_due = is_irrevocable && live.removal.is_none();
+        if let Some(route) = route {
+            self.routes.insert(
+                htlc.id,
+                RouteEntry {
+                    route: Some(route),
+                    is_dispatched: is_due,
+                },
+            );
+            let Some(outgoing) = self.node.registry.find_by_slot(route.slot) else {
+                return;
+            };
+            outgoing.retain_ticket(route.ticket);
+            if is_due {
+                let payload = match instruction {
+                    Some(&Instruction::Forward { payload, .. }) => Some(payload),
+                    _ => None,
+                };
+                outgoing.send_input(Input::Offer(Box::new(Offer {
+                    route,
+                    backing: Backing::Forward(source),
+                    payment_hash: htlc.payment_hash,
+                    payload,
+                })));
+            }
+        } else if is_due && instruction.is_none() {
+            self.routes.insert(
+                htlc.id,
+                RouteEntry {
+                    route: None,
+                    is_dispatched: true,
+                },
+            );
+            crate::invoices::receive_part(&self.node, source, htlc);
+        }
+    }
+
+    /// Lets the outgoing channels forget the tickets of a channel that fails no more HTLCs.
+    pub(super) fn drop_all_tickets(&mut self) {
+        for route in self.routes.drain().filter_map(|(_, entry)| entry.route) {
+            if let Some(outgoing) = self.node.registry.find_by_slot(route.slot) {
+                outgoing.drop_ticket(route.ticket);
+            }
+        }
+    }
+
+    /// Lists the incoming HTLCs that need a route and are irrevocably committed after this step.
+    pub(super) fn list_unrouted_htlcs(&self, stores_secret: bool) -> Vec<(Htlc, Instruction)> {
+        let min_stage = if stores_secret {
+            Stage::Returned
+        } else {
+            Stage::Committed
+        };
+        let htlcs = self.get_channel().htlcs.iter();
+        htlcs
+            .filter(|live| {
+                live.htlc.offerer == Side::Remote
+                    && live.stage >= min_stage
+                    && live.removal.is_none()
+                    && live.get_route().is_none()
+            })
+            .filter(|live| !self.resolutions.contains_key(&live.htlc.id))
+            .filter_map(|live| Some((live.htlc, *self.note.instructions.get(&live.htlc.id)?)))
+            .collect()
+    }
+}
+
+/// The outgoing half.
+impl ChannelTask {
+    pub(super) fn receive_offer(&mut self, offer: Offer) {
+        let ticket = offer.route.ticket;
+        if !self.get_channel().tickets.is_unused(ticket) {
+            self.report_known_outcome(&offer);
+        } else if self
+            .offers
+            .iter()
+            .all(|queued| queued.offer.route.ticket != ticket)
+        {
+            self.offers.push(QueuedOffer {
+                offer,
+                deadline: Instant::now() + OFFER_TIMEOUT,
+            });
+        }
+    }
+
+    /// Reports what the state has on a used ticket, unless its HTLC is still pending.
+    fn report_known_outcome(&self, offer: &Offer) {
+        let (channel, ticket) = (self.get_channel(), offer.route.ticket);
+        let outcome = if let Some(live) = channel.find_offered_htlc(ticket) {
+            let Some((lnquorum_protocol::Outcome::Fulfilled(preimage), _)) = live.removal else {
+                return;
+            };
+            Outcome::Fulfilled(preimage)
+        } else if let Some(fulfillment) = channel
+            .tickets
+            .fulfilled
+            .iter()
+            .find(|fulfillment| fulfillment.ticket == ticket)
+        {
+            Outcome::Fulfilled(fulfillment.preimage)
+        } else if channel.tickets.released.contains(&ticket) {
+            Outcome::Released(Evidence::Certified)
+        } else {
+            Outcome::Forgotten
+        };
+        self.node
+            .report_outcome(self.handle.slot, ticket, offer.backing, outcome);
+    }
+
+    /// Repeats the stored preimages, which a closed incoming channel does not ask for.
+    pub(super) fn report_stored_outcomes(&self) {
+        for fulfillment in &self.get_channel().tickets.fulfilled {
+            self.node.report_outcome(
+                self.handle.slot,
+                fulfillment.ticket,
+                Backing::Forward(fulfillment.source),
+                Outcome::Fulfilled(fulfillment.preimage),
+            );
+        }
+    }
+
+    pub(super) fn report_finished_htlcs(&self, finished_htlcs: &[LiveHtlc]) {
+        for live in finished_htlcs.iter().filter(|live| !live.is_fulfilled()) {
+            if let Some((ticket, backing)) = live.get_backing() {
+                self.node.report_outcome(
+                    self.handle.slot,
+                    ticket,
+                    backing,
+                    Outcome::Released(Evidence::Certified),
+                );
+            }
+        }
+    }
+
+    /// Tells why a queued HTLC must not be offered any more.
+    pub(super) fn check_queued_offer(
+        &self,
+        queued: &QueuedOffer,
+        now: Instant,
+    ) -> Result<(), &'static str> {
+        queued
+            .offer
+            .payload
+            .ok_or("the HTLC was rejected, or its payload is lost")?;
+        if now >= queued.deadline {
+            return Err("the HTLC has waited too long");
+        }
+        if self.note.is_shutting_down || self.is_source_closing(queued.offer.backing) {
+            return Err("one of the two channels is closing");
+        }
+        check_offer_expiry(&self.node, queued.offer.route.cltv_expiry)
+    }
+
+    pub(super) fn is_source_closing(&self, backing: Backing) -> bool {
+        matches!(backing, Backing::Forward(source) if self.node.registry.find_by_slot(source.slot).is_none_or(|incoming| incoming.is_closing()))
+    }
+
+    /// Lists the operations that shorten the ticket lists without removing evidence that a
+    /// certified or pending step of another slot can still need.
+    pub(super) fn list_cleanup_operations(&self, allows_ledger_evidence: bool) -> Vec<Operation> {
+        if self.node.unrebuilt_slot_count.load(Ordering::SeqCst) > 0 {
+            return Vec::new();
+        }
+        let tickets = &self.get_channel().tickets;
+        let shared = self.handle.shared.lock();
+        let is_unrouted = |ticket: &u64| !shared.routed_tickets.contains(ticket);
+        let mut operations: Vec<_> = tickets
+            .released
+            .iter()
+            .copied()
+            .filter(is_unrouted)
+            .map(Operation::ForgetRelease)
+            .collect();
+        let fulfillments: Vec<_> = tickets
+            .fulfilled
+            .iter()
+            .filter(|fulfillment| is_unrouted(&fulfillment.ticket))
+            .collect();
+        let first_routed = shared
+            .routed_tickets
+            .range(tickets.floor..)
+            .copied()
+            .find(|&ticket| tickets.is_unused(ticket));
+        let floor = self
+            .offers
+            .iter()
+            .map(|queued| queued.offer.route.ticket)
+            .fold(first_routed.unwrap_or(shared.next_ticket), u64::min);
+        drop(shared);
+        if tickets.used.iter().any(|&ticket| ticket < floor) {
+            operations.push(Operation::RaiseTicketFloor(floor));
+        }
+        operations.extend(fulfillments.into_iter().filter_map(|fulfillment| {
+            let incoming = self.node.registry.find_by_slot(fulfillment.source.slot)?;
+            let shared = incoming.shared.lock();
+            let evidence =
+                if get_channel(&shared.state).is_incoming_finished(fulfillment.source.htlc_id) {
+                    Evidence::Certified
+                } else {
+                    shared
+                        .resolution_evidence
+                        .filter(|_| allows_ledger_evidence)?
+                };
+            Some(Operation::ForgetPreimage {
+                ticket: fulfillment.ticket,
+                evidence,
+            })
+        }));
+        operations
+    }
+}

@@ -1,0 +1,291 @@
+//! What other tasks can do with a channel. No method waits for the channel's task.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bitcoin::Txid;
+use lnquorum_channel::wire::{ChannelId, Message};
+use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
+use lnquorum_protocol::{
+    Backing, ChannelSetup, Evidence, Generation, Phase, Route, Slot, SlotState, Ticket,
+};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
+use crate::node::Node;
+use crate::peer::Connection;
+
+/// The most unread inputs at which a peer's message is still queued. A commitment has at most
+/// 966 updates of one sender. Other inputs are bounded by the HTLCs that they are about.
+const MAX_MAILBOX_LENGTH: usize = 4096;
+/// The most routes that name one channel, offered or not.
+const MAX_ROUTED_TICKET_COUNT: usize = 3 * MAX_HTLC_COUNT;
+/// How long an HTLC may wait to be offered, and a peer may be offline before forwards to it fail.
+pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A message to a channel's task.
+pub(crate) enum Input {
+    /// The peer has connected.
+    Connected(Arc<Connection>),
+    /// The peer has sent a message.
+    Message(Arc<Connection>, Box<Message>),
+    /// Offer this HTLC, or release its ticket, and report the outcome. It can be repeated.
+    Offer(Box<Offer>),
+    /// The forward or the invoice of an incoming HTLC has ended.
+    Outcome { htlc_id: u64, outcome: Outcome },
+    /// Close by agreement, and reply with the closing transaction.
+    Shutdown(oneshot::Sender<Result<Txid, ControlError>>),
+    /// The closing transaction is at depth.
+    CloseConfirmed(Box<Evidence>),
+}
+
+/// An HTLC whose backing is certified.
+#[derive(Clone, Debug)]
+pub(crate) struct Offer {
+    pub route: Route,
+    pub backing: Backing,
+    pub payment_hash: [u8; 32],
+    /// The payload for the peer. Without one, an unused ticket is cancelled.
+    pub payload: Option<[u8; 32]>,
+}
+
+/// How an offered HTLC has ended.
+#[derive(Clone, Copy)]
+pub(crate) enum Outcome {
+    Fulfilled([u8; 32]),
+    /// It can never be paid.
+    Released(Evidence),
+    /// The state has no record of it any more, as after a fulfilled payment.
+    Forgotten,
+}
+
+/// The shared side of a channel.
+pub(crate) struct ChannelHandle {
+    pub slot: Slot,
+    pub id: ChannelId,
+    pub setup: Arc<ChannelSetup>,
+    pub(super) shared: Mutex<Shared>,
+    pub(super) wakeup: Notify,
+    /// Cancelled once the channel is closing on the ledger.
+    pub(super) closing: CancellationToken,
+}
+
+pub(super) struct Shared {
+    pub state: Arc<SlotState>,
+    pub mailbox: Vec<Input>,
+    /// The last connection on which the channel became usable.
+    pub usable_connection: Option<Arc<Connection>>,
+    pub created_at: Instant,
+    pub is_shutting_down: bool,
+    pub close_reason: Option<String>,
+    pub resolution_evidence: Option<Evidence>,
+    /// The tickets that a route of another slot names, or is about to name.
+    pub routed_tickets: BTreeSet<Ticket>,
+    pub next_ticket: Ticket,
+}
+
+impl ChannelHandle {
+    /// Returns `None` if `state` has no channel.
+    pub fn new(state: Arc<SlotState>) -> Option<Self> {
+        let channel = state.channel.as_ref()?;
+        // Pending steps of other slots may name tickets from before a restart. Starting at the
+        // time in microseconds avoids them without waiting for those slots.
+        let now_us = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .map_or(0, |elapsed| elapsed.as_micros() as u64);
+        let after_used = channel
+            .tickets
+            .used
+            .iter()
+            .map(|ticket| ticket.saturating_add(1));
+        let next_ticket = after_used.fold(now_us.max(channel.tickets.floor), u64::max);
+        Some(Self {
+            slot: state.slot,
+            id: ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint),
+            setup: channel.setup.clone(),
+            shared: Mutex::new(Shared {
+                state,
+                mailbox: Vec::new(),
+                usable_connection: None,
+                created_at: Instant::now(),
+                is_shutting_down: false,
+                close_reason: None,
+                resolution_evidence: None,
+                routed_tickets: BTreeSet::new(),
+                next_ticket,
+            }),
+            wakeup: Notify::new(),
+            closing: CancellationToken::new(),
+        })
+    }
+
+    /// Returns the latest certified state that the channel's task has seen.
+    pub fn get_state(&self) -> Arc<SlotState> {
+        self.shared.lock().state.clone()
+    }
+
+    pub fn send_input(&self, input: Input) {
+        self.shared.lock().mailbox.push(input);
+        self.wake_task();
+    }
+
+    pub fn wake_task(&self) {
+        self.wakeup.notify_one();
+    }
+
+    pub(super) fn take_inputs(&self) -> Vec<Input> {
+        mem::take(&mut self.shared.lock().mailbox)
+    }
+
+    /// Queues a peer's message. A valid preimage goes upstream at once, whatever this channel is doing.
+    pub fn receive_message(&self, node: &Node, connection: &Arc<Connection>, message: Message) {
+        if let Message::UpdateFulfillHtlc(fulfill) = &message
+            && let Some(channel) = &self.get_state().channel
+            && let Some(live) = channel.find_htlc(Side::Local, fulfill.id)
+            && let Some((ticket, backing)) = live.get_backing()
+            && compute_payment_hash(&fulfill.payment_preimage) == live.htlc.payment_hash
+        {
+            node.report_outcome(
+                self.slot,
+                ticket,
+                backing,
+                Outcome::Fulfilled(fulfill.payment_preimage),
+            );
+        }
+        if self.shared.lock().mailbox.len() >= MAX_MAILBOX_LENGTH {
+            return connection.close_with_warning(
+                self.id,
+                &format!("more than {MAX_MAILBOX_LENGTH} messages are unprocessed"),
+            );
+        }
+        self.send_input(Input::Message(connection.clone(), Box::new(message)));
+    }
+
+    /// Returns a new ticket, unless the channel cannot take another HTLC.
+    pub fn allocate_ticket(&self) -> Result<Ticket, &'static str> {
+        let mut shared = self.shared.lock();
+        if shared.get_phase() != ChannelPhase::Ready {
+            return Err("the outgoing channel is not ready");
+        }
+        let offline_since = shared
+            .usable_connection
+            .as_ref()
+            .map_or(Some(shared.created_at), |connection| {
+                connection.get_close_time()
+            });
+        if offline_since.is_some_and(|instant| instant.elapsed() > OFFER_TIMEOUT) {
+            return Err("the outgoing peer is offline");
+        }
+        if shared.routed_tickets.len() >= MAX_ROUTED_TICKET_COUNT {
+            return Err("the outgoing channel has too many routes");
+        }
+        let ticket = shared.next_ticket;
+        shared.insert_ticket(ticket);
+        Ok(ticket)
+    }
+
+    /// Keeps the record of a ticket that a certified route names.
+    pub fn retain_ticket(&self, ticket: Ticket) {
+        self.shared.lock().insert_ticket(ticket);
+    }
+
+    /// Lets the channel forget a ticket. No certified or pending route of a live slot may name it.
+    pub fn drop_ticket(&self, ticket: Ticket) {
+        self.shared.lock().routed_tickets.remove(&ticket);
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_cancelled()
+    }
+
+    /// Stops all updates. Returns `false` if they were stopped before.
+    pub fn mark_closing(&self, node: &Node, reason: &str) -> bool {
+        let mut shared = self.shared.lock();
+        if shared.close_reason.is_some() {
+            return false;
+        }
+        shared.close_reason = Some(reason.into());
+        let is_announced = shared.is_shutting_down;
+        drop(shared);
+        self.closing.cancel();
+        if !is_announced {
+            node.publish_event(Event::ChannelClosing {
+                channel_id: self.id,
+                reason: reason.into(),
+            });
+        }
+        true
+    }
+
+    /// Sends `error`, and hands the channel to the resolver, which retries until it is closed.
+    pub fn fail_channel(&self, node: &Arc<Node>, reason: &str) {
+        if !self.mark_closing(node, reason) {
+            return;
+        }
+        tracing::warn!(channel_id = %self.id, reason, "failing the channel");
+        if let Some(connection) = node.registry.find_connection(&self.setup.peer_id) {
+            connection.send_error(self.id, reason);
+        }
+        let (node, slot) = (node.clone(), self.slot);
+        tokio::spawn(async move {
+            if let Err(error) = node.onchain.force_close(slot).await {
+                tracing::warn!(slot, %error, "the force close is delayed");
+            }
+        });
+    }
+
+    pub fn mark_resolved(&self, evidence: Evidence) {
+        self.shared.lock().resolution_evidence = Some(evidence);
+    }
+
+    pub fn build_summary(&self) -> Option<ChannelSummary> {
+        let shared = self.shared.lock();
+        let channel = shared.state.channel.as_ref()?;
+        let balances = channel.compute_balances(Side::Local, Generation::Oldest);
+        let phase = shared.get_phase();
+        Some(ChannelSummary {
+            channel_id: self.id,
+            slot: self.slot,
+            peer_id: self.setup.peer_id,
+            funding_outpoint: channel.parameters().funding_outpoint,
+            funding_sat: channel.parameters().funding_sat,
+            phase,
+            is_usable: phase == ChannelPhase::Ready
+                && shared
+                    .usable_connection
+                    .as_ref()
+                    .is_some_and(|connection| !connection.is_closed()),
+            local_number: shared.state.revoked_count,
+            remote_number: channel.history.count,
+            local_balance_msat: balances.local_msat.try_into().ok()?,
+            remote_balance_msat: balances.remote_msat.try_into().ok()?,
+            pending_htlc_count: channel.htlcs.len(),
+            nearest_htlc_expiry: channel.htlcs.iter().map(|live| live.htlc.cltv_expiry).min(),
+            close_reason: shared.close_reason.clone(),
+            resolution: None,
+        })
+    }
+}
+
+impl Shared {
+    fn insert_ticket(&mut self, ticket: Ticket) {
+        self.routed_tickets.insert(ticket);
+        self.next_ticket = self.next_ticket.max(ticket.saturating_add(1));
+    }
+
+    fn get_phase(&self) -> ChannelPhase {
+        match self.state.channel.as_ref().map(|channel| channel.phase) {
+            _ if self.resolution_evidence.is_some() => ChannelPhase::Closed,
+            _ if self.close_reason.is_some() => ChannelPhase::Closing,
+            _ if self.is_shutting_down => ChannelPhase::ShuttingDown,
+            Some(Phase::Shutdown) => ChannelPhase::ShuttingDown,
+            Some(Phase::Ready) => ChannelPhase::Ready,
+            Some(Phase::Opening) | None => ChannelPhase::Opening,
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Conversions between the certified state and peer messages.
+
+use std::sync::Arc;
+
+use lnquorum_channel::Side;
+use lnquorum_channel::wire::{
+    CommitmentSigned, Message, NextHop, NextLocalNonces, PartialSignatureWithNonce,
+    PublicNonceBytes, RevokeAndAck, UpdateAddHtlc, UpdateFailHtlc, UpdateFailMalformedHtlc,
+    UpdateFee, UpdateFulfillHtlc,
+};
+use lnquorum_client::{CommitmentSignatures, RevocationSecret};
+use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature};
+use lnquorum_protocol::{LiveHtlc, Outcome, PeerSignatures, Stage};
+
+use super::note::Instruction;
+use super::{ChannelTask, Interruption};
+
+/// BOLT 4's `temporary_node_failure`, in plaintext: the sender may try again.
+const FAILURE_REASON: [u8; 2] = [0x20, 0x02];
+
+pub(crate) fn parse_nonce(bytes: &PublicNonceBytes) -> Result<PublicNonce, Interruption> {
+    PublicNonce::from_bytes(bytes)
+        .map_err(|error| Interruption::Violation(format!("invalid MuSig2 nonce: {error}")))
+}
+
+pub(crate) fn parse_peer_signatures(
+    signature: &PartialSignatureWithNonce,
+    htlc_signatures: Vec<[u8; 64]>,
+) -> Result<Arc<PeerSignatures>, Interruption> {
+    Ok(Arc::new(PeerSignatures {
+        partial_signature: PartialSignature(signature.partial_signature),
+        nonce: parse_nonce(&signature.nonce)?,
+        htlc_signatures: htlc_signatures.into_iter().map(SchnorrSignature).collect(),
+    }))
+}
+
+pub(crate) fn build_wire_signature(
+    signature: &PartialSignature,
+    nonce: &PublicNonce,
+) -> PartialSignatureWithNonce {
+    PartialSignatureWithNonce {
+        partial_signature: signature.0,
+        nonce: nonce.to_bytes(),
+    }
+}
+
+impl ChannelTask {
+    /// Builds our unacknowledged updates and their `commitment_signed`, for the first
+    /// transmission and for every later one.
+    pub(super) fn build_commitment_messages(
+        &self,
+        signatures: CommitmentSignatures,
+    ) -> Vec<Message> {
+        let (channel, channel_id) = (self.get_channel(), self.handle.id);
+        let mut messages: Vec<_> = channel
+            .htlcs
+            .iter()
+            .filter_map(|live| self.build_removal_message(live))
+            .collect();
+        if channel.parameters().funder == Side::Local {
+            let proposed = channel
+                .fee_updates
+                .iter()
+                .filter(|(_, stage)| *stage == Stage::Proposed);
+            messages.extend(proposed.map(|&(feerate_per_kw, _)| {
+                Message::from(UpdateFee {
+                    channel_id,
+                    feerate_per_kw,
+                })
+            }));
+        }
+        messages.extend(
+            channel
+                .htlcs
+                .iter()
+                .filter(|live| live.is_newly_offered())
+                .map(|live| {
+                    let payload = live
+                        .get_backing()
+                        .and_then(|(ticket, _)| self.note.payloads.get(&ticket));
+                    Message::from(UpdateAddHtlc {
+                        channel_id,
+                        id: live.htlc.id,
+                        amount_msat: live.htlc.amount_msat,
+                        payment_hash: live.htlc.payment_hash,
+                        cltv_expiry: live.htlc.cltv_expiry,
+                        // The peer fails an HTLC whose payload was lost with the node's disk.
+                        onion: NextHop::Final {
+                            payload: payload.copied().unwrap_or_default(),
+                        }
+                        .into(),
+                    })
+                }),
+        );
+        messages.push(Message::from(CommitmentSigned {
+            channel_id,
+            funding_txid: Some(channel.parameters().funding_outpoint.txid),
+            signature: build_wire_signature(&signatures.partial_signature, &signatures.nonce),
+            htlc_signatures: signatures
+                .htlc_signatures
+                .iter()
+                .map(|signature| signature.0)
+                .collect(),
+        }));
+        messages
+    }
+
+    fn build_removal_message(&self, live: &LiveHtlc) -> Option<Message> {
+        let (channel_id, id) = (self.handle.id, live.htlc.id);
+        let (outcome, _) = live
+            .removal
+            .filter(|&(_, stage)| stage == Stage::Proposed && live.htlc.offerer == Side::Remote)?;
+        Some(match (outcome, self.note.instructions.get(&id)) {
+            (Outcome::Fulfilled(payment_preimage), _) => UpdateFulfillHtlc {
+                channel_id,
+                id,
+                payment_preimage,
+            }
+            .into(),
+            (Outcome::Failed, Some(&Instruction::Malformed { onion_hash })) => {
+                UpdateFailMalformedHtlc {
+                    channel_id,
+                    id,
+                    sha256_of_onion: onion_hash,
+                    failure_code: UpdateFailMalformedHtlc::INVALID_ONION_VERSION,
+                }
+                .into()
+            }
+            (Outcome::Failed, _) => UpdateFailHtlc {
+                channel_id,
+                id,
+                reason: FAILURE_REASON.into(),
+            }
+            .into(),
+        })
+    }
+
+    pub(super) fn build_revocation_message(
+        &self,
+        secret: &RevocationSecret,
+    ) -> Result<RevokeAndAck, Interruption> {
+        Ok(RevokeAndAck {
+            channel_id: self.handle.id,
+            per_commitment_secret: secret.secret,
+            next_per_commitment_point: self.get_point(secret.number + 2)?,
+            next_local_nonces: self.build_nonce_list(secret.number + 2)?,
+        })
+    }
+
+    pub(super) fn build_nonce_list(&self, number: u64) -> Result<NextLocalNonces, Interruption> {
+        let nonce = self
+            .node
+            .client
+            .compute_verification_nonce(self.handle.slot, number)?;
+        Ok(NextLocalNonces::new(
+            self.get_channel().parameters().funding_outpoint.txid,
+            nonce.to_bytes(),
+        ))
+    }
+
+    pub(super) fn get_point(&self, number: u64) -> Result<Point, Interruption> {
+        let point = self.state.get_point(number).map(|point| point.point);
+        point.ok_or_else(|| {
+            Interruption::Disconnect(format!("the certified state has no point {number}"))
+        })
+    }
+}

@@ -1,0 +1,320 @@
+//! One task for each channel, which makes one step at a time.
+//!
+//! The certified state is the BOLT 2 state. The task adds only what is not signed yet: the peer's
+//! unprocessed messages in a [`Session`], and our own updates in queues. After each step it derives
+//! from the new state what is left in those queues, and it does the same after a restart.
+
+mod closed;
+mod forwarding;
+mod handle;
+mod messages;
+mod note;
+mod plan;
+mod reestablish;
+mod session;
+mod shutdown;
+mod signing;
+mod step;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bitcoin::Txid;
+use lnquorum_client::{Action, ClientError};
+use lnquorum_protocol::{Channel, Evidence, SlotState};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub(crate) use self::forwarding::check_offer_expiry;
+use self::forwarding::{QueuedOffer, Resolution, RouteEntry};
+pub(crate) use self::handle::{ChannelHandle, Input, Offer, Outcome};
+pub(crate) use self::messages::{build_wire_signature, parse_nonce, parse_peer_signatures};
+pub(crate) use self::note::Note;
+use self::session::Session;
+use crate::control::ControlError;
+use crate::node::Node;
+use crate::peer::Connection;
+
+/// The pause after a retryable error.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The pause after an error that is unlikely to go away soon.
+const LONG_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The private side of a channel.
+pub(crate) struct ChannelTask {
+    node: Arc<Node>,
+    handle: Arc<ChannelHandle>,
+    state: Arc<SlotState>,
+    note: Note,
+    session: Option<Box<Session>>,
+    /// HTLCs to offer, in order of arrival.
+    offers: Vec<QueuedOffer>,
+    /// How to remove incoming HTLCs, by id.
+    resolutions: BTreeMap<u64, Resolution>,
+    /// What has been started for incoming HTLCs, by id.
+    routes: HashMap<u64, RouteEntry>,
+    close_replies: Vec<oneshot::Sender<Result<Txid, ControlError>>>,
+    /// The evidence of a closing transaction at depth.
+    close_evidence: Option<Box<Evidence>>,
+    /// A feerate that the channel could not afford.
+    rejected_feerate_per_kw: Option<u32>,
+    /// Updates that rest on ledger evidence, or that were rejected, are left out until this time.
+    deferred_until: Option<Instant>,
+    /// The next time at which something becomes due without an input.
+    wake_at: Option<Instant>,
+    is_funding_broadcast: bool,
+    /// Whether the client may have a later state or a pending step.
+    needs_resume: bool,
+    /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
+    is_unrebuilt: bool,
+}
+
+/// Why a task cannot go on with what it was doing.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Interruption {
+    /// The peer has broken the protocol, which fails the channel.
+    #[error("{0}")]
+    Violation(String),
+    /// The connection must be dropped with a warning; the channel stays open.
+    #[error("{0}")]
+    Disconnect(String),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+impl ChannelTask {
+    /// Starts the task of a channel that existed before the node's start.
+    pub fn spawn_restored(node: Arc<Node>, handle: Arc<ChannelHandle>) {
+        let mut task = Self::new(node, handle, Note::default());
+        (task.needs_resume, task.is_unrebuilt) = (true, true);
+        tokio::spawn(task.run());
+    }
+
+    /// Starts the task of a channel that was just opened on `connection`.
+    pub fn spawn_opened(
+        node: Arc<Node>,
+        handle: Arc<ChannelHandle>,
+        connection: Arc<Connection>,
+        note: Note,
+        is_funding_broadcast: bool,
+    ) {
+        let mut task = Self::new(node, handle, note);
+        task.session = Some(Box::new(Session::new(connection, true)));
+        task.is_funding_broadcast = is_funding_broadcast;
+        tokio::spawn(task.run());
+    }
+
+    fn new(node: Arc<Node>, handle: Arc<ChannelHandle>, note: Note) -> Box<Self> {
+        let state = handle.get_state();
+        node.onchain.update_state(state.clone());
+        Box::new(Self {
+            node,
+            handle,
+            state,
+            note,
+            session: None,
+            offers: Vec::new(),
+            resolutions: BTreeMap::new(),
+            routes: HashMap::new(),
+            close_replies: Vec::new(),
+            close_evidence: None,
+            rejected_feerate_per_kw: None,
+            deferred_until: None,
+            wake_at: None,
+            is_funding_broadcast: false,
+            needs_resume: false,
+            is_unrebuilt: false,
+        })
+    }
+
+    async fn run(mut self: Box<Self>) {
+        let handle = self.handle.clone();
+        tokio::select! {
+            biased;
+            () = handle.closing.cancelled() => Box::pin(self.run_closed()).await,
+            () = self.run_open() => self.node.registry.remove_channel(&handle),
+        }
+    }
+
+    /// Returns only if the channel turns out to have no first commitment, so that it was never funded.
+    async fn run_open(&mut self) {
+        loop {
+            let mut ledger_changes = self
+                .is_awaiting_funding()
+                .then(|| self.node.ledger_changes.subscribe());
+            self.wake_at = None;
+            // Boxed, so that an idle task does not hold the memory of a step.
+            match Box::pin(self.advance()).await {
+                Ok(_) if self.state.get_next_local_number() == 0 => return,
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(interruption) => {
+                    Box::pin(self.handle_interruption(interruption)).await;
+                    continue;
+                }
+            }
+            let wake_at = self.wake_at;
+            tokio::select! {
+                biased;
+                () = self.handle.wakeup.notified() => {}
+                Some(()) = async { Box::pin(sleep_until(wake_at?)).await; Some(()) } => {}
+                Some(_) = async { Some(ledger_changes.as_mut()?.changed().await) } => {}
+            }
+        }
+    }
+
+    /// Does the next piece of work. Returns `false` if there is none.
+    async fn advance(&mut self) -> Result<bool, Interruption> {
+        if self.needs_resume {
+            self.resume_slot().await?;
+            return Ok(true);
+        }
+        self.read_inputs()?;
+        Ok(self.advance_reestablish().await?
+            || self.advance_opening().await?
+            || self.advance_updates().await?
+            || self.advance_shutdown().await?)
+    }
+
+    fn read_inputs(&mut self) -> Result<(), Interruption> {
+        let mut result = Ok(());
+        for input in self.handle.take_inputs() {
+            match input {
+                Input::Connected(connection) => self.attach_connection(&connection),
+                Input::Message(connection, message) => {
+                    self.attach_connection(&connection);
+                    if result.is_ok()
+                        && self
+                            .session
+                            .as_ref()
+                            .is_some_and(|session| session.connection.id == connection.id)
+                    {
+                        result = self.receive_message(*message);
+                    }
+                }
+                Input::Offer(offer) => self.receive_offer(*offer),
+                Input::Outcome { htlc_id, outcome } => self.receive_outcome(htlc_id, outcome),
+                Input::Shutdown(reply) => self.request_shutdown(reply),
+                Input::CloseConfirmed(evidence) => self.close_evidence = Some(evidence),
+            }
+        }
+        self.session
+            .take_if(|session| session.connection.is_closed());
+        result
+    }
+
+    /// Starts a session, which discards the unsigned updates of the previous one.
+    fn attach_connection(&mut self, connection: &Arc<Connection>) {
+        if !connection.is_closed()
+            && self
+                .session
+                .as_ref()
+                .is_none_or(|session| session.connection.id < connection.id)
+        {
+            self.session = Some(Box::new(Session::new(connection.clone(), false)));
+        }
+    }
+
+    /// Finishes the slot's pending steps, and rebuilds the queues from the resulting state.
+    async fn resume_slot(&mut self) -> Result<(), Interruption> {
+        let resumed = self.node.client.resume_slot(self.handle.slot).await?;
+        // Ids and tickets never repeat, so an outdated note is incomplete but not wrong.
+        if self.is_unrebuilt
+            && let Some(note) = resumed.note.and_then(|note| Note::decode(&note.bytes))
+        {
+            self.note = note;
+        }
+        self.set_state(resumed.state);
+        self.report_stored_outcomes();
+        self.needs_resume = false;
+        self.mark_rebuilt();
+        if let Some(plan) = self
+            .note
+            .funding_plan
+            .as_ref()
+            .filter(|_| !self.is_funding_broadcast)
+        {
+            self.node.onchain.get_wallet().restore_funding(plan);
+        }
+        if self.note.is_shutting_down
+            || self.get_channel().phase == lnquorum_protocol::Phase::Shutdown
+        {
+            self.begin_shutdown();
+        }
+        if resumed.is_closing {
+            return Err(ClientError::Closing.into());
+        }
+        Ok(())
+    }
+
+    fn mark_rebuilt(&mut self) {
+        if std::mem::take(&mut self.is_unrebuilt) {
+            self.node
+                .unrebuilt_slot_count
+                .fetch_sub(1, Ordering::SeqCst);
+        }
+    }
+
+    /// Publishes a certified state, and then does what follows from it for other channels.
+    fn set_state(&mut self, state: Arc<SlotState>) {
+        self.handle.shared.lock().state = state.clone();
+        self.node.onchain.update_state(state.clone());
+        self.state = state;
+        self.reconcile_queues();
+    }
+
+    async fn handle_interruption(&mut self, interruption: Interruption) {
+        let channel_id = self.handle.id;
+        match interruption {
+            Interruption::Violation(reason) => self.handle.fail_channel(&self.node, &reason),
+            Interruption::Client(ClientError::Closing) => self
+                .handle
+                .fail_channel(&self.node, "the voters have recorded a force close"),
+            Interruption::Disconnect(reason) => self.drop_session(&reason),
+            Interruption::Client(error @ ClientError::Superseded) => {
+                self.needs_resume = true;
+                self.drop_session(&error.to_string());
+            }
+            Interruption::Client(error) if error.get_action() == Action::Retry => {
+                tracing::debug!(%channel_id, %error, "retrying");
+                sleep(RETRY_DELAY).await;
+            }
+            // A fault of the node or of the voters is no reason to close: the resolver keeps the deadlines.
+            Interruption::Client(error) => {
+                tracing::error!(%channel_id, %error, "the channel cannot advance");
+                self.needs_resume = true;
+                self.drop_session("the signer is temporarily unavailable");
+                sleep(LONG_RETRY_DELAY).await;
+            }
+        }
+        if self.handle.is_closing() {
+            // Lets `run` switch to the closed channel.
+            std::future::pending::<()>().await;
+        }
+    }
+
+    fn drop_session(&mut self, reason: &str) {
+        if let Some(session) = self.session.take() {
+            session
+                .connection
+                .close_with_warning(self.handle.id, reason);
+        }
+    }
+
+    fn schedule_wakeup(&mut self, instant: Instant) {
+        self.wake_at = Some(self.wake_at.map_or(instant, |earlier| earlier.min(instant)));
+    }
+
+    fn get_channel(&self) -> &Channel {
+        get_channel(&self.state)
+    }
+}
+
+fn get_channel(state: &SlotState) -> &Channel {
+    state
+        .channel
+        .as_ref()
+        .expect("a channel's task starts after Open, and no step removes the channel")
+}

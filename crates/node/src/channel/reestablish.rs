@@ -1,0 +1,235 @@
+//! `channel_reestablish` and `channel_ready`, after which a channel is usable.
+
+use lnquorum_channel::wire::{ChannelReady, ChannelReestablish, Message};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Operation, Phase, RemoteSecret, SecretClaim, Verdict};
+use tokio::time::Instant;
+
+use super::{ChannelTask, Interruption, LONG_RETRY_DELAY};
+use crate::control::Event;
+
+impl ChannelTask {
+    pub(super) async fn advance_reestablish(&mut self) -> Result<bool, Interruption> {
+        let Some(session) = self
+            .session
+            .as_ref()
+            .filter(|session| !session.is_reestablished)
+        else {
+            return Ok(false);
+        };
+        let (connection, claim) = (session.connection.clone(), session.claim.clone());
+        if !session.has_sent_reestablish {
+            // The task is sequential, so the slot has no pending step here.
+            connection.send_message(self.build_reestablish()?);
+        }
+        if let Some(session) = &mut self.session {
+            session.has_sent_reestablish = true;
+        }
+        let Some(claim) = claim else { return Ok(false) };
+        self.check_claimed_secret(&claim).await?;
+        let messages = self.build_retransmission(&claim).await?;
+        let needs_ready =
+            claim.next_commitment_number == 1 && self.state.get_next_local_number() == 1;
+        let is_ready = self.get_channel().phase != Phase::Opening;
+        if is_ready && needs_ready {
+            connection.send_message(self.build_ready()?);
+        }
+        connection.send_messages(messages);
+        if let Some(session) = &mut self.session {
+            (
+                session.claim,
+                session.is_reestablished,
+                session.has_sent_ready,
+            ) = (None, true, is_ready);
+            session.last_exchange_at = Instant::now();
+        }
+        Ok(true)
+    }
+
+    fn build_reestablish(&self) -> Result<ChannelReestablish, Interruption> {
+        let channel = self.get_channel();
+        let next_commitment_number = self.state.get_next_local_number();
+        Ok(ChannelReestablish {
+            channel_id: self.handle.id,
+            next_commitment_number,
+            next_revocation_number: channel.history.count,
+            your_last_per_commitment_secret: channel.last_remote_secret.0,
+            my_current_per_commitment_point: self.get_point(next_commitment_number - 1)?,
+            next_local_nonces: self.build_nonce_list(next_commitment_number)?,
+        })
+    }
+
+    /// Has K devices check `your_last_per_commitment_secret` against its point.
+    ///
+    /// Failing the channel is safe whatever the peer claims: the voters' records, not the node's,
+    /// decide which commitment is signed.
+    async fn check_claimed_secret(&self, claim: &ChannelReestablish) -> Result<(), Interruption> {
+        let (claimed_count, revoked_count) =
+            (claim.next_revocation_number, self.state.revoked_count);
+        let secret = RemoteSecret(claim.your_last_per_commitment_secret);
+        let verdict = match claimed_count.checked_sub(1) {
+            Some(number) => {
+                self.node
+                    .client
+                    .check_secret(SecretClaim {
+                        slot: self.handle.slot,
+                        number,
+                        secret,
+                    })
+                    .await?
+            }
+            None if secret.0 == [0; 32] => Verdict::Valid,
+            None => Verdict::Invalid,
+        };
+        match verdict {
+            // The peer has proved that this node is behind, so nothing may be broadcast.
+            Verdict::Valid if claimed_count > revoked_count => {
+                Err(lnquorum_client::ClientError::Superseded.into())
+            }
+            Verdict::Valid if claimed_count + 1 >= revoked_count => Ok(()),
+            Verdict::Invalid => Err(Interruption::Violation(format!(
+                "channel_reestablish: your_last_per_commitment_secret is wrong for next_revocation_number {claimed_count}"
+            ))),
+            Verdict::Valid | Verdict::Old | Verdict::Future => {
+                Err(Interruption::Violation(format!(
+                    "channel_reestablish: expected next_revocation_number {revoked_count} or one less, got {claimed_count}"
+                )))
+            }
+        }
+    }
+
+    /// Builds the messages that the peer has missed, in the order of their steps.
+    async fn build_retransmission(
+        &mut self,
+        claim: &ChannelReestablish,
+    ) -> Result<Vec<Message>, Interruption> {
+        let channel = self.get_channel();
+        let (claimed_number, next_number) =
+            (claim.next_commitment_number, channel.next_remote_number);
+        let lacks_commitment =
+            channel.is_awaiting_revocation() && claimed_number == next_number - 1;
+        if !lacks_commitment && claimed_number != next_number {
+            return Err(Interruption::Violation(format!(
+                "channel_reestablish: expected next_commitment_number {next_number}, got {claimed_number}"
+            )));
+        }
+        let mut messages = Vec::new();
+        if lacks_commitment {
+            let signatures = self.obtain_signatures(None).await?;
+            messages = self.build_commitment_messages(signatures);
+        }
+        if claim.next_revocation_number < self.state.revoked_count {
+            let secret = self.obtain_secret(None).await?;
+            let index = if self.get_channel().revoked_after_signing {
+                messages.len()
+            } else {
+                0
+            };
+            messages.insert(index, self.build_revocation_message(&secret)?.into());
+        }
+        Ok(messages)
+    }
+
+    pub(super) fn is_awaiting_funding(&self) -> bool {
+        self.get_channel().phase == Phase::Opening
+    }
+
+    /// Broadcasts our funding transaction, exchanges `channel_ready` at depth, and announces the channel.
+    pub(super) async fn advance_opening(&mut self) -> Result<bool, Interruption> {
+        if self.is_awaiting_funding() {
+            let depth = self.get_funding_depth();
+            if depth == 0 {
+                self.broadcast_funding().await;
+            }
+            if depth
+                < self
+                    .node
+                    .client
+                    .get_settings()
+                    .limits
+                    .confirmation_depth
+                    .max(1)
+            {
+                return Ok(false);
+            }
+            let ready = self.build_ready()?;
+            let Some(session) = self.get_reestablished_session() else {
+                return Ok(false);
+            };
+            if !std::mem::replace(&mut session.has_sent_ready, true) {
+                session.connection.send_message(ready);
+            }
+            let Some(remote_point) = session.ready_point else {
+                return Ok(false);
+            };
+            if let Some(plan) = self.note.funding_plan.take() {
+                self.node.onchain.get_wallet().cancel_funding(&plan);
+            }
+            self.submit_step(vec![Operation::Ready { remote_point }], None)
+                .await?;
+        }
+        let Some(session) = self
+            .get_reestablished_session()
+            .filter(|session| !session.is_usable)
+        else {
+            return Ok(false);
+        };
+        session.is_usable = true;
+        let connection = session.connection.clone();
+        self.handle.shared.lock().usable_connection = Some(connection);
+        if !self.note.is_shutting_down {
+            self.node.publish_event(Event::ChannelUsable {
+                channel_id: self.handle.id,
+            });
+        }
+        Ok(true)
+    }
+
+    /// Returns 0 unless the funding outpoint is unspent and has the channel's script and amount.
+    fn get_funding_depth(&self) -> u32 {
+        let context = &self.handle.setup.context;
+        let confirmed = self
+            .node
+            .follower
+            .get_unspent_output(&context.parameters().funding_outpoint);
+        confirmed
+            .filter(|confirmed| confirmed.output == context.build_funding_output())
+            .map_or(0, |confirmed| confirmed.depth)
+    }
+
+    async fn broadcast_funding(&mut self) {
+        let Some(plan) = self
+            .note
+            .funding_plan
+            .as_ref()
+            .filter(|_| !self.is_funding_broadcast)
+        else {
+            return;
+        };
+        match self
+            .node
+            .onchain
+            .get_wallet()
+            .broadcast_funding(plan, vec![self.handle.slot])
+            .await
+        {
+            Ok(()) => self.is_funding_broadcast = true,
+            Err(error) => {
+                tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
+                self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
+            }
+        }
+    }
+
+    fn build_ready(&self) -> Result<ChannelReady, Interruption> {
+        Ok(ChannelReady {
+            channel_id: self.handle.id,
+            second_per_commitment_point: self.get_point(1)?,
+            next_local_nonce: self
+                .node
+                .client
+                .compute_verification_nonce(self.handle.slot, 1)?
+                .to_bytes(),
+        })
+    }
+}

@@ -1,0 +1,353 @@
+//! The mutual close of `option_simple_close`, as closer and as closee.
+
+use std::time::Duration;
+
+use bitcoin::{ScriptBuf, Txid};
+use lnquorum_channel::wire::{ClosingComplete, ClosingSig, Shutdown};
+use lnquorum_channel::{
+    ClosingProposal, ClosingVariant, Side, attach_funding_signature, is_valid_shutdown_script,
+};
+use lnquorum_client::{ClosingNonce, ClosingSignature};
+use lnquorum_crypto::{PartialSignature, PublicNonce};
+use lnquorum_protocol::{Closing, Operation, Phase};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::{ChannelTask, Interruption, build_wire_signature, parse_nonce};
+use crate::control::{ControlError, Event};
+
+/// How long a peer that asked for the close has to propose it, before we propose it and pay the fee.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The weight of a key-path spend with two taproot outputs.
+const CLOSING_WEIGHT: u64 = 616;
+const CLOSING_TARGET_BLOCKS: u32 = 6;
+const MAX_CLOSE_REQUEST_COUNT: usize = 16;
+
+/// The progress of a mutual close on one connection.
+#[derive(Default)]
+pub(super) struct Negotiation {
+    pub received_proposal: Option<Box<ClosingComplete>>,
+    pub received_reply: Option<Box<ClosingSig>>,
+    has_sent_shutdown: bool,
+    /// Our unused closee nonce.
+    closee_nonce: Option<Box<ClosingNonce>>,
+    /// The peer's script and closee nonce.
+    remote: Option<Box<(ScriptBuf, PublicNonce)>>,
+    /// When we propose the close if the peer has not.
+    proposal_deadline: Option<Instant>,
+    /// Our signatures in `closing_complete`.
+    proposed: Option<Vec<(ClosingVariant, ClosingSignature)>>,
+    closing_txid: Option<Txid>,
+}
+
+impl Negotiation {
+    pub fn receive_shutdown(&mut self, shutdown: Shutdown) -> Result<(), Interruption> {
+        if !is_valid_shutdown_script(&shutdown.script_pubkey) {
+            return Err(Interruption::Disconnect(
+                "shutdown has an invalid scriptpubkey".into(),
+            ));
+        }
+        self.remote = Some(Box::new((
+            shutdown.script_pubkey,
+            parse_nonce(&shutdown.closee_nonce)?,
+        )));
+        Ok(())
+    }
+}
+
+impl ChannelTask {
+    pub(super) fn request_shutdown(&mut self, reply: oneshot::Sender<Result<Txid, ControlError>>) {
+        self.close_replies.retain(|reply| !reply.is_closed());
+        if self.close_replies.len() < MAX_CLOSE_REQUEST_COUNT {
+            self.close_replies.push(reply);
+        }
+        self.begin_shutdown();
+    }
+
+    /// Stops offering HTLCs. The pending ones are settled as usual.
+    pub(super) fn begin_shutdown(&mut self) {
+        self.note.is_shutting_down = true;
+        if !std::mem::replace(&mut self.handle.shared.lock().is_shutting_down, true) {
+            self.node.publish_event(Event::ChannelClosing {
+                channel_id: self.handle.id,
+                reason: "a mutual close was requested".into(),
+            });
+        }
+    }
+
+    pub(super) fn answer_close_requests(&mut self, result: Result<Txid, ControlError>) {
+        self.close_replies
+            .drain(..)
+            .for_each(|reply| drop(reply.send(result.clone())));
+    }
+
+    pub(super) async fn advance_shutdown(&mut self) -> Result<bool, Interruption> {
+        if !self.note.is_shutting_down {
+            return Ok(false);
+        }
+        let Some(session) = self.session.as_mut().filter(|session| session.is_usable) else {
+            return Ok(false);
+        };
+        let mut negotiation = std::mem::take(&mut session.negotiation);
+        let result = self.negotiate_close(&mut negotiation).await;
+        if let Some(session) = &mut self.session {
+            session.negotiation = negotiation;
+        }
+        result
+    }
+
+    async fn negotiate_close(
+        &mut self,
+        negotiation: &mut Negotiation,
+    ) -> Result<bool, Interruption> {
+        let channel = self.get_channel();
+        if !negotiation.has_sent_shutdown {
+            // Getting a replaced version revoked may take a probe, which cannot follow `shutdown`.
+            if channel.replaced_numbers.is_some() {
+                return Ok(false);
+            }
+            let nonce = self
+                .node
+                .client
+                .create_closing_nonce(self.handle.slot)
+                .await?;
+            self.send_message(Shutdown {
+                channel_id: self.handle.id,
+                script_pubkey: self.get_wallet_script(),
+                closee_nonce: nonce.nonce.to_bytes(),
+            });
+            (negotiation.closee_nonce, negotiation.has_sent_shutdown) =
+                (Some(Box::new(nonce)), true);
+            return Ok(true);
+        }
+        let Some((remote_script, remote_nonce)) = negotiation.remote.as_deref().cloned() else {
+            return Ok(false);
+        };
+        if channel.phase == Phase::Ready {
+            let has_peer_messages = self.session.as_ref().is_some_and(|session| {
+                !session.queue.is_empty() || !session.unsigned.updates.is_empty()
+            });
+            if has_peer_messages
+                || channel.list_updates().next().is_some()
+                || channel.is_awaiting_revocation()
+                || channel.local_versions.len() > 1
+            {
+                return Ok(false);
+            }
+            self.submit_step(vec![Operation::Shutdown], None).await?;
+            return Ok(true);
+        }
+
+        if let Some(complete) = negotiation.received_proposal.take() {
+            self.accept_proposal(negotiation, *complete).await?;
+        } else if let Some(reply) = negotiation.received_reply.take() {
+            let proposed = negotiation
+                .proposed
+                .iter()
+                .flatten()
+                .find(|(variant, _)| *variant == reply.variant);
+            let (_, signature) = proposed.ok_or_else(|| {
+                Interruption::Disconnect(format!(
+                    "closing_sig: {:?} was not proposed",
+                    reply.variant
+                ))
+            })?;
+            negotiation.closing_txid = Some(
+                self.broadcast_closing(signature, &remote_nonce, reply.partial_signature)
+                    .await?,
+            );
+        } else if let Some(txid) = negotiation.closing_txid {
+            self.answer_close_requests(Ok(txid));
+            return Ok(false);
+        } else {
+            let deadline = *negotiation
+                .proposal_deadline
+                .get_or_insert_with(|| Instant::now() + PROPOSAL_TIMEOUT);
+            if negotiation.proposed.is_some() {
+                return Ok(false);
+            }
+            if self.close_replies.is_empty() && Instant::now() < deadline {
+                self.schedule_wakeup(deadline);
+                return Ok(false);
+            }
+            negotiation.proposed = Some(self.propose_close(remote_script, remote_nonce).await?);
+        }
+        Ok(true)
+    }
+
+    /// Sends `closing_complete`, unless our balance cannot pay the fee.
+    async fn propose_close(
+        &mut self,
+        closee_script: ScriptBuf,
+        peer_nonce: PublicNonce,
+    ) -> Result<Vec<(ClosingVariant, ClosingSignature)>, Interruption> {
+        let feerate = self
+            .node
+            .follower
+            .get_rpc()
+            .estimate_feerate(CLOSING_TARGET_BLOCKS)
+            .await;
+        let feerate_per_kw = feerate.map_or(self.get_channel().feerate_per_kw.into(), |feerate| {
+            feerate.to_sat_per_kwu()
+        });
+        let fee_sat = feerate_per_kw
+            .saturating_mul(CLOSING_WEIGHT)
+            .div_ceil(1000)
+            .min(self.node.client.get_settings().limits.max_closing_fee_sat);
+        let mut complete = ClosingComplete {
+            channel_id: self.handle.id,
+            closer_script: self.get_wallet_script(),
+            closee_script,
+            fee_sat,
+            lock_time: 0,
+            closer_only: None,
+            closee_only: None,
+            closer_and_closee: None,
+        };
+        let proposal = self.build_proposal(Side::Local, &complete);
+        let mut proposed = Vec::new();
+        match proposal.list_closer_variants() {
+            Ok(variants) => {
+                for variant in variants {
+                    let closing = Closing {
+                        slot: self.handle.slot,
+                        proposal: proposal.clone(),
+                        variant,
+                        peer_nonce,
+                    };
+                    let signature = self.node.client.sign_closing(closing, None).await?;
+                    complete.set_signature(
+                        variant,
+                        build_wire_signature(&signature.partial_signature, &signature.nonce),
+                    );
+                    proposed.push((variant, signature));
+                }
+                self.send_message(complete);
+            }
+            Err(error) => self.answer_close_requests(Err(ControlError::Refused(format!(
+                "only the peer can propose this close: {error}"
+            )))),
+        }
+        Ok(proposed)
+    }
+
+    /// Answers `closing_complete`. Any error uses up our closee nonce, so it drops the connection.
+    async fn accept_proposal(
+        &mut self,
+        negotiation: &mut Negotiation,
+        complete: ClosingComplete,
+    ) -> Result<(), Interruption> {
+        let build_error = |reason: &dyn std::fmt::Display| {
+            Interruption::Disconnect(format!("closing_complete: {reason}"))
+        };
+        if !is_valid_shutdown_script(&complete.closer_script) {
+            return Err(build_error(&"invalid closer_scriptpubkey"));
+        }
+        let proposal = self.build_proposal(Side::Remote, &complete);
+        let variant = proposal
+            .select_closee_variant(complete.closer_and_closee.is_some())
+            .map_err(|error| build_error(&error))?;
+        let peer_signature = complete
+            .get_signature(variant)
+            .ok_or_else(|| build_error(&format_args!("the signature for {variant:?} is absent")))?;
+        let peer_nonce = parse_nonce(&peer_signature.nonce)?;
+        let nonce = negotiation
+            .closee_nonce
+            .take()
+            .ok_or_else(|| build_error(&"no closee nonce is outstanding"))?;
+        let closing = Closing {
+            slot: self.handle.slot,
+            proposal,
+            variant,
+            peer_nonce,
+        };
+        let signature = self
+            .node
+            .client
+            .sign_closing(closing, Some(*nonce))
+            .await
+            .map_err(|error| build_error(&error))?;
+        negotiation.closing_txid = Some(
+            self.broadcast_closing(&signature, &peer_nonce, peer_signature.partial_signature)
+                .await?,
+        );
+        negotiation.closee_nonce = self
+            .node
+            .client
+            .create_closing_nonce(self.handle.slot)
+            .await
+            .ok()
+            .map(Box::new);
+        self.send_message(ClosingSig {
+            channel_id: self.handle.id,
+            closer_script: complete.closer_script,
+            closee_script: complete.closee_script,
+            fee_sat: complete.fee_sat,
+            lock_time: complete.lock_time,
+            variant,
+            partial_signature: signature.partial_signature.0,
+            next_closee_nonce: negotiation
+                .closee_nonce
+                .as_ref()
+                .map(|nonce| nonce.nonce.to_bytes()),
+        });
+        Ok(())
+    }
+
+    async fn broadcast_closing(
+        &self,
+        ours: &ClosingSignature,
+        peer_nonce: &PublicNonce,
+        peer_signature: [u8; 32],
+    ) -> Result<Txid, Interruption> {
+        let signature = (self.handle.setup.musig)
+            .aggregate_signatures(
+                &ours.closing.funding_sighash,
+                &ours.nonce,
+                peer_nonce,
+                &ours.partial_signature,
+                &PartialSignature(peer_signature),
+            )
+            .ok_or_else(|| {
+                Interruption::Disconnect(
+                    "the signature on the closing transaction does not verify".into(),
+                )
+            })?;
+        let transaction = attach_funding_signature(&ours.closing.transaction, &signature.0);
+        // The peer broadcasts too, and the mempool may already have its own version.
+        if let Err(error) = self
+            .node
+            .follower
+            .get_rpc()
+            .send_transaction(&transaction)
+            .await
+        {
+            tracing::warn!(channel_id = %self.handle.id, %error, "the ledger did not accept the closing transaction");
+        }
+        Ok(transaction.compute_txid())
+    }
+
+    fn build_proposal(&self, closer: Side, terms: &ClosingComplete) -> ClosingProposal {
+        let channel = self.get_channel();
+        ClosingProposal {
+            closer,
+            local_balance_msat: channel.local_balance_msat,
+            remote_balance_msat: channel.parameters().funding_sat * 1000
+                - channel.local_balance_msat,
+            closer_script: terms.closer_script.clone(),
+            closee_script: terms.closee_script.clone(),
+            fee_sat: terms.fee_sat,
+            lock_time: terms.lock_time,
+        }
+    }
+
+    fn get_wallet_script(&self) -> ScriptBuf {
+        self.node.client.cluster().wallet_script().clone()
+    }
+
+    fn send_message(&self, message: impl Into<lnquorum_channel::wire::Message>) {
+        if let Some(session) = &self.session {
+            session.connection.send_message(message);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Certifies a planned step and sends its peer messages.
+
+use std::mem;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
+use lnquorum_crypto::PublicNonce;
+use lnquorum_protocol::{Operation, Refusal, Rule};
+use tokio::time::{Instant, sleep};
+
+use super::plan::{Item, Plan};
+use super::{ChannelTask, Interruption, RETRY_DELAY};
+use crate::control::Event;
+
+/// Counts a step in flight until it is dropped.
+struct InFlightGuard<'a>(&'a AtomicUsize);
+
+impl Drop for InFlightGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl ChannelTask {
+    pub(super) async fn advance_updates(&mut self) -> Result<bool, Interruption> {
+        let Some(mut plan) = self.plan_step().await? else {
+            return Ok(false);
+        };
+        // Nearly every plan is valid, so the dry runs wait until one is rejected.
+        let mut result = self.submit_plan(&plan).await;
+        if matches!(result, Err(ClientError::Rejected(_))) {
+            self.remove_rejected_items(&mut plan)?;
+            if plan.build_operations(&plan.items).0.is_empty() {
+                sleep(RETRY_DELAY).await;
+                return Ok(true);
+            }
+            result = self.submit_plan(&plan).await;
+        }
+        let step = result.map_err(attribute_error)?;
+
+        let Some(session) = &mut self.session else {
+            return Ok(true);
+        };
+        session.queue.drain(..plan.message_count);
+        session.peer_nonce = plan.next_peer_nonce.or(session.peer_nonce);
+        let connection = session.connection.clone();
+        // Without its outputs the step cannot be followed on this connection, but reestablish recovers it.
+        let send_outputs = async {
+            if let Some(pending) = step.secret {
+                let secret = self.obtain_secret(Some(pending)).await?;
+                connection.send_message(self.build_revocation_message(&secret)?);
+            }
+            if let Some(pending) = step.signatures {
+                let signatures = self.obtain_signatures(Some(pending)).await?;
+                connection.send_messages(self.build_commitment_messages(signatures));
+                if let Some(session) = &mut self.session {
+                    session.last_exchange_at = Instant::now();
+                }
+            }
+            Ok(true)
+        };
+        send_outputs
+            .await
+            .inspect_err(|_: &Interruption| connection.close())
+    }
+
+    async fn submit_plan(&mut self, plan: &Plan) -> Result<CertifiedStep, ClientError> {
+        for item in &plan.items {
+            if let Item::Offer(offer) = item {
+                self.note
+                    .payloads
+                    .extend(offer.payload.map(|payload| (offer.route.ticket, payload)));
+            }
+        }
+        let (operations, is_signing) = plan.build_operations(&plan.items);
+        let peer_nonce = plan
+            .next_peer_nonce
+            .or(self.session.as_ref().and_then(|session| session.peer_nonce));
+        self.submit_step(operations, peer_nonce.filter(|_| is_signing))
+            .await
+    }
+
+    /// Certifies `operations`, and adopts the resulting state.
+    pub(super) async fn submit_step(
+        &mut self,
+        operations: Vec<Operation>,
+        peer_nonce: Option<PublicNonce>,
+    ) -> Result<CertifiedStep, ClientError> {
+        let request = StepRequest {
+            slot: self.handle.slot,
+            operations,
+            note: self.note.encode(),
+            peer_nonce,
+        };
+        self.node
+            .in_flight_step_count
+            .fetch_add(1, Ordering::Relaxed);
+        let guard = InFlightGuard(&self.node.in_flight_step_count);
+        let step = self.node.client.submit(request).await?;
+        drop(guard);
+        for (previous, _) in &step.effects.history {
+            self.node.publish_event(Event::RemoteRevocationStored {
+                channel_id: self.handle.id,
+                commitment_number: previous.count,
+            });
+        }
+        self.set_state(step.state.clone());
+        self.report_finished_htlcs(&step.effects.finished_htlcs);
+        Ok(step)
+    }
+
+    /// Keeps the items that pass a dry run, so that no update of ours blocks a step.
+    fn remove_rejected_items(&mut self, plan: &mut Plan) -> Result<(), Interruption> {
+        let (client, slot) = (self.node.client.clone(), self.handle.slot);
+        if !plan.required.is_empty() {
+            client
+                .dry_run(slot, &plan.required)
+                .map_err(|error| match error {
+                    ClientError::Rejected(Refusal::Policy(violation)) => {
+                        Interruption::Violation(violation.to_string())
+                    }
+                    other => other.into(),
+                })?;
+        }
+        // Runs of valid items are tried together, and halved when they fail.
+        let mut candidates = vec![mem::take(&mut plan.items)];
+        while let Some(mut items) = candidates.pop().filter(|items| !items.is_empty()) {
+            let trial = [&plan.items[..], &items[..]].concat();
+            match client.dry_run(slot, &plan.build_operations(&trial).0) {
+                Ok(_) => plan.items = trial,
+                Err(ClientError::Rejected(refusal)) if items.len() == 1 => {
+                    tracing::debug!(channel_id = %self.handle.id, %refusal, "leaving an update out of the step");
+                    self.reject_item(&items[0]);
+                }
+                Err(ClientError::Rejected(_)) => {
+                    let second_half = items.split_off(items.len() / 2);
+                    candidates.extend([second_half, items]);
+                }
+                Err(other) => return Err(other.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Blames the peer for a signature that does not verify, which a dry run does not check.
+fn attribute_error(error: ClientError) -> Interruption {
+    match error {
+        ClientError::Rejected(Refusal::Policy(violation))
+            if violation.rule == Rule::PeerSignature =>
+        {
+            Interruption::Violation(violation.to_string())
+        }
+        other => other.into(),
+    }
+}

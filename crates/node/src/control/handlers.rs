@@ -1,0 +1,171 @@
+//! What each control request does.
+
+use std::sync::Arc;
+
+use bitcoin::{Address, Network, Txid};
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_client::ClientError;
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Approval, Violation};
+use serde::Serialize;
+use serde_json::Value;
+use tokio::sync::oneshot;
+
+use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request};
+use crate::channel::{ChannelHandle, Input};
+use crate::node::Node;
+use crate::onchain::OnChainError;
+use crate::{opening, payments};
+
+pub(super) async fn handle_request(
+    node: &Arc<Node>,
+    request: Request,
+) -> Result<Value, ControlError> {
+    match request {
+        Request::GetInfo => encode_answer(build_info(node)?),
+        Request::ListChannels => encode_answer(list_summaries(node)),
+        Request::ShowChannel { channel_id } => {
+            let handle = find_channel(node, channel_id)?;
+            let resolution = node
+                .onchain
+                .get_resolution(handle.slot)
+                .map(encode_answer)
+                .transpose()?;
+            encode_answer(handle.build_summary().map(|summary| ChannelSummary {
+                resolution,
+                ..summary
+            }))
+        }
+        Request::ReserveSlot => encode_answer(node.client.reserve_slot().await?.slot),
+        Request::OpenChannel(request) => encode_answer(opening::open_channel(node, request).await?),
+        Request::CloseChannel { channel_id, force } => {
+            let handle = find_channel(node, channel_id)?;
+            encode_answer(if force {
+                force_close(node, &handle).await?
+            } else {
+                negotiate_close(&handle).await?
+            })
+        }
+        Request::CreateInvoice { amount_msat } => {
+            let node = node.clone();
+            let result =
+                tokio::task::spawn_blocking(move || node.invoices.create_invoice(amount_msat))
+                    .await;
+            let result = result.unwrap_or_else(|error| Err(error.into()));
+            encode_answer(result.map_err(|error| {
+                ControlError::Unavailable(format!("cannot store the invoice: {error}"))
+            })?)
+        }
+        Request::Pay(request) => encode_answer(payments::send_payment(node, request).await?),
+        Request::Withdraw { approval } => {
+            let approval = decode_approval(&approval)?
+                .ok_or_else(|| ControlError::Refused("the approval is empty".into()))?;
+            encode_answer(node.onchain.get_wallet().withdraw(approval).await?)
+        }
+        Request::Subscribe => Ok(Value::Null),
+    }
+}
+
+/// Decodes the approval in a request, which is absent if `bytes` is empty.
+pub(crate) fn decode_approval(bytes: &[u8]) -> Result<Option<Approval>, ControlError> {
+    let approval = (!bytes.is_empty())
+        .then(|| borsh::from_slice(bytes))
+        .transpose();
+    approval.map_err(|error| ControlError::Refused(format!("invalid approval: {error}")))
+}
+
+fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
+    let cluster = node.client.cluster();
+    let network = cluster
+        .manifest()
+        .roster
+        .get_network()
+        .unwrap_or(Network::Regtest);
+    let address = Address::from_script(cluster.wallet_script(), network)
+        .map_err(|error| ControlError::Refused(error.to_string()))?;
+    let mut summaries = list_summaries(node);
+    summaries.retain(|summary| summary.phase != ChannelPhase::Closed);
+    Ok(NodeInfo {
+        wallet_address: address.to_string(),
+        wallet_balance_sat: node.onchain.get_wallet().get_balance_sat(),
+        height: node.follower.get_height(),
+        peer_count: node.registry.list_connections().len(),
+        channel_count: summaries.len(),
+        usable_channel_count: summaries.iter().filter(|summary| summary.is_usable).count(),
+        nearest_htlc_expiry: summaries
+            .iter()
+            .filter_map(|summary| summary.nearest_htlc_expiry)
+            .min(),
+        health: encode_answer(node.client.get_health())?,
+    })
+}
+
+fn list_summaries(node: &Node) -> Vec<ChannelSummary> {
+    let mut summaries: Vec<_> = node
+        .registry
+        .list_channels()
+        .iter()
+        .filter_map(|handle| handle.build_summary())
+        .collect();
+    summaries.sort_unstable_by_key(|summary| summary.slot);
+    summaries
+}
+
+async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, ControlError> {
+    let reason = "the operator requested a force close";
+    let is_first_request = handle.mark_closing(node, reason);
+    let txid = node.onchain.force_close(handle.slot).await?;
+    // Sent after the broadcast, so that the peer's commitment does not compete with ours.
+    if let Some(connection) = node
+        .registry
+        .find_connection(&handle.setup.peer_id)
+        .filter(|_| is_first_request)
+    {
+        connection.send_error(handle.id, reason);
+    }
+    Ok(txid)
+}
+
+async fn negotiate_close(handle: &ChannelHandle) -> Result<Txid, ControlError> {
+    let (reply, receiver) = oneshot::channel();
+    handle.send_input(Input::Shutdown(reply));
+    receiver
+        .await
+        .map_err(|_| ControlError::Unavailable("too many requests wait for this close".into()))?
+}
+
+fn find_channel(node: &Node, channel_id: ChannelId) -> Result<Arc<ChannelHandle>, ControlError> {
+    node.registry
+        .find_by_id(&channel_id)
+        .ok_or_else(|| ControlError::Refused(format!("unknown channel {channel_id}")))
+}
+
+fn encode_answer(answer: impl Serialize) -> Result<Value, ControlError> {
+    serde_json::to_value(answer)
+        .map_err(|error| ControlError::Refused(format!("cannot encode the answer: {error}")))
+}
+
+impl From<ClientError> for ControlError {
+    fn from(error: ClientError) -> Self {
+        if error.is_retryable() {
+            Self::Unavailable(error.to_string())
+        } else {
+            Self::Refused(error.to_string())
+        }
+    }
+}
+
+impl From<OnChainError> for ControlError {
+    fn from(error: OnChainError) -> Self {
+        match error {
+            OnChainError::Unavailable(reason) => Self::Unavailable(reason),
+            other => Self::Refused(other.to_string()),
+        }
+    }
+}
+
+impl From<Violation> for ControlError {
+    fn from(violation: Violation) -> Self {
+        Self::Refused(violation.to_string())
+    }
+}

@@ -1,0 +1,141 @@
+//! The node's side of the control socket.
+
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{SinkExt, StreamExt};
+use serde_json::Value;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, broadcast, mpsc, watch};
+use tokio::time::{sleep, timeout};
+use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
+
+use super::handlers::handle_request;
+use super::{ControlError, Event, Request, RequestLine, ResponseLine, TOKEN_FILE};
+use crate::node::Node;
+use crate::peer::ACCEPT_RETRY_DELAY;
+
+const MAX_REQUEST_SIZE: usize = 1 << 16;
+const MAX_CLIENT_COUNT: usize = 256;
+/// The most unanswered requests of one client; further ones stay in the socket.
+const MAX_PENDING_REQUEST_COUNT: usize = 1 << 17;
+const RESPONSE_QUEUE_CAPACITY: usize = 1024;
+const TOKEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request waits for the node to recover its channels from the voters.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Writes a new token that only the owner can read, and returns its hash.
+pub(crate) fn create_token(node_directory: &Path) -> io::Result<blake3::Hash> {
+    let path = node_directory.join(TOKEN_FILE);
+    let token = hex::encode(rand::random::<[u8; 32]>());
+    std::fs::remove_file(&path).or_else(|error| {
+        if error.kind() == io::ErrorKind::NotFound {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })?;
+    OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)?
+        .write_all(token.as_bytes())?;
+    Ok(blake3::hash(token.as_bytes()))
+}
+
+pub(crate) async fn serve_clients(
+    node: Arc<Node>,
+    listener: TcpListener,
+    token_hash: blake3::Hash,
+    rebuilt: watch::Receiver<bool>,
+) {
+    let permits = Arc::new(Semaphore::new(MAX_CLIENT_COUNT));
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            continue;
+        };
+        let serve = serve_client(node.clone(), stream, token_hash, rebuilt.clone());
+        tokio::spawn(async move { drop((serve.await, permit)) });
+    }
+}
+
+async fn serve_client(
+    node: Arc<Node>,
+    stream: TcpStream,
+    token_hash: blake3::Hash,
+    rebuilt: watch::Receiver<bool>,
+) -> Option<()> {
+    stream.set_nodelay(true).ok()?;
+    let (read_half, write_half) = stream.into_split();
+    let mut reader = FramedRead::new(read_half, LinesCodec::new_with_max_length(MAX_REQUEST_SIZE));
+    let mut writer = FramedWrite::new(write_half, LinesCodec::new());
+    let token = timeout(TOKEN_TIMEOUT, reader.next()).await.ok()??.ok()?;
+    // `blake3::Hash` compares in constant time.
+    (blake3::hash(token.as_bytes()) == token_hash).then_some(())?;
+
+    let (responses, mut response_queue) = mpsc::channel(RESPONSE_QUEUE_CAPACITY);
+    let read_requests = async {
+        let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUEST_COUNT));
+        loop {
+            let permit = permits.clone().acquire_owned().await.ok()?;
+            let RequestLine { id, request } =
+                serde_json::from_str(&reader.next().await?.ok()?).ok()?;
+            let (node, responses, mut rebuilt) = (node.clone(), responses.clone(), rebuilt.clone());
+            // A request runs to its end even if the client leaves.
+            tokio::spawn(async move {
+                let events = matches!(request, Request::Subscribe).then(|| node.events.subscribe());
+                let result = if events.is_some() {
+                    Ok(Value::Null)
+                } else if timeout(RECOVERY_TIMEOUT, rebuilt.wait_for(|is_rebuilt| *is_rebuilt))
+                    .await
+                    .is_ok()
+                {
+                    Box::pin(handle_request(&node, request)).await
+                } else {
+                    Err(ControlError::Unavailable(
+                        "the node is waiting for the reports of a quorum".into(),
+                    ))
+                };
+                drop((
+                    responses
+                        .send((ResponseLine::Response { id, result }, events))
+                        .await,
+                    permit,
+                ));
+            });
+        }
+    };
+    let write_responses = async {
+        let mut events: Option<broadcast::Receiver<Event>> = None;
+        loop {
+            let line = tokio::select! {
+                response = response_queue.recv() => {
+                    let (line, subscription) = response?;
+                    events = events.or(subscription);
+                    line
+                }
+                // A subscriber that lags is disconnected rather than given a stream with a gap.
+                Some(event) = async { Some(events.as_mut()?.recv().await) } => ResponseLine::Event(event.ok()?),
+            };
+            writer.feed(serde_json::to_string(&line).ok()?).await.ok()?;
+            if response_queue.is_empty()
+                && events.as_ref().is_none_or(broadcast::Receiver::is_empty)
+            {
+                SinkExt::<String>::flush(&mut writer).await.ok()?;
+            }
+        }
+    };
+    tokio::select! {
+        result = read_requests => result,
+        result = write_responses => result,
+    }
+}

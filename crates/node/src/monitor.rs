@@ -1,0 +1,150 @@
+//! Background tasks that pass changes of the ledger and of the quorum to the channels.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use lnquorum_channel::Side;
+use lnquorum_protocol::ledger::LedgerView;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::channel::{Input, Outcome};
+use crate::node::Node;
+use crate::onchain::{CloseReason, OnChainEvent};
+
+/// How long the quorum may be absent before peers are disconnected.
+pub(crate) const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The least interval between two notifications at one height.
+const LEDGER_NOTIFICATION_INTERVAL: Duration = Duration::from_millis(500);
+const FEERATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// An anchor pays for confirmation, so a commitment needs only a feerate that relays.
+const COMMITMENT_TARGET_BLOCKS: u32 = 144;
+
+/// Notifies the unconfirmed channels of each new height at once, and of other changes in batches.
+pub(crate) async fn follow_ledger(node: Arc<Node>) {
+    let mut changes = node.follower.subscribe_changes();
+    loop {
+        let height = node.follower.get_height();
+        node.ledger_changes.send_replace(());
+        let deadline = Instant::now() + LEDGER_NOTIFICATION_INTERVAL;
+        if changes.changed().await.is_err() {
+            return;
+        }
+        while node.follower.get_height() == height
+            && matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
+        {}
+    }
+}
+
+/// Keeps the target feerate current, and wakes the channels that we fund when it changes.
+pub(crate) async fn follow_feerate(node: Arc<Node>) {
+    loop {
+        if let Some(feerate_per_kw) = estimate_commitment_feerate(&node).await
+            && node
+                .target_feerate_per_kw
+                .swap(feerate_per_kw, Ordering::Relaxed)
+                != feerate_per_kw
+        {
+            let handles = node.registry.list_channels();
+            let funded = handles
+                .iter()
+                .filter(|handle| handle.setup.context.parameters().funder == Side::Local);
+            funded.for_each(|handle| handle.wake_task());
+        }
+        sleep(FEERATE_POLL_INTERVAL).await;
+    }
+}
+
+pub(crate) async fn estimate_commitment_feerate(node: &Node) -> Option<u32> {
+    let estimate = node
+        .follower
+        .get_rpc()
+        .estimate_feerate(COMMITMENT_TARGET_BLOCKS)
+        .await
+        .ok()?;
+    let limits = &node.client.get_settings().limits;
+    let feerate_per_kw = u32::try_from(estimate.to_sat_per_kwu()).unwrap_or(u32::MAX);
+    Some(
+        feerate_per_kw
+            .max(limits.min_feerate_per_kw)
+            .min(limits.max_feerate_per_kw),
+    )
+}
+
+/// Drops every connection once the quorum has been absent for the grace period. The peers then
+/// stop sending updates, and no channel is failed.
+pub(crate) async fn follow_availability(node: Arc<Node>) {
+    let mut availability = node.client.subscribe_availability();
+    while availability
+        .wait_for(|is_available| !is_available)
+        .await
+        .is_ok()
+    {
+        if !wait_for_quorum(&node).await {
+            let connections = node.registry.list_connections();
+            if !connections.is_empty() {
+                tracing::warn!(
+                    peer_count = connections.len(),
+                    "no update quorum: disconnecting the peers"
+                );
+            }
+            connections.iter().for_each(|connection| connection.close());
+        }
+    }
+}
+
+/// Tells whether an update quorum is reachable within the grace period.
+pub(crate) async fn wait_for_quorum(node: &Node) -> bool {
+    let mut availability = node.client.subscribe_availability();
+    let wait = availability.wait_for(|is_available| *is_available);
+    timeout(QUORUM_GRACE_PERIOD, wait)
+        .await
+        .is_ok_and(|result| result.is_ok())
+}
+
+pub(crate) async fn relay_onchain_events(
+    node: Arc<Node>,
+    mut events: mpsc::Receiver<OnChainEvent>,
+) {
+    while let Some(event) = events.recv().await {
+        match event {
+            OnChainEvent::Closing { slot, reason } => {
+                let reason = match reason {
+                    CloseReason::Requested => "a force close was requested",
+                    CloseReason::HtlcDeadline => "an HTLC has reached its deadline",
+                    CloseReason::FundingSpent => "the funding output is spent",
+                };
+                if let Some(handle) = node.registry.find_by_slot(slot) {
+                    handle.mark_closing(&node, reason);
+                }
+            }
+            OnChainEvent::HtlcFulfilled {
+                slot,
+                ticket,
+                backing,
+                preimage,
+            } => {
+                node.report_outcome(slot, ticket, backing, Outcome::Fulfilled(preimage));
+            }
+            OnChainEvent::HtlcFailed {
+                slot,
+                ticket,
+                backing,
+                evidence,
+            } => {
+                node.report_outcome(slot, ticket, backing, Outcome::Released(evidence));
+            }
+            OnChainEvent::Confirmed { slot, evidence } => {
+                if let Some(handle) = node.registry.find_by_slot(slot) {
+                    handle.send_input(Input::CloseConfirmed(Box::new(evidence)));
+                }
+            }
+            OnChainEvent::Resolved { slot, evidence } => {
+                if let Some(handle) = node.registry.find_by_slot(slot) {
+                    handle.mark_resolved(evidence);
+                }
+            }
+        }
+    }
+}

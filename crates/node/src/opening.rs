@@ -1,0 +1,596 @@
+//! Channel establishment up to the first commitments, as funder and as fundee.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use lnquorum_channel::wire::{
+    AcceptChannel, ChannelId, Features, FundingCreated, FundingSigned, Message, OpenChannel,
+    PublicNonceBytes,
+};
+use lnquorum_channel::{
+    ChannelParameters, FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
+};
+use lnquorum_client::{CertifiedStep, StepRequest};
+use lnquorum_crypto::{Point, PublicNonce};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{
+    Act, Approval, Limits, Opening, Operation, Rule, SlotState, check_open_parameters,
+    get_party_keys,
+};
+use lnquorum_setup::NodeLimits;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{Instant, timeout};
+
+use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse_peer_signatures};
+use crate::control::{ControlError, OpenRequest, OpenedChannel};
+use crate::monitor::estimate_commitment_feerate;
+use crate::node::Node;
+use crate::onchain::FundingPlan;
+use crate::peer::{Connection, format_peer_reason};
+
+const DUST_LIMIT_SAT: u64 = 354;
+const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The most `open_channel` requests in progress, in total and on one connection.
+const MAX_NEGOTIATION_COUNT: usize = 1 << 17;
+const MAX_PEER_NEGOTIATION_COUNT: usize = 4096;
+
+/// Limits the key slots that peers use up.
+pub(crate) struct Reservations {
+    negotiation_permits: Semaphore,
+    /// A token bucket: the available reservations, and when they were counted.
+    bucket: Mutex<(f64, Instant)>,
+    hourly_limit: f64,
+    /// Slots of negotiations that ended before `Open`. Only their public keys were disclosed.
+    unused_slots: Mutex<Vec<Arc<SlotState>>>,
+}
+
+/// A reserved slot, which is reused if it is dropped before `Open` is submitted.
+struct SlotLease<'a> {
+    state: Arc<SlotState>,
+    pool: Option<&'a Reservations>,
+}
+
+impl Drop for SlotLease<'_> {
+    fn drop(&mut self) {
+        if let Some(pool) = self.pool {
+            pool.unused_slots.lock().push(self.state.clone());
+        }
+    }
+}
+
+impl Reservations {
+    pub fn new(limits: &NodeLimits) -> Self {
+        let hourly_limit = f64::from(limits.max_reservations_per_hour);
+        Self {
+            negotiation_permits: Semaphore::new(MAX_NEGOTIATION_COUNT),
+            bucket: Mutex::new((hourly_limit, Instant::now())),
+            hourly_limit,
+            unused_slots: Mutex::default(),
+        }
+    }
+
+    fn take_token(&self, now: Instant) -> bool {
+        let (token_count, counted_at) = &mut *self.bucket.lock();
+        let elapsed_hours = now.saturating_duration_since(*counted_at).as_secs_f64() / 3600.0;
+        *token_count = (*token_count + elapsed_hours * self.hourly_limit).min(self.hourly_limit);
+        *counted_at = now.max(*counted_at);
+        let is_available = *token_count >= 1.0;
+        *token_count -= f64::from(is_available);
+        is_available
+    }
+}
+
+/// Answers `open_channel` in a task of its own.
+pub(crate) fn start_accepting(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    request: OpenChannel,
+) {
+    let (node, connection, temporary_id) = (
+        node.clone(),
+        connection.clone(),
+        request.temporary_channel_id,
+    );
+    let reply = match expect_message(&connection, temporary_id) {
+        Ok(reply) => reply,
+        Err(error) => return connection.send_error(temporary_id, &error.to_string()),
+    };
+    tokio::spawn(async move {
+        if let Err(error) = accept_channel(&node, &connection, request, reply).await {
+            tracing::debug!(%temporary_id, %error, "refusing a channel");
+            connection.negotiations.lock().remove(&temporary_id);
+            connection.send_error(temporary_id, &error.to_string());
+        }
+    });
+}
+
+async fn accept_channel(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    request: OpenChannel,
+    reply: oneshot::Receiver<Message>,
+) -> Result<(), ControlError> {
+    let _permit = node
+        .reservations
+        .negotiation_permits
+        .try_acquire()
+        .map_err(|_| ControlError::Unavailable("too many channels are being opened".into()))?;
+    if request.chain_hash != node.get_chain_hash() {
+        return Err(ControlError::Refused(format!(
+            "expected chain_hash {}, got {}",
+            node.get_chain_hash(),
+            request.chain_hash
+        )));
+    }
+    let peer_nonce = check_channel_type(&request.channel_type, &request.next_local_nonce)?;
+    let limits = &node.client.get_settings().limits;
+    let local_config =
+        build_local_config(limits, request.funding_sat, request.config.dust_limit_sat);
+    check_terms(
+        limits,
+        request.funding_sat,
+        local_config,
+        request.config,
+        request.keys,
+    )?;
+    Rule::Feerate.require_within(
+        "feerate_per_kw",
+        request.feerate_per_kw,
+        limits.min_feerate_per_kw..=limits.max_feerate_per_kw,
+    )?;
+    let open_height = get_open_height(node).await?;
+    let mut slot = lease_slot(node, true).await?;
+    let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
+    connection.send_message(AcceptChannel {
+        temporary_channel_id: request.temporary_channel_id,
+        minimum_depth: limits.confirmation_depth,
+        config: local_config,
+        keys,
+        first_per_commitment_point,
+        upfront_shutdown_script: ScriptBuf::new(),
+        channel_type: Some(Features::build_channel_type()),
+        next_local_nonce: Some(nonce),
+    });
+
+    let Message::FundingCreated(created) = receive_reply(reply).await? else {
+        return Err(ControlError::Refused("expected funding_created".into()));
+    };
+    let funding_outpoint = created.get_funding_outpoint();
+    let channel_id = ChannelId::from_funding_outpoint(&funding_outpoint);
+    let _guard = node
+        .registry
+        .begin_opening(channel_id)
+        .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
+    let opening = Opening {
+        peer_id: connection.peer_id,
+        open_height,
+        funder: Side::Remote,
+        funding_outpoint,
+        funding_sat: request.funding_sat,
+        push_msat: request.push_msat,
+        push_approval: None,
+        feerate_per_kw: request.feerate_per_kw,
+        local_config,
+        remote_config: request.config,
+        remote_keys: request.keys,
+        remote_point: request.first_per_commitment_point,
+    };
+    let operations = vec![
+        Operation::Open(Box::new(opening)),
+        build_first_hold(&created.signature)?,
+        build_first_signing(),
+    ];
+    let step = submit_opening(node, &mut slot, operations, peer_nonce).await?;
+    let (state, signature) = (step.state.clone(), get_first_signature(step).await?);
+    if let Some(handle) = node.registry.insert_channel(state) {
+        connection.send_message(FundingSigned {
+            channel_id,
+            signature,
+        });
+        ChannelTask::spawn_opened(
+            node.clone(),
+            handle,
+            connection.clone(),
+            Note::default(),
+            false,
+        );
+    }
+    Ok(())
+}
+
+/// Opens and funds a channel with a connected peer.
+pub(crate) async fn open_channel(
+    node: &Arc<Node>,
+    request: OpenRequest,
+) -> Result<OpenedChannel, ControlError> {
+    let connection = node.registry.find_connection(&request.peer_id);
+    let connection = connection.ok_or_else(|| {
+        ControlError::Unavailable(format!(
+            "peer {} is not connected",
+            hex::encode(request.peer_id)
+        ))
+    })?;
+    let push_approval = crate::control::decode_approval(&request.push_approval)?;
+    let limits = &node.client.get_settings().limits;
+    let feerate_per_kw = estimate_commitment_feerate(node)
+        .await
+        .ok_or_else(|| ControlError::Unavailable("the ledger gives no feerate".into()))?;
+    let open_height = get_open_height(node).await?;
+    let (mut slot, push_msat) = match &push_approval {
+        Some(approval) => find_push_slot(node, approval)?,
+        None => (lease_slot(node, false).await?, 0),
+    };
+    let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
+    let local_config = build_local_config(limits, request.funding_sat, limits.max_dust_limit_sat);
+    let temporary_channel_id = ChannelId(rand::random());
+    let reply = expect_message(&connection, temporary_channel_id)?;
+    connection.send_message(OpenChannel {
+        chain_hash: node.get_chain_hash(),
+        temporary_channel_id,
+        funding_sat: request.funding_sat,
+        push_msat,
+        feerate_per_kw,
+        config: local_config,
+        keys,
+        first_per_commitment_point,
+        channel_flags: 0,
+        upfront_shutdown_script: ScriptBuf::new(),
+        channel_type: Some(Features::build_channel_type()),
+        next_local_nonce: Some(nonce),
+    });
+
+    let negotiate = async {
+        let Message::AcceptChannel(accepted) = receive_reply(reply).await? else {
+            return Err(ControlError::Refused("expected accept_channel".into()));
+        };
+        let peer_nonce = check_channel_type(&accepted.channel_type, &accepted.next_local_nonce)?;
+        check_terms(
+            limits,
+            request.funding_sat,
+            local_config,
+            accepted.config,
+            accepted.keys,
+        )?;
+        let funding_key = FundingKey::new(&keys.funding_key, &accepted.keys.funding_key)
+            .map_err(|error| ControlError::Refused(error.to_string()))?;
+        let output = TxOut {
+            value: Amount::from_sat(request.funding_sat),
+            script_pubkey: funding_key.build_script_pubkey(),
+        };
+        let plan = node.onchain.get_wallet().plan_funding(vec![output]).await?;
+        let opening = Opening {
+            peer_id: request.peer_id,
+            open_height,
+            funder: Side::Local,
+            funding_outpoint: OutPoint::new(plan.txid, 0),
+            funding_sat: request.funding_sat,
+            push_msat,
+            push_approval,
+            feerate_per_kw,
+            local_config,
+            remote_config: accepted.config,
+            remote_keys: accepted.keys,
+            remote_point: accepted.first_per_commitment_point,
+        };
+        let result = fund_channel(
+            node,
+            &connection,
+            &mut slot,
+            temporary_channel_id,
+            opening,
+            peer_nonce,
+            &plan,
+        )
+        .await;
+        result.inspect_err(|_| node.onchain.get_wallet().cancel_funding(&plan))
+    };
+    negotiate.await.inspect_err(|error| {
+        connection.negotiations.lock().remove(&temporary_channel_id);
+        connection.send_error(temporary_channel_id, &error.to_string());
+    })
+}
+
+/// Exchanges the first signatures. Once our commitment is certified it returns `Ok`, because the
+/// channel's task repeats a broadcast that fails here.
+async fn fund_channel(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    slot: &mut SlotLease<'_>,
+    temporary_channel_id: ChannelId,
+    opening: Opening,
+    peer_nonce: PublicNonce,
+    plan: &FundingPlan,
+) -> Result<OpenedChannel, ControlError> {
+    let channel_id = ChannelId::from_funding_outpoint(&opening.funding_outpoint);
+    let _guard = node
+        .registry
+        .begin_opening(channel_id)
+        .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
+    let step = submit_opening(
+        node,
+        slot,
+        vec![Operation::Open(Box::new(opening)), build_first_signing()],
+        peer_nonce,
+    )
+    .await?;
+    let signature = get_first_signature(step).await?;
+    let reply = expect_message(connection, channel_id)?;
+    connection.send_message(FundingCreated {
+        temporary_channel_id,
+        funding_txid: plan.txid,
+        funding_output_index: 0,
+        signature,
+    });
+    let reply = receive_reply(reply)
+        .await
+        .inspect_err(|_| drop(connection.negotiations.lock().remove(&channel_id)));
+    let Message::FundingSigned(signed) = reply? else {
+        return Err(ControlError::Refused("expected funding_signed".into()));
+    };
+    let note = Note {
+        funding_plan: Some(plan.clone()),
+        ..Note::default()
+    };
+    let operations = vec![build_first_hold(&signed.signature)?];
+    let step = node
+        .client
+        .submit(StepRequest {
+            slot: slot.state.slot,
+            operations,
+            note: note.encode(),
+            peer_nonce: None,
+        })
+        .await?;
+    if let Some(handle) = node.registry.insert_channel(step.state) {
+        let is_broadcast = node
+            .onchain
+            .get_wallet()
+            .broadcast_funding(plan, vec![handle.slot])
+            .await
+            .is_ok();
+        ChannelTask::spawn_opened(node.clone(), handle, connection.clone(), note, is_broadcast);
+    }
+    Ok(OpenedChannel {
+        channel_id,
+        funding_txid: plan.txid,
+    })
+}
+
+async fn lease_slot(node: &Node, is_rate_limited: bool) -> Result<SlotLease<'_>, ControlError> {
+    if let Some(reason) = node.find_overload() {
+        return Err(ControlError::Unavailable(reason.into()));
+    }
+    let pool = &node.reservations;
+    let unused = pool.unused_slots.lock().pop();
+    let state = match unused {
+        Some(state) => state,
+        None if is_rate_limited && !pool.take_token(Instant::now()) => {
+            return Err(ControlError::Unavailable(format!(
+                "max_reservations_per_hour of {} is reached",
+                pool.hourly_limit
+            )));
+        }
+        None => node.client.reserve_slot().await?,
+    };
+    Ok(SlotLease {
+        state,
+        pool: Some(pool),
+    })
+}
+
+fn find_push_slot<'a>(
+    node: &Node,
+    approval: &Approval,
+) -> Result<(SlotLease<'a>, u64), ControlError> {
+    let Act::Push { slot, amount_msat } = approval.proposal.act else {
+        return Err(ControlError::Refused(
+            "the approval is not that of a push".into(),
+        ));
+    };
+    let state = node
+        .client
+        .get_state(slot)
+        .filter(|state| state.channel.is_none());
+    let state = state.ok_or_else(|| {
+        ControlError::Refused(format!(
+            "slot {slot} of the approval is not reserved, or has a channel"
+        ))
+    })?;
+    Ok((SlotLease { state, pool: None }, amount_msat))
+}
+
+/// Returns the slot's keys, its point 0 and its nonce 0.
+fn describe_slot(
+    node: &Node,
+    state: &SlotState,
+) -> Result<(PartyKeys, Point, PublicNonceBytes), ControlError> {
+    let point = state
+        .get_point(0)
+        .ok_or_else(|| ControlError::Refused(format!("slot {} has no point 0", state.slot)))?;
+    Ok((
+        get_party_keys(&state.keys),
+        point.point,
+        node.client
+            .compute_verification_nonce(state.slot, 0)?
+            .to_bytes(),
+    ))
+}
+
+async fn submit_opening(
+    node: &Node,
+    slot: &mut SlotLease<'_>,
+    operations: Vec<Operation>,
+    peer_nonce: PublicNonce,
+) -> Result<CertifiedStep, ControlError> {
+    let pool = slot.pool.take();
+    let request = StepRequest {
+        slot: slot.state.slot,
+        operations,
+        note: Note::default().encode(),
+        peer_nonce: Some(peer_nonce),
+    };
+    let result = node.client.submit(request).await;
+    if matches!(result, Err(lnquorum_client::ClientError::Rejected(_))) {
+        slot.pool = pool;
+    }
+    Ok(result?)
+}
+
+async fn get_first_signature(
+    step: CertifiedStep,
+) -> Result<lnquorum_channel::wire::PartialSignatureWithNonce, ControlError> {
+    let signatures = step
+        .signatures
+        .ok_or_else(|| ControlError::Refused("the step has no signature".into()))?
+        .await?;
+    Ok(build_wire_signature(
+        &signatures.partial_signature,
+        &signatures.nonce,
+    ))
+}
+
+fn build_first_signing() -> Operation {
+    Operation::SignRemote {
+        number: 0,
+        updates: Vec::new(),
+        dropped_htlc_ids: Vec::new(),
+    }
+}
+
+fn build_first_hold(
+    signature: &lnquorum_channel::wire::PartialSignatureWithNonce,
+) -> Result<Operation, ControlError> {
+    let signatures = parse_peer_signatures(signature, Vec::new())
+        .map_err(|error| ControlError::Refused(error.to_string()))?;
+    Ok(Operation::HoldLocal {
+        number: 0,
+        updates: Vec::new(),
+        signatures,
+    })
+}
+
+/// BOLT 2 requires the peer's reserve to be at least the peer's dust limit.
+fn build_local_config(limits: &Limits, funding_sat: u64, peer_dust_limit_sat: u64) -> PartyConfig {
+    PartyConfig {
+        dust_limit_sat: DUST_LIMIT_SAT,
+        to_self_delay: limits.min_contest_delay_blocks,
+        channel_reserve_sat: (funding_sat / 100)
+            .max(DUST_LIMIT_SAT)
+            .max(peer_dust_limit_sat.min(limits.max_dust_limit_sat)),
+        max_accepted_htlcs: MAX_HTLC_COUNT as u16,
+        max_htlc_value_in_flight_msat: funding_sat.saturating_mul(1000),
+        htlc_minimum_msat: 1,
+    }
+}
+
+/// Returns the peer's nonce if the channel type is the supported one.
+fn check_channel_type(
+    channel_type: &Option<Features>,
+    nonce: &Option<PublicNonceBytes>,
+) -> Result<PublicNonce, ControlError> {
+    if channel_type.as_ref() != Some(&Features::build_channel_type()) {
+        return Err(ControlError::Refused("unsupported channel_type: expected a simple taproot channel with option_independent_secrets".into()));
+    }
+    let nonce = nonce
+        .as_ref()
+        .ok_or_else(|| ControlError::Refused("next_local_nonce is absent".into()))?;
+    parse_nonce(nonce).map_err(|error| ControlError::Refused(error.to_string()))
+}
+
+/// Applies the voters' rules on both configurations, before a slot or a coin is spent on them.
+fn check_terms(
+    limits: &Limits,
+    funding_sat: u64,
+    local_config: PartyConfig,
+    remote_config: PartyConfig,
+    remote_keys: PartyKeys,
+) -> Result<(), ControlError> {
+    Rule::OpenParameters.require_within(
+        "funding_sat",
+        funding_sat,
+        1..=Amount::MAX_MONEY.to_sat(),
+    )?;
+    // These rules read neither the keys, nor the funder, nor the outpoint.
+    let parameters = ChannelParameters {
+        local_keys: remote_keys,
+        remote_keys,
+        local_config,
+        remote_config,
+        funder: Side::Remote,
+        funding_outpoint: OutPoint::null(),
+        funding_sat,
+    };
+    Ok(check_open_parameters(limits, &parameters)?)
+}
+
+async fn get_open_height(node: &Node) -> Result<u32, ControlError> {
+    if node.follower.get_height().is_none() {
+        let _ = timeout(
+            crate::monitor::QUORUM_GRACE_PERIOD,
+            node.follower.wait_until_synced(),
+        )
+        .await;
+    }
+    node.follower
+        .get_height()
+        .ok_or_else(|| ControlError::Unavailable("the ledger view is stale".into()))
+}
+
+/// Routes the peer's next message about `channel_id` to the returned receiver.
+fn expect_message(
+    connection: &Connection,
+    channel_id: ChannelId,
+) -> Result<oneshot::Receiver<Message>, ControlError> {
+    let mut negotiations = connection.negotiations.lock();
+    if connection.is_closed() || negotiations.len() >= MAX_PEER_NEGOTIATION_COUNT {
+        return Err(ControlError::Unavailable(format!(
+            "the connection is closed, or has {MAX_PEER_NEGOTIATION_COUNT} channels being opened"
+        )));
+    }
+    if negotiations.contains_key(&channel_id) {
+        return Err(ControlError::Refused(format!(
+            "channel id {channel_id} is in use"
+        )));
+    }
+    let (sender, receiver) = oneshot::channel();
+    negotiations.insert(channel_id, sender);
+    Ok(receiver)
+}
+
+async fn receive_reply(reply: oneshot::Receiver<Message>) -> Result<Message, ControlError> {
+    match timeout(REPLY_TIMEOUT, reply).await {
+        Ok(Ok(Message::Error(error))) => Err(ControlError::Refused(format!(
+            "the peer sent error: {}",
+            format_peer_reason(&error.data)
+        ))),
+        Ok(Ok(message)) => Ok(message),
+        Ok(Err(_)) => Err(ControlError::Unavailable(
+            "the peer has disconnected".into(),
+        )),
+        Err(_) => Err(ControlError::Unavailable(format!(
+            "the peer did not answer within {REPLY_TIMEOUT:?}"
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reservations_are_limited_and_refill_over_an_hour() {
+        let reservations = Reservations::new(&NodeLimits {
+            max_reservations_per_hour: 2,
+            ..Default::default()
+        });
+        let start = Instant::now();
+        let take_tokens = |elapsed_s| {
+            (0..5)
+                .filter(|_| reservations.take_token(start + Duration::from_secs(elapsed_s)))
+                .count()
+        };
+        assert_eq!([0, 1_000, 2_000, 100_000].map(take_tokens), [2, 0, 1, 2]);
+    }
+}

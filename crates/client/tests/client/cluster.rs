@@ -1,0 +1,323 @@
+//! Real voters behind links with a configurable delay and a hook on their responses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::constants::ChainHash;
+use bitcoin::{OutPoint, TxOut};
+use lnquorum_client::{Client, ClientOptions, MemoryLog, VoterLink};
+use lnquorum_crypto::{
+    GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
+    generate_local_group_keys,
+};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::{
+    Act, Approval, Cluster, Context, Limits, Manifest, Proposal, Request, Response, Roster,
+    Settings, Slot, StateSource, Voter, VoterKeys,
+};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub const HEIGHT: u32 = 1000;
+pub const NOW_S: u64 = 1_800_000_000;
+
+/// Replaces a voter's response; `None` withholds it.
+type Hook = Box<dyn Fn(&Request, Response) -> Option<Response> + Send>;
+
+#[derive(Default)]
+pub struct TestLedger(pub Mutex<BTreeMap<OutPoint, TxOut>>);
+
+pub struct TestCluster {
+    pub cluster: Arc<Cluster>,
+    pub ledger: Arc<TestLedger>,
+    pub node_key: IdentityKey,
+    pub watchtower_key: IdentityKey,
+    identities: Vec<IdentityKey>,
+    group_keys: Vec<GroupKeys>,
+    hosts: Vec<Arc<Mutex<Host>>>,
+    rng: Mutex<StdRng>,
+}
+
+pub struct Host {
+    voter: Voter,
+    rng: StdRng,
+    disk: BTreeMap<Vec<u8>, Vec<u8>>,
+    connections: Vec<AbortHandle>,
+    pub round_trip: Duration,
+    pub hook: Option<Hook>,
+    pub drops_requests: bool,
+    /// The requests for signature shares that the voter has received.
+    pub signing_count: usize,
+}
+
+impl LedgerView for TestLedger {
+    fn get_height(&self) -> Option<u32> {
+        Some(HEIGHT)
+    }
+
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+        Some(ConfirmedOutput {
+            output: self.0.lock().get(outpoint)?.clone(),
+            depth: 6,
+        })
+    }
+
+    fn get_spend(&self, _: &OutPoint) -> Option<ConfirmedSpend> {
+        None
+    }
+}
+
+impl Host {
+    fn serve_request(
+        &mut self,
+        request: Request,
+        sender: PublicIdentity,
+        ledger: &TestLedger,
+    ) -> Option<Response> {
+        if self.drops_requests {
+            return None;
+        }
+        self.signing_count += usize::from(match &request {
+            Request::Propose { outputs, .. } => outputs
+                .as_ref()
+                .is_some_and(|outputs| outputs.signing.is_some()),
+            request => matches!(request, Request::Sign { .. }),
+        });
+        let mut context = Context {
+            sender,
+            now_s: NOW_S,
+            ledger,
+            rng: &mut self.rng,
+        };
+        let reply = self.voter.handle_request(request.clone(), &mut context);
+        self.disk.extend(self.voter.take_writes().records);
+        let response = self.voter.release_replies(vec![reply]).remove(0);
+        match &self.hook {
+            Some(hook) => hook(&request, response),
+            None => Some(response),
+        }
+    }
+}
+
+impl TestCluster {
+    /// Creates a 3-of-5 cluster in which voter `i` has a round trip of `10 + 5i` ms.
+    pub fn new(witness_count: usize) -> Self {
+        let mut rng = StdRng::seed_from_u64(1);
+        let threshold = Threshold::new(3, 5).unwrap();
+        let identities: Vec<_> = (0..5 + witness_count)
+            .map(|_| IdentityKey::generate(&mut rng))
+            .collect();
+        let [node_key, watchtower_key] = [(); 2].map(|()| IdentityKey::generate(&mut rng));
+        let group_keys =
+            generate_local_group_keys(threshold, &[0; 32], &identities[..5], &mut rng).unwrap();
+        let commitments: Vec<_> = group_keys
+            .iter()
+            .map(GroupKeys::compute_commitments)
+            .collect();
+        let wallet_points: Vec<_> = group_keys
+            .iter()
+            .map(|keys| keys.compute_share_point(KeyLabel::Wallet))
+            .collect();
+        let manifest = Manifest {
+            roster: Roster {
+                chain_hash: ChainHash::REGTEST.to_bytes(),
+                threshold,
+                voters: identities
+                    .iter()
+                    .map(IdentityKey::public_identity)
+                    .collect(),
+            },
+            group_commitments: GroupCommitments::merge_all(threshold, &commitments).unwrap(),
+            wallet_key: SharedKey::from_share_points(threshold, &wallet_points).unwrap(),
+            settings: Settings {
+                version: 0,
+                node_key: node_key.public_identity(),
+                watchtower_keys: vec![watchtower_key.public_identity()],
+                suspended: false,
+                limits: Limits {
+                    daily_spending_limit_sat: 1_000_000,
+                    ..Limits::default()
+                },
+            },
+        };
+        let mut cluster = Self {
+            cluster: Arc::new(Cluster::new(manifest).unwrap()),
+            ledger: Arc::default(),
+            node_key,
+            watchtower_key,
+            identities,
+            group_keys,
+            hosts: Vec::new(),
+            rng: Mutex::new(rng),
+        };
+        for voter in 0..5 + witness_count as u8 {
+            let host = Host {
+                voter: cluster.build_voter(voter),
+                rng: StdRng::seed_from_u64(100 + u64::from(voter)),
+                disk: BTreeMap::new(),
+                connections: Vec::new(),
+                round_trip: Duration::from_millis(10 + 5 * u64::from(voter)),
+                hook: None,
+                drops_requests: false,
+                signing_count: 0,
+            };
+            cluster.hosts.push(Arc::new(Mutex::new(host)));
+        }
+        cluster
+    }
+
+    pub fn lock_host(&self, voter: u8) -> parking_lot::MutexGuard<'_, Host> {
+        self.hosts[usize::from(voter)].lock()
+    }
+
+    pub fn set_hook(
+        &self,
+        voter: u8,
+        hook: impl Fn(&Request, Response) -> Option<Response> + Send + 'static,
+    ) {
+        self.lock_host(voter).hook = Some(Box::new(hook));
+    }
+
+    pub fn get_identity(&self, voter: u8) -> IdentityKey {
+        self.identities[usize::from(voter)].clone()
+    }
+
+    pub fn get_sequence(&self, voter: u8, slot: Slot) -> Option<u64> {
+        Some(
+            self.lock_host(voter)
+                .voter
+                .get_certified(slot)?
+                .state
+                .sequence,
+        )
+    }
+
+    pub fn build_options(
+        &self,
+        identity: &IdentityKey,
+        log: Option<Arc<MemoryLog>>,
+    ) -> ClientOptions {
+        ClientOptions {
+            log: log.map(|log| log as _),
+            ledger: self.ledger.clone(),
+            rng_seed: self.rng.lock().random(),
+            start_time_s: NOW_S,
+            offload_computation: false,
+            slot_pool_size: 4,
+            nonce_pool_size: 64,
+            ..ClientOptions::new(self.cluster.clone(), identity.clone())
+        }
+    }
+
+    /// Starts a client that is connected to all voters.
+    pub async fn start_client(&self, options: ClientOptions) -> Client {
+        let key = options.identity.public_identity();
+        let client = Client::start(options).await.unwrap();
+        (0..self.hosts.len() as u8).for_each(|voter| self.connect_as(&client, key, voter));
+        client
+    }
+
+    /// Starts the node, and waits until it is available and has fetched ahead.
+    pub async fn start_node(&self, log: &Arc<MemoryLog>) -> Client {
+        let client = self
+            .start_client(self.build_options(&self.node_key, Some(log.clone())))
+            .await;
+        wait_until(|| client.is_available()).await;
+        sleep(Duration::from_millis(500)).await;
+        client
+    }
+
+    pub async fn start_watchtower(&self) -> Client {
+        self.start_client(self.build_options(&self.watchtower_key, None))
+            .await
+    }
+
+    pub fn connect_node(&self, client: &Client, voter: u8) {
+        self.connect_as(client, self.node_key.public_identity(), voter);
+    }
+
+    /// Ends all connections of `voter`, and restarts it from its disk, or from an empty one.
+    pub fn crash_voter(&self, voter: u8, keeps_disk: bool) {
+        let mut host = self.lock_host(voter);
+        host.connections
+            .drain(..)
+            .for_each(|connection| connection.abort());
+        host.voter = self.build_voter(voter);
+        host.disk.retain(|_, _| keeps_disk);
+        host.disk
+            .values()
+            .for_each(|value| host.voter.load_record(value).unwrap());
+    }
+
+    /// Returns `act` with the votes of devices 0 to 2.
+    pub fn approve_act(&self, act: Act) -> Arc<Approval> {
+        let mut approval = Approval::new(Proposal {
+            expires_at_s: NOW_S + 3600,
+            act,
+        });
+        (0..3).for_each(|device| {
+            approval.add_vote(&self.cluster, device, &self.get_identity(device))
+        });
+        Arc::new(approval)
+    }
+
+    fn build_voter(&self, voter: u8) -> Voter {
+        let keys = VoterKeys {
+            identity: self.get_identity(voter),
+            group_keys: self.group_keys.get(usize::from(voter)).cloned(),
+        };
+        Voter::new(keys, self.cluster.clone(), &mut *self.rng.lock()).unwrap()
+    }
+
+    fn connect_as(&self, client: &Client, sender: PublicIdentity, voter: u8) {
+        let VoterLink {
+            mut requests,
+            responses,
+        } = client.connect_voter(voter);
+        let (host, ledger) = (self.hosts[usize::from(voter)].clone(), self.ledger.clone());
+        let (delayed_sender, mut delayed) = mpsc::unbounded_channel();
+        let serve = async move {
+            while let Some(batch) = requests.receive_batch().await {
+                let mut host = host.lock();
+                let served = batch.into_iter().filter_map(|(id, request)| {
+                    Some((id, host.serve_request(request, sender, &ledger)?))
+                });
+                let served: Vec<_> = served.collect();
+                delayed_sender
+                    .send((Instant::now() + host.round_trip, served))
+                    .ok();
+            }
+        };
+        let deliver = async move {
+            while let Some((due_at, batch)) = delayed.recv().await {
+                sleep_until(due_at).await;
+                responses.deliver_batch(batch);
+            }
+        };
+        let task = tokio::spawn(futures::future::join(serve, deliver));
+        self.lock_host(voter).connections.push(task.abort_handle());
+    }
+}
+
+/// Waits up to a simulated minute for `condition`.
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "the condition did not become true"
+        );
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Returns the output of `future`, and the simulated time that it took.
+pub async fn measure<T>(future: impl Future<Output = T>) -> (T, Duration) {
+    let start = Instant::now();
+    (future.await, start.elapsed())
+}

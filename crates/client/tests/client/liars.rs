@@ -1,0 +1,179 @@
+//! Voters whose responses are altered.
+
+use lnquorum_client::Client;
+use lnquorum_protocol::{
+    Missing, Refusal, RemoteSecret, Request, Response, Rule, SecretClaim, Verdict,
+};
+
+use crate::channel::{TestChannel, derive_peer_nonce, derive_peer_point, start_with_channel};
+
+fn list_named_voters(client: &Client) -> Vec<u8> {
+    let voters = (0..).zip(client.get_health().voters);
+    voters
+        .filter(|(_, voter)| voter.fault_count > 0)
+        .map(|(index, _)| index)
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_votes_are_left_out_and_named() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    for voter in [0, 1] {
+        cluster.set_hook(voter, |_, mut response| {
+            if let Response::StepVote(vote) = &mut response {
+                vote.vote.attestation.signature.0[0] ^= 1;
+            }
+            Some(response)
+        });
+    }
+    channel.run_update().await;
+    channel
+        .client
+        .get_certified(channel.slot)
+        .unwrap()
+        .verify(&cluster.cluster)
+        .unwrap();
+    assert_eq!(list_named_voters(&channel.client), [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_shares_and_terms_are_replaced_and_named() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    channel.run_update().await;
+    cluster.set_hook(1, |_, mut response| {
+        if let Response::Shares(shares) = &mut response {
+            shares.last_mut().unwrap().0[31] ^= 1;
+        }
+        Some(response)
+    });
+    cluster.set_hook(0, |_, mut response| {
+        if let Response::Terms(terms) = &mut response {
+            terms.0[0][31] ^= 1;
+        }
+        Some(response)
+    });
+    let signatures = channel
+        .client
+        .sign_remote_commitment(channel.slot, derive_peer_nonce(5))
+        .await
+        .unwrap();
+    channel.verify_signatures(&signatures, derive_peer_nonce(5));
+    assert_eq!(list_named_voters(&channel.client), [1]);
+    let secret = channel
+        .client
+        .fetch_last_secret(channel.slot)
+        .await
+        .unwrap();
+    assert!(
+        channel
+            .get_state()
+            .get_point(0)
+            .unwrap()
+            .point
+            .matches_secret(&secret.secret)
+    );
+    assert_eq!(list_named_voters(&channel.client), [0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_term_points_are_disputed_if_signed_and_dropped_if_not() {
+    for is_signed in [true, false] {
+        let (cluster, _, first) = start_with_channel(2).await;
+        let (identity, manifest) = (cluster.get_identity(0), cluster.cluster.clone());
+        cluster.set_hook(0, move |_, mut response| {
+            if let Response::TermPoints(statements) = &mut response {
+                for attested in statements {
+                    attested.statement.points.0[0] = derive_peer_point(0);
+                    if is_signed {
+                        attested.vote.attestation =
+                            identity.attest(&manifest.hash_statement(&attested.statement));
+                    }
+                }
+            }
+            Some(response)
+        });
+        let channel = TestChannel::open(&cluster, &first.client).await;
+        channel.run_update().await;
+        channel.run_update().await;
+        let disputes = channel.client.get_health().disputes;
+        assert_eq!(!disputes.is_empty(), is_signed);
+        assert!(disputes.iter().all(|(first, _)| *first == 0));
+        assert_eq!(
+            list_named_voters(&channel.client),
+            if is_signed { vec![] } else { vec![0] }
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_refusals_of_two_devices_are_not_believed() {
+    let violation = Rule::ExpiryMargin.build_violation("a margin", "none");
+    let refusals = [
+        Refusal::SignCheck {
+            htlc_id: 0,
+            violation: violation.clone(),
+        },
+        Refusal::Policy(violation),
+        Refusal::Closing { sign_watermark: 0 },
+        Refusal::Conflict,
+        Refusal::UnknownNonce,
+        Refusal::NotYet(Missing::State(1)),
+    ];
+    for refusal in refusals {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        for voter in [0, 1] {
+            let refusal = refusal.clone();
+            cluster.set_hook(voter, move |request, response| match request {
+                Request::Propose { .. } | Request::Sign { .. } | Request::GetTerms { .. } => {
+                    Some(Response::Refused(refusal.clone()))
+                }
+                _ => Some(response),
+            });
+        }
+        channel.run_update().await;
+        assert!(
+            !channel
+                .client
+                .resume_slot(channel.slot)
+                .await
+                .unwrap()
+                .is_closing
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_verdicts_of_two_devices_are_outvoted() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    for voter in [0, 1] {
+        cluster.set_hook(voter, |request, response| match request {
+            Request::CheckSecrets(_) => Some(Response::Verdicts(vec![Verdict::Valid])),
+            _ => Some(response),
+        });
+    }
+    let claim = SecretClaim {
+        slot: channel.slot,
+        number: 0,
+        secret: RemoteSecret([9; 32]),
+    };
+    assert_eq!(
+        channel.client.check_secret(claim).await,
+        Ok(Verdict::Invalid)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn forged_state_in_a_record_is_refused_and_named() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    cluster.set_hook(0, |_, mut response| {
+        if let Response::Record(report) = &mut response {
+            let certified = std::sync::Arc::make_mut(report.certified.as_mut().unwrap());
+            std::sync::Arc::make_mut(&mut certified.state).sequence += 1;
+        }
+        Some(response)
+    });
+    let watchtower = cluster.start_watchtower().await;
+    let record = watchtower.read_record(channel.slot).await.unwrap();
+    assert_eq!(record.certified.unwrap().state, channel.get_state());
+    assert_eq!(list_named_voters(&watchtower), [0]);
+}

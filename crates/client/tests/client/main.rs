@@ -1,0 +1,10 @@
+//! The client against real voter state machines, over in-memory links on a paused clock.
+#![allow(clippy::unwrap_used)]
+
+mod channel;
+mod closing;
+mod cluster;
+mod faults;
+mod liars;
+mod recovery;
+mod updates;

@@ -1,0 +1,208 @@
+//! Restarts of the node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_client::{ClientError, MemoryLog, StepLog, StoreLog};
+use lnquorum_crypto::IdentityKey;
+use lnquorum_protocol::{Act, Operation, Response, Settings};
+use tokio::time::{sleep, timeout};
+
+use crate::channel::{TestChannel, build_offer, start_with_channel};
+use crate::cluster::{HEIGHT, TestCluster, wait_until};
+
+/// Logs a step that only the first `voter_count` voters receive, and stops the node. Returns the
+/// log as a crash leaves it.
+async fn crash_during_step(
+    cluster: &TestCluster,
+    log: &MemoryLog,
+    channel: &TestChannel,
+    voter_count: u8,
+) -> Arc<MemoryLog> {
+    for voter in 0..7 {
+        cluster.lock_host(voter).drops_requests = voter >= voter_count;
+        cluster.set_hook(voter, |_, _| None);
+    }
+    let step = channel.sign_remote(vec![build_offer(100, HEIGHT + 100)]);
+    timeout(Duration::from_millis(50), step).await.unwrap_err();
+    let snapshot = Arc::new(log.take_snapshot());
+    channel.client.shut_down().await;
+    for voter in 0..7 {
+        let mut host = cluster.lock_host(voter);
+        (host.drops_requests, host.hook) = (false, None);
+    }
+    snapshot
+}
+
+#[tokio::test(start_paused = true)]
+async fn logged_step_is_finished_after_a_crash_with_its_note() {
+    for voter_count in [0, 2, 7] {
+        let (cluster, log, channel) = start_with_channel(2).await;
+        let sequence = channel.get_state().sequence + 1;
+        let log = crash_during_step(&cluster, &log, &channel, voter_count).await;
+        let channel = TestChannel {
+            client: cluster.start_node(&log).await,
+            ..channel
+        };
+        let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
+        let note = resumed.note.unwrap();
+        assert_eq!(
+            (resumed.state.sequence, note.sequence, note.is_current),
+            (sequence, sequence, true)
+        );
+        assert_eq!(note.bytes, [sequence as u8]);
+        // The signature proof was never made, so the client signs the commitment again.
+        channel.store_secret_and_hold().await;
+        channel.revoke_local().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_or_empty_log_is_completed_from_the_voters() {
+    for is_empty in [false, true] {
+        let (cluster, log, channel) = start_with_channel(2).await;
+        sleep(Duration::from_secs(2)).await;
+        let backup = Arc::new(if is_empty {
+            MemoryLog::default()
+        } else {
+            log.take_snapshot()
+        });
+        let later = TestChannel::open(&cluster, &channel.client).await;
+        channel.run_update().await;
+        let sequence = channel.get_state().sequence + 1;
+        crash_during_step(&cluster, &log, &channel, 3).await;
+
+        let channel = TestChannel {
+            client: cluster.start_node(&backup).await,
+            ..channel
+        };
+        let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
+        assert_eq!(resumed.state.sequence, sequence);
+        assert_eq!(
+            resumed.note.map(|note| note.is_current),
+            (!is_empty).then_some(false)
+        );
+        assert_eq!(
+            channel.client.get_state(later.slot),
+            Some(later.get_state())
+        );
+        assert!(channel.client.reserve_slot().await.unwrap().slot > later.slot);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_node_key_finishes_the_pending_step() {
+    let (mut cluster, log, channel) = start_with_channel(2).await;
+    let sequence = channel.get_state().sequence + 1;
+    crash_during_step(&cluster, &log, &channel, 3).await;
+    cluster.node_key = IdentityKey::from_seed(&[3; 32]);
+    let watchtower = cluster.start_watchtower().await;
+    let settings = Settings {
+        version: 1,
+        node_key: cluster.node_key.public_identity(),
+        ..Settings::clone(&watchtower.get_settings())
+    };
+    watchtower
+        .submit_approval(cluster.approve_act(Act::Amend(settings)))
+        .await
+        .unwrap();
+
+    let channel = TestChannel {
+        client: cluster.start_node(&Arc::default()).await,
+        ..channel
+    };
+    assert_eq!(
+        channel
+            .client
+            .resume_slot(channel.slot)
+            .await
+            .unwrap()
+            .state
+            .sequence,
+        sequence
+    );
+    channel.store_secret_and_hold().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slot_pool_and_states_survive_in_the_log() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    channel.client.shut_down().await;
+    let offline =
+        lnquorum_client::Client::start(cluster.build_options(&cluster.node_key, Some(log.clone())))
+            .await
+            .unwrap();
+    assert_eq!(offline.list_states(), [channel.get_state()]);
+    assert!(matches!(
+        offline.resume_slot(channel.slot).await,
+        Err(ClientError::Unavailable(_))
+    ));
+    drop(offline);
+
+    cluster.set_hook(4, |_, response| {
+        (!matches!(response, Response::SlotPoints(_))).then_some(response)
+    });
+    let client = cluster.start_node(&log).await;
+    assert_eq!(client.reserve_slot().await.unwrap().slot, channel.slot + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn voter_that_missed_steps_of_an_earlier_node_is_brought_up_to_date() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    drop(channel.client.connect_voter(6));
+    channel.run_update().await;
+    channel.client.shut_down().await;
+    let _client = cluster.start_node(&log).await;
+    wait_until(|| cluster.get_sequence(6, channel.slot) == Some(channel.get_state().sequence))
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn watchtower_sees_pending_states_and_proposes_nothing() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    crash_during_step(&cluster, &log, &channel, 3).await;
+    let watchtower = cluster.start_watchtower().await;
+    for _ in 0..2 {
+        let [record] = &watchtower.list_records().await.unwrap()[..] else {
+            panic!("expected one record")
+        };
+        assert_eq!(
+            record.certified.as_ref().unwrap().state,
+            channel.get_state()
+        );
+        assert_eq!(
+            record.pending_states[0].get_channel().unwrap().htlcs.len(),
+            1
+        );
+    }
+    let channel = TestChannel {
+        client: watchtower,
+        ..channel
+    };
+    assert_eq!(
+        channel
+            .submit(vec![Operation::Shutdown], None)
+            .await
+            .unwrap_err(),
+        ClientError::ReadOnly
+    );
+}
+
+#[tokio::test]
+async fn store_log_keeps_the_last_value_of_each_key_in_key_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = StoreLog::open(directory.path().to_owned()).await.unwrap();
+    log.commit(vec![
+        ([2; 5], Some(vec![2])),
+        ([1; 5], Some(vec![9])),
+        ([3; 5], Some(vec![3])),
+    ])
+    .await
+    .unwrap();
+    log.commit(vec![([1; 5], Some(vec![1])), ([3; 5], None)])
+        .await
+        .unwrap();
+    drop(log);
+    let log = StoreLog::open(directory.path().to_owned()).await.unwrap();
+    assert_eq!(log.load().await.unwrap(), [[1], [2]]);
+}

@@ -103,7 +103,7 @@ impl Counterparty {
 
     /// Returns the peer's secret `number`.
     pub fn derive_secret(&self, number: u64) -> [u8; 32] {
-        self.keys.derive_commitment_secret(number)
+        self.keys.secrets.derive_secret(number)
     }
 
     /// Returns the peer's point `number`.

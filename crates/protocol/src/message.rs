@@ -14,7 +14,7 @@ use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, Certificate, CertifiedState, CloseCertificate, CloseRequest, Freeze,
     Refusal, RemoteSecret, SignedStep, Slot, SlotStatement, Statement, Subject, TermStatement,
-    Vote, VoterIndex,
+    Vote, VoteRecord, VoterIndex,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -37,6 +37,9 @@ pub const MAX_CLAIM_COUNT: usize = 4096;
 
 /// The most slots that one report covers.
 pub const REPORT_SLOT_COUNT: u32 = 4096;
+
+/// The most slots that one [`OwnRecordPage`] covers.
+pub const OWN_RECORD_SLOT_COUNT: u32 = 1024;
 
 /// A request to a voter. Requests with the same [`Request::slot`] are served in order.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -122,6 +125,9 @@ pub enum Request {
     History(HistoryRequest),
     /// Asks for a summary of all channels.
     GetOverview,
+    /// Asks for whole records from a slot on. Only the voter's own key may, because the output
+    /// log has terms that left the device locked.
+    GetOwnRecords(Slot),
 }
 
 impl Request {
@@ -188,6 +194,8 @@ pub enum Response {
     History(HistoryResponse),
     /// To `GetOverview`.
     Overview(Overview),
+    /// To `GetOwnRecords`.
+    OwnRecords(OwnRecordPage),
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -297,6 +305,26 @@ pub struct SlotReport {
     pub close_request: Option<Arc<CloseRequest>>,
     /// The certificates under which the device signed our commitments. Only `GetRecord` fills it.
     pub close_certificates: Vec<Arc<CloseCertificate>>,
+}
+
+/// One page of all that a voter keeps about its slots.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct OwnRecordPage {
+    /// The records, in slot order.
+    pub records: Vec<OwnRecord>,
+    /// The first slot that is left out; `None` after the voter's last slot.
+    pub next_slot: Option<Slot>,
+}
+
+/// All that a voter keeps about one slot, besides the peer's secrets.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct OwnRecord {
+    /// The slot.
+    pub slot: Slot,
+    /// The latest certified state.
+    pub certified: Option<Arc<CertifiedState>>,
+    /// The lock, the watermarks and the output log.
+    pub votes: VoteRecord,
 }
 
 /// A summary of one voter.

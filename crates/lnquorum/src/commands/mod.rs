@@ -1,5 +1,7 @@
 //! The subcommands, one file each. Each file exports `Args` and `run`.
 
+mod approval;
+mod audit;
 #[cfg(feature = "sim")]
 mod bench;
 mod bench_storage;
@@ -52,6 +54,10 @@ pub enum Command {
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
+    /// Propose, show, approve or submit an act that takes K device consoles.
+    Approval(approval::Args),
+    /// Check from the devices' output logs that no state is both signed and revoked.
+    Audit(audit::Args),
     /// Measure the peer secret store on this disk.
     BenchStorage(bench_storage::Args),
     /// Close, sweep and punish from the voters' records, beside the node or without it.
@@ -85,6 +91,8 @@ impl Command {
             Self::Invoice(args) => invoice::run(args),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
+            Self::Approval(args) => approval::run(args),
+            Self::Audit(args) => audit::run(args),
             Self::BenchStorage(args) => bench_storage::run(args),
             Self::Watchtower(args) => watchtower::run(args),
             Self::Completions(args) => completions::run(args),

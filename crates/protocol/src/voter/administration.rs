@@ -32,6 +32,7 @@ impl Role {
             | Request::GetAmendments { .. }
             | Request::SubmitApproval(_)
             | Request::GetRecord(_)
+            | Request::GetOwnRecords(_)
             | Request::GetReport(_) => Self::Console,
             Request::History(HistoryRequest::ListGaps { .. } | HistoryRequest::GetProgress) => {
                 Self::Console

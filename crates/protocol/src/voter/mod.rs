@@ -35,7 +35,7 @@ use crate::{
     StateSource, VoterIndex, VoterStatus,
 };
 
-pub use self::records::{RecordError, StoredRecord, Writes};
+pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
 pub use self::reply::Reply;
 pub use self::slot_record::{Output, VoteRecord};
 
@@ -217,6 +217,9 @@ impl Voter {
                 Response::CloseShare(self.sign_close(certificate, context)?)
             }
             Request::GetRecord(slot) => Response::Record(Box::new(self.read_record(slot))),
+            Request::GetOwnRecords(first_slot) => {
+                Response::OwnRecords(self.read_own_records(first_slot, &context.sender)?)
+            }
             Request::GetReport(request) => return Ok(self.build_report(request)),
             Request::GetReportRequest(reporter) => {
                 Response::ReportRequest(self.build_report_request(reporter))

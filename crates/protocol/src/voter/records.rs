@@ -6,6 +6,7 @@ use std::{io, mem};
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::PublicIdentity;
 
 use super::Voter;
 use super::administration::Administration;
@@ -13,7 +14,12 @@ use super::allowance::Allowance;
 use super::restart::Restart;
 use super::slot_record::{SlotRecord, VoteRecord};
 use crate::history::{HistoryEntry, HistoryHead};
-use crate::{CertifiedState, Settings, Slot};
+use crate::{
+    CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, Refusal, Settings, Slot,
+};
+
+/// A page of own records ends with the slot that takes it past this size.
+const OWN_RECORD_PAGE_BYTES: usize = 6 << 20;
 
 /// The first byte of every stored value.
 const RECORD_FORMAT_VERSION: u8 = 1;
@@ -57,11 +63,16 @@ pub enum StoredRecord {
     Allowance(Allowance),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
-pub(super) enum RecordKey {
+/// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum RecordKey {
+    /// Of [`StoredRecord::Certified`].
     Certified(Slot),
+    /// Of [`StoredRecord::Votes`].
     Votes(Slot),
+    /// Of [`StoredRecord::Administration`].
     Administration,
+    /// Of [`StoredRecord::Allowance`].
     Allowance,
 }
 
@@ -204,6 +215,39 @@ impl Voter {
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
         }
         Ok(())
+    }
+
+    pub(super) fn read_own_records(
+        &self,
+        first_slot: Slot,
+        sender: &PublicIdentity,
+    ) -> Result<OwnRecordPage, Refusal> {
+        if self.cluster.find_voter(sender) != Some(self.index) {
+            return Err(Refusal::Unauthorized);
+        }
+        let mut page = OwnRecordPage::default();
+        for (&slot, record) in self.records.lock().slots.range(first_slot..) {
+            if slot - first_slot >= OWN_RECORD_SLOT_COUNT {
+                page.next_slot = Some(slot);
+                break;
+            }
+            page.records.push(OwnRecord {
+                slot,
+                certified: record.certified.clone(),
+                votes: record.votes.clone(),
+            });
+        }
+        let mut size_bytes = 0;
+        let is_past_size = |record: &OwnRecord| {
+            let is_full = size_bytes > OWN_RECORD_PAGE_BYTES;
+            size_bytes += borsh::object_length(record).unwrap_or(OWN_RECORD_PAGE_BYTES);
+            is_full
+        };
+        if let Some(index) = page.records.iter().position(is_past_size) {
+            page.next_slot = Some(page.records[index].slot);
+            page.records.truncate(index);
+        }
+        Ok(page)
     }
 
     /// Takes the changes since the last call. Several changes to one record make one write.

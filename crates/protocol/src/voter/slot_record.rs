@@ -54,6 +54,13 @@ pub enum Output {
         /// The share.
         share: SignatureShare,
     },
+    /// Terms of a secret that left with a vote, readable only with the votes of an update quorum.
+    Locked {
+        /// The commitment number.
+        number: u64,
+        /// The terms.
+        terms: Terms,
+    },
 }
 
 impl SlotRecord {
@@ -151,7 +158,7 @@ impl VoteRecord {
             .outputs
             .iter()
             .enumerate()
-            .filter(|(_, output)| matches!(output, Output::Released { .. }));
+            .filter(|(_, output)| !matches!(output, Output::Signed { .. }));
         if let Some((oldest_index, _)) = releases.nth_back(LOGGED_RELEASE_COUNT) {
             self.outputs.remove(oldest_index);
         }

@@ -144,7 +144,12 @@ impl Voter {
     ) -> Result<StepOutputs, Refusal> {
         let revoked_number = transition.effects.revoked_number.filter(|_| request.terms);
         let terms = revoked_number
-            .map(|number| self.release_terms(transition.header.slot, number))
+            .map(|number| {
+                self.release_terms(transition.header.slot, number, |terms| Output::Locked {
+                    number,
+                    terms,
+                })
+            })
             .transpose()?;
         let shares = request.signing.as_ref().map(|(peer_nonce, plan)| {
             let number = transition
@@ -224,10 +229,15 @@ impl Voter {
             number,
             revoked_count - 1,
         )?;
-        self.release_terms(slot, number)
+        self.release_terms(slot, number, |terms| Output::Released { number, terms })
     }
 
-    fn release_terms(&self, slot: Slot, number: u64) -> Result<Terms, Refusal> {
+    fn release_terms(
+        &self,
+        slot: Slot,
+        number: u64,
+        build_output: impl FnOnce(Terms) -> Output,
+    ) -> Result<Terms, Refusal> {
         let terms = self.get_group_keys()?.derive_terms(slot, number);
         let mut records = self.lock_for_update()?;
         let votes = &mut records
@@ -236,10 +246,7 @@ impl Voter {
             .ok_or(Missing::State(slot))?
             .votes;
         votes.check_revocable(number)?;
-        if votes.log_output(Output::Released {
-            number,
-            terms: terms.clone(),
-        }) {
+        if votes.log_output(build_output(terms.clone())) {
             records.dirty_keys.insert(RecordKey::Votes(slot));
         }
         Ok(terms)

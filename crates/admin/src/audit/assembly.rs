@@ -1,0 +1,165 @@
+//! Attempts to build the full secret or the full signature of one commitment from real shares.
+
+use lnquorum_crypto::{
+    CommitmentSession, CryptoError, DeviceSet, GroupKeys, Point, SignatureShare, TermEntry,
+    TermList, Terms, Threshold,
+};
+use lnquorum_protocol::{LocalCommitment, Slot, SlotState};
+
+use super::SlotEvidence;
+
+/// What the secret of one commitment must match.
+pub(super) struct SecretTarget<'a> {
+    slot: Slot,
+    number: u64,
+    point: Point,
+    /// `None` once the states keep only the point.
+    list: Option<&'a TermList>,
+}
+
+/// One version of a commitment with its signing session.
+pub(super) struct SignatureTarget<'a> {
+    state: &'a SlotState,
+    commitment: LocalCommitment,
+    session: CommitmentSession,
+}
+
+impl<'a> SecretTarget<'a> {
+    pub fn find(evidence: &'a SlotEvidence, number: u64) -> Option<Self> {
+        let slot = evidence.slot;
+        if let Some(point) = evidence
+            .states
+            .iter()
+            .find_map(|state| state.get_point(number))
+        {
+            return Some(Self {
+                slot,
+                number,
+                point: point.point,
+                list: Some(&point.terms),
+            });
+        }
+        let earlier = evidence
+            .states
+            .iter()
+            .filter(|state| state.revoked_count.checked_sub(2) == Some(number))
+            .filter_map(|state| state.earlier_point);
+        let contents = evidence
+            .commitments
+            .iter()
+            .map(|commitment| &commitment.content);
+        let committed = contents
+            .filter(|content| content.number == number)
+            .map(|content| content.per_commitment_point);
+        let point = earlier.chain(committed).next()?;
+        Some(Self {
+            slot,
+            number,
+            point,
+            list: None,
+        })
+    }
+
+    /// Tells whether `terms` yield the secret of the point, and which devices' terms are wrong.
+    pub fn assemble_secret(
+        &self,
+        threshold: Threshold,
+        terms: &[(u8, &Terms)],
+    ) -> (bool, DeviceSet) {
+        let rebuilt = self
+            .list
+            .is_none()
+            .then(|| rebuild_list(threshold, terms))
+            .flatten();
+        let Some(list) = self.list.or(rebuilt.as_ref()) else {
+            return (false, DeviceSet::EMPTY);
+        };
+        match list.assemble_secret(
+            threshold,
+            self.slot,
+            self.number,
+            &self.point,
+            terms.iter().copied(),
+        ) {
+            Ok(assembled) => (true, assembled.culprits),
+            Err(CryptoError::MissingTerms { culprits }) => (false, culprits),
+            Err(_) => (false, DeviceSet::EMPTY),
+        }
+    }
+}
+
+/// Rebuilds a list without disputes from the terms themselves, with one multiplication a group.
+fn rebuild_list(threshold: Threshold, terms: &[(u8, &Terms)]) -> Option<TermList> {
+    let mut values = vec![None; threshold.group_count()];
+    for (device, Terms(device_values)) in terms {
+        for ((group_index, _), value) in threshold.iter_device_groups(*device).zip(device_values) {
+            values[group_index].get_or_insert(value);
+        }
+    }
+    let values: Vec<_> = values.into_iter().collect::<Option<_>>()?;
+    let entries = values
+        .into_iter()
+        .map(|value| Point::from_secret(value).map(TermEntry::Point));
+    TermList::from_entries(threshold, entries.collect::<Result<_, _>>().ok()?).ok()
+}
+
+impl<'a> SignatureTarget<'a> {
+    /// Lists the distinct known versions of commitment `number`.
+    pub fn list(evidence: &'a SlotEvidence, number: u64) -> Vec<Self> {
+        let Some(state) = evidence.states.iter().find(|state| state.channel.is_some()) else {
+            return Vec::new();
+        };
+        let held = evidence
+            .states
+            .iter()
+            .filter_map(|state| state.get_local_commitment(number));
+        let others = evidence
+            .commitments
+            .iter()
+            .filter(|commitment| commitment.content.number == number);
+        let mut targets: Vec<Self> = Vec::new();
+        for commitment in held.chain(others.cloned()) {
+            if targets.iter().all(|target| target.commitment != commitment)
+                && let Ok((_, session)) = commitment.build_session(state)
+            {
+                targets.push(Self {
+                    state,
+                    commitment,
+                    session,
+                });
+            }
+        }
+        targets
+    }
+
+    pub fn is_valid_share(&self, device: u8, share: &SignatureShare) -> bool {
+        self.session.verify_share(&self.state.keys, device, share)
+    }
+
+    /// Tells whether the valid `shares`, the colluders' keys and the peer's partial signature yield
+    /// a signature that verifies under the funding output's key.
+    pub fn assemble_signature(
+        &self,
+        shares: &[(u8, SignatureShare)],
+        colluders: &[&GroupKeys],
+    ) -> bool {
+        let computed = colluders
+            .iter()
+            .map(|keys| (keys.device(), self.compute_share(keys)));
+        let mut shares: Vec<_> = computed.chain(shares.iter().copied()).collect();
+        shares.sort_by_key(|(device, _)| *device);
+        shares.dedup_by_key(|(device, _)| *device);
+        self.session
+            .combine_shares(
+                &self.state.keys,
+                &shares,
+                &self.commitment.signatures.partial_signature,
+            )
+            .is_ok()
+    }
+
+    /// The share never leaves this process, so it does not use up a session of the base nonce.
+    fn compute_share(&self, keys: &GroupKeys) -> SignatureShare {
+        keys.sign_commitment_share(&self.session)
+    }
+}

@@ -1,0 +1,276 @@
+//! The checks on one slot.
+
+use std::collections::BTreeSet;
+
+use lnquorum_crypto::{DeviceSet, GroupKeys, SignatureShare, Terms, Threshold};
+use lnquorum_protocol::{Cluster, Output};
+use rayon::prelude::*;
+
+use super::assembly::{SecretTarget, SignatureTarget};
+use super::{AuditReport, FindingKind, SlotEvidence, VoterOutputs};
+
+/// Checks outputs, alone and together with what each set of colluders can compute.
+#[derive(Clone)]
+pub struct Auditor {
+    threshold: Threshold,
+    update_quorum: usize,
+    keys: Vec<GroupKeys>,
+    /// The first set is empty.
+    colluder_sets: Vec<DeviceSet>,
+}
+
+/// The outputs of all voters on one commitment.
+#[derive(Default)]
+struct StateOutputs<'a> {
+    released: Vec<(u8, &'a Terms)>,
+    locked: Vec<(u8, &'a Terms)>,
+    shares: Vec<(u8, SignatureShare)>,
+    /// The voters that voted to revoke it.
+    revokers: BTreeSet<u8>,
+}
+
+impl Auditor {
+    /// Returns an auditor without colluders.
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            threshold: cluster.threshold(),
+            update_quorum: cluster.quorums().update,
+            keys: Vec::new(),
+            colluder_sets: vec![DeviceSet::EMPTY],
+        }
+    }
+
+    /// Adds every set of K-1 of the devices with `keys`, or the one set of them if they are fewer.
+    pub fn with_colluders(mut self, keys: Vec<GroupKeys>) -> Self {
+        let devices: DeviceSet = keys.iter().map(GroupKeys::device).collect();
+        let size = (self.threshold.k() - 1).min(devices.len() as u8);
+        let sets = self
+            .threshold
+            .iter_subsets(size)
+            .filter(|set| !set.is_empty() && set.difference(devices).is_empty());
+        self.colluder_sets = [DeviceSet::EMPTY].into_iter().chain(sets).collect();
+        self.keys = keys;
+        self
+    }
+
+    /// Audits `slots` in parallel.
+    pub fn audit_slots(&self, slots: &[SlotEvidence]) -> AuditReport {
+        let reports = slots.par_iter().map(|evidence| self.audit_slot(evidence));
+        AuditReport {
+            colluder_set_count: self.colluder_sets.len() - 1,
+            ..reports.reduce(AuditReport::default, AuditReport::merge_report)
+        }
+    }
+
+    /// Audits every commitment of one slot that has an output or is unrevoked.
+    pub fn audit_slot(&self, evidence: &SlotEvidence) -> AuditReport {
+        let mut report = AuditReport {
+            slot_count: 1,
+            colluder_set_count: self.colluder_sets.len() - 1,
+            ..AuditReport::default()
+        };
+        let revoked_count = evidence
+            .states
+            .iter()
+            .map(|state| state.revoked_count)
+            .max()
+            .unwrap_or(0);
+        let mut numbers = BTreeSet::new();
+        if self.colluder_sets.len() > 1 {
+            numbers.extend([revoked_count, revoked_count.saturating_add(1)]);
+        }
+        for voter in &evidence.voters {
+            check_order(evidence, voter, &mut report);
+            numbers.extend(voter.outputs.iter().map(get_number));
+        }
+        for number in numbers {
+            self.audit_state(evidence, number, number < revoked_count, &mut report);
+        }
+        report
+    }
+
+    fn audit_state(
+        &self,
+        evidence: &SlotEvidence,
+        number: u64,
+        is_certified_revoked: bool,
+        report: &mut AuditReport,
+    ) {
+        let outputs = collect_outputs(evidence, number);
+        let secret_target = SecretTarget::find(evidence, number);
+        let signature_targets = match outputs.shares.is_empty() {
+            true => Vec::new(),
+            false => SignatureTarget::list(evidence, number),
+        };
+        let valid_shares: Vec<Vec<_>> = signature_targets
+            .iter()
+            .map(|target| {
+                outputs
+                    .shares
+                    .iter()
+                    .copied()
+                    .filter(|(device, share)| target.is_valid_share(*device, share))
+                    .collect()
+            })
+            .collect();
+        let mut invalid_devices: BTreeSet<u8> = outputs
+            .shares
+            .iter()
+            .filter(|share| !valid_shares.iter().flatten().any(|valid| valid == *share))
+            .map(|(device, _)| *device)
+            .collect();
+
+        // An assembly that needs no colluder succeeds with every set, so it is not repeated.
+        let (mut is_secret_public, mut is_signature_public) = (false, false);
+        let (mut has_any_secret, mut has_any_signature, mut violation) = (false, false, None);
+        let mut colluder_terms = Vec::new();
+        for &set in &self.colluder_sets {
+            let colluders: Vec<_> = self
+                .keys
+                .iter()
+                .filter(|keys| set.contains(keys.device()))
+                .collect();
+            let vote_count = outputs.revokers.len()
+                + set
+                    .iter()
+                    .filter(|device| !outputs.revokers.contains(device))
+                    .count();
+            let is_revoked = is_certified_revoked || vote_count >= self.update_quorum;
+            let has_secret = is_secret_public
+                || secret_target.as_ref().is_some_and(|target| {
+                    if !set.is_empty() && colluder_terms.is_empty() {
+                        colluder_terms.extend(
+                            self.keys.iter().map(|keys| {
+                                (keys.device(), keys.derive_terms(evidence.slot, number))
+                            }),
+                        );
+                    }
+                    let computed = colluder_terms
+                        .iter()
+                        .filter(|(device, _)| set.contains(*device));
+                    let unlocked = outputs.locked.iter().filter(|_| is_revoked);
+                    let terms: Vec<_> = computed
+                        .map(|(device, terms)| (*device, terms))
+                        .chain(outputs.released.iter().chain(unlocked).copied())
+                        .collect();
+                    let (is_assembled, culprits) = target.assemble_secret(self.threshold, &terms);
+                    invalid_devices.extend(culprits.difference(set).iter());
+                    is_assembled
+                });
+            let has_signature = is_signature_public
+                || signature_targets
+                    .iter()
+                    .zip(&valid_shares)
+                    .any(|(target, shares)| target.assemble_signature(shares, &colluders));
+            if set.is_empty() {
+                (is_secret_public, is_signature_public) = (has_secret, has_signature);
+            }
+            has_any_secret |= has_secret;
+            has_any_signature |= has_signature;
+            let colluders = set.iter().collect();
+            if has_signature && has_secret {
+                violation = Some(FindingKind::SignatureAndSecret { colluders });
+                break;
+            } else if has_signature && is_certified_revoked {
+                violation.get_or_insert(FindingKind::RevokedSignature { colluders });
+            } else if has_secret && !is_revoked {
+                violation.get_or_insert(FindingKind::UnrevokedSecret { colluders });
+            }
+        }
+        report.state_count += 1;
+        report.full_secret_count += u64::from(has_any_secret);
+        report.full_signature_count += u64::from(has_any_signature);
+        let invalid_outputs = invalid_devices
+            .into_iter()
+            .map(|device| FindingKind::InvalidOutput { device });
+        for kind in violation.into_iter().chain(invalid_outputs) {
+            report.add_finding(evidence.slot, number, kind);
+        }
+    }
+}
+
+fn get_number(output: &Output) -> u64 {
+    let (Output::Released { number, .. }
+    | Output::Locked { number, .. }
+    | Output::Signed { number, .. }) = output;
+    *number
+}
+
+fn collect_outputs(evidence: &SlotEvidence, number: u64) -> StateOutputs<'_> {
+    let mut collected = StateOutputs::default();
+    for VoterOutputs {
+        voter,
+        outputs,
+        watermarks,
+    } in &evidence.voters
+    {
+        // A restart can move both watermarks over a commitment without a vote of either kind.
+        let mut is_revoker = watermarks.is_some_and(|marks| {
+            marks.revoked_count > number
+                && marks
+                    .sign_watermark
+                    .is_none_or(|watermark| watermark > number)
+        });
+        for output in outputs.iter().filter(|output| get_number(output) == number) {
+            match output {
+                Output::Released { terms, .. } => collected.released.push((*voter, terms)),
+                Output::Locked { terms, .. } => {
+                    collected.locked.push((*voter, terms));
+                    is_revoker = true;
+                }
+                Output::Signed { share, .. } => collected.shares.push((*voter, *share)),
+            }
+        }
+        if is_revoker {
+            collected.revokers.insert(*voter);
+        }
+    }
+    collected
+}
+
+/// Checks one device's outputs against its earlier ones and its watermarks.
+fn check_order(evidence: &SlotEvidence, voter: &VoterOutputs, report: &mut AuditReport) {
+    let device = voter.voter;
+    let (mut lowest_signed, mut highest_released) = (None::<u64>, None::<u64>);
+    let mut base_nonce_shares = [None; 2];
+    for output in &voter.outputs {
+        let number = get_number(output);
+        let mut kinds = Vec::new();
+        let is_recorded = if let Output::Signed { share, .. } = output {
+            report.signature_share_count += 1;
+            if let Some(released_number) = highest_released.filter(|released| *released >= number) {
+                kinds.push(FindingKind::SignatureAfterRelease {
+                    device,
+                    released_number,
+                });
+            }
+            if *base_nonce_shares[(number % 2) as usize].get_or_insert(share) != share {
+                kinds.push(FindingKind::BaseNonceReuse { device });
+            }
+            lowest_signed = Some(lowest_signed.map_or(number, |lowest| lowest.min(number)));
+            voter.watermarks.is_none_or(|marks| {
+                marks
+                    .sign_watermark
+                    .is_some_and(|watermark| watermark <= number)
+            })
+        } else {
+            report.release_count += 1;
+            if let Some(signed_number) = lowest_signed.filter(|signed| *signed <= number) {
+                kinds.push(FindingKind::ReleaseAfterSignature {
+                    device,
+                    signed_number,
+                });
+            }
+            highest_released = highest_released.max(Some(number));
+            voter
+                .watermarks
+                .is_none_or(|marks| marks.revoked_count > number)
+        };
+        if !is_recorded {
+            kinds.push(FindingKind::UnrecordedOutput { device });
+        }
+        for kind in kinds {
+            report.add_finding(evidence.slot, number, kind);
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The text that a console shows before it signs. It is derived from the signed bytes alone.
+
+use bitcoin::{Address, Script};
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::{Act, Cluster, Settings};
+use lnquorum_setup::{ApprovalError, Name, ProposalFile};
+
+/// Returns every field of the verified proposal in `file`, one a line.
+pub fn describe_proposal(
+    cluster: &Cluster,
+    file: &ProposalFile,
+    now_s: u64,
+) -> Result<String, ApprovalError> {
+    let proposal = &file.approval.proposal;
+    let base = Settings::from_amendments(cluster, &file.amendments)?;
+    let (title, mut fields) = describe_act(cluster, &base, &proposal.act);
+    let expires_at_s = proposal.expires_at_s;
+    let expiry = match expires_at_s > now_s {
+        true => format!("in {}", format_duration(expires_at_s - now_s)),
+        false => format!("EXPIRED {} ago", format_duration(now_s - expires_at_s)),
+    };
+    let approvers = file.list_approvers();
+    let approvals = format!(
+        "{} of {} ({})",
+        approvers.len(),
+        cluster.threshold().k(),
+        format_devices(approvers)
+    );
+    fields.extend([
+        build_field("expires", format!("{expiry} (Unix time {expires_at_s})")),
+        build_field("cluster", hex::encode(cluster.id())),
+        build_field("proposal", hex::encode(cluster.hash_statement(proposal))),
+        build_field("approvals", approvals),
+    ]);
+    let width = fields.iter().map(|(name, _)| name.len()).max().unwrap_or(0);
+    let lines = fields
+        .iter()
+        .map(|(name, value)| format!("  {name:<width$}  {value}\n"));
+    Ok(format!("{title}\n{}", lines.collect::<String>()))
+}
+
+/// Returns the address of `script` on the manifest's network, or the script in hex if it has none.
+pub fn format_address(cluster: &Cluster, script: &Script) -> String {
+    let network = cluster.manifest().roster.get_network();
+    let address = network.and_then(|network| Address::from_script(script, network).ok());
+    address.map_or_else(
+        || format!("script {}", script.to_hex_string()),
+        |address| address.to_string(),
+    )
+}
+
+/// Returns the names of `devices`, or `none`.
+pub fn format_devices(devices: DeviceSet) -> String {
+    let names: Vec<_> = devices
+        .iter()
+        .map(|device| Name::Device(device).to_string())
+        .collect();
+    if names.is_empty() {
+        "none".into()
+    } else {
+        names.join(", ")
+    }
+}
+
+type Field = (String, String);
+
+fn build_field(name: impl ToString, value: impl ToString) -> Field {
+    (name.to_string(), value.to_string())
+}
+
+fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str, Vec<Field>) {
+    match act {
+        Act::Amend(settings) => ("Amend the settings", list_changes(base, settings)),
+        Act::Pay(payment) => (
+            "Pay over Lightning",
+            vec![
+                build_field("payment hash", hex::encode(payment.payment_hash)),
+                build_field("amount", format_msat(payment.amount_msat)),
+                build_field("fee limit", format_msat(payment.fee_limit_msat)),
+            ],
+        ),
+        Act::Push { slot, amount_msat } => (
+            "Give funds to the peer of a new channel",
+            vec![
+                build_field("slot", slot),
+                build_field("amount", format_msat(*amount_msat)),
+            ],
+        ),
+        Act::Withdraw(withdrawal) => (
+            "Withdraw from the wallet",
+            vec![
+                build_field(
+                    "address",
+                    format_address(cluster, &withdrawal.script_pubkey),
+                ),
+                build_field("amount", format_sat(withdrawal.amount_sat)),
+                build_field("fee limit", format_sat(withdrawal.max_fee_sat)),
+                build_field("required input", withdrawal.required_input),
+            ],
+        ),
+        Act::Freeze(freeze) => (
+            "Freeze devices for recovery. They never vote on an update again.",
+            vec![
+                build_field("devices", format_devices(freeze.devices)),
+                build_field("coordinator key", freeze.coordinator_key),
+            ],
+        ),
+        Act::Recover(plan) => {
+            let mut fields: Vec<_> = plan
+                .commitments
+                .iter()
+                .map(|id| {
+                    build_field(
+                        format_args!("slot {}", id.slot),
+                        format_args!(
+                            "commitment {}, version {}",
+                            id.number,
+                            hex::encode(id.version)
+                        ),
+                    )
+                })
+                .collect();
+            fields.extend([
+                build_field("channels", plan.commitments.len()),
+                build_field("devices", format_devices(plan.devices)),
+                build_field("destination", format_address(cluster, &plan.destination)),
+            ]);
+            (
+                "Force close these channels, and send ALL funds to the destination",
+                fields,
+            )
+        }
+    }
+}
+
+fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {
+    // Destructured, so that a new field cannot be signed without being shown.
+    let Settings {
+        version,
+        node_key,
+        watchtower_keys,
+        suspended,
+        limits,
+    } = new;
+    let mut fields = Vec::new();
+    let mut add_change = |name: &str, old: String, new: String| {
+        if old != new {
+            fields.push(build_field(name, format_args!("{old} -> {new}")));
+        }
+    };
+    add_change("version", old.version.to_string(), version.to_string());
+    add_change(
+        "suspended",
+        old.suspended.to_string(),
+        suspended.to_string(),
+    );
+    add_change("node key", old.node_key.to_string(), node_key.to_string());
+    let (old_limits, new_limits) = (serde_json::json!(old.limits), serde_json::json!(limits));
+    for (name, value) in new_limits.as_object().into_iter().flatten() {
+        add_change(name, old_limits[name].to_string(), value.to_string());
+    }
+    let removed = old
+        .watchtower_keys
+        .iter()
+        .filter(|key| !watchtower_keys.contains(key));
+    fields.extend(removed.map(|key| build_field("remove watchtower", key)));
+    let added = watchtower_keys
+        .iter()
+        .filter(|key| !old.watchtower_keys.contains(key));
+    fields.extend(added.map(|key| build_field("add watchtower", key)));
+    fields
+}
+
+fn format_sat(amount_sat: u64) -> String {
+    format!(
+        "{amount_sat} sat ({}.{:08} BTC)",
+        amount_sat / 100_000_000,
+        amount_sat % 100_000_000
+    )
+}
+
+fn format_msat(amount_msat: u64) -> String {
+    format!(
+        "{amount_msat} msat ({}.{:03} sat)",
+        amount_msat / 1000,
+        amount_msat % 1000
+    )
+}
+
+fn format_duration(duration_s: u64) -> String {
+    match duration_s {
+        0..120 => format!("{duration_s} s"),
+        _ => format!("{} h {} min", duration_s / 3600, duration_s % 3600 / 60),
+    }
+}
+
+/// Parses distinct devices, as in `0,2` or `device0,device2`.
+pub fn parse_devices(text: &str) -> Result<DeviceSet, String> {
+    let mut devices = DeviceSet::EMPTY;
+    for name in text.split(',') {
+        let device = name.strip_prefix("device").unwrap_or(name).parse().ok();
+        match device.filter(|device| *device < DeviceSet::CAPACITY && !devices.contains(*device)) {
+            Some(device) => devices.insert(device),
+            None => {
+                return Err(format!(
+                    "expected distinct devices, as in 0,2 or device0,device2, got {text:?}"
+                ));
+            }
+        };
+    }
+    Ok(devices)
+}

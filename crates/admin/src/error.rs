@@ -1,0 +1,41 @@
+//! The error of every operator tool.
+
+use lnquorum_chain::RpcError;
+use lnquorum_protocol::{ManifestError, RecordError};
+use lnquorum_setup::{ApprovalError, SetupError};
+use lnquorum_storage::StorageError;
+
+/// Why a tool failed. Only [`AdminError::Unavailable`] can go away without the operator.
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    /// A voter or the ledger did not answer; retry later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The request is wrong, or a voter refuses it for good.
+    #[error("{0}")]
+    Refused(String),
+    /// A proposal is invalid, expired or incomplete.
+    #[error(transparent)]
+    Approval(#[from] ApprovalError),
+    /// A directory cannot be loaded.
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    /// The manifest is unusable.
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+    /// A stopped voter's store cannot be read.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// A stored record cannot be decoded.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+}
+
+impl From<RpcError> for AdminError {
+    fn from(error: RpcError) -> Self {
+        match error {
+            RpcError::Unreachable(_) => Self::Unavailable(error.to_string()),
+            _ => Self::Refused(error.to_string()),
+        }
+    }
+}

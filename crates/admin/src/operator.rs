@@ -1,0 +1,249 @@
+//! Reading the settings from the voters, and submitting approved acts to them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use lnquorum_chain::RpcConfig;
+use lnquorum_crypto::IdentityKey;
+use lnquorum_protocol::{Act, Approval, Cluster, Request, Response, Settings, VoterIndex};
+use lnquorum_setup::{
+    CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile, VoterDirectory,
+    get_unix_time_s,
+};
+
+use crate::link::build_response_error;
+use crate::own_records::get_local_address;
+use crate::{AdminError, VoterLink};
+
+/// Access to the voters with the key of any participant, a voter included.
+pub struct Operator {
+    cluster: Arc<Cluster>,
+    identity: IdentityKey,
+    ledger: RpcConfig,
+    /// By voter index; `None` for a voter that only dials out.
+    addresses: Vec<Option<String>>,
+}
+
+/// What became of a submission at each voter that it was for.
+#[derive(Debug)]
+pub struct Submission {
+    /// `Ok` if the voter has recorded the act.
+    pub results: BTreeMap<Name, Result<(), AdminError>>,
+    /// The voters that must record it: a close quorum for an amendment, so that the old keys and
+    /// limits keep no quorum, and all K for a recovery.
+    pub required_count: usize,
+}
+
+impl Submission {
+    /// Fails unless enough voters have recorded the act.
+    pub fn check_recorded(&self) -> Result<(), AdminError> {
+        let recorded_count = self
+            .results
+            .values()
+            .filter(|result| result.is_ok())
+            .count();
+        if recorded_count >= self.required_count {
+            return Ok(());
+        }
+        let message = format!(
+            "{recorded_count} voters recorded the act, expected at least {}",
+            self.required_count
+        );
+        let is_refused = self
+            .results
+            .values()
+            .any(|result| matches!(result, Err(AdminError::Refused(_))));
+        Err(match is_refused {
+            true => AdminError::Refused(message),
+            false => AdminError::Unavailable(format!("{message}; submit it again")),
+        })
+    }
+}
+
+impl Operator {
+    /// Loads any participant's directory, or that of a local cluster for its operator's key.
+    pub fn load(path: &Path) -> Result<Self, AdminError> {
+        if !path.join(lnquorum_setup::KEY_FILE).exists() {
+            return Self::from_coordinator(&CoordinatorDirectory::load(path)?);
+        }
+        let keys = KeyFile::load(path)?;
+        match keys.name.is_voter() {
+            true => Self::from_voter(path, &VoterDirectory::load_with_keys(path, keys)?),
+            false => Self::from_coordinator(&CoordinatorDirectory::load_with_keys(path, keys)?),
+        }
+    }
+
+    /// Uses a coordinator's key, and the addresses in its configuration.
+    pub fn from_coordinator(directory: &CoordinatorDirectory) -> Result<Self, AdminError> {
+        Ok(Self {
+            cluster: Arc::new(Cluster::new(directory.manifest.clone())?),
+            identity: directory.identity.clone(),
+            ledger: directory.config.ledger.clone(),
+            addresses: directory.voter_addresses(),
+        })
+    }
+
+    /// Uses the key of the voter at `path`, and the other voters' addresses in the roster.
+    pub fn from_voter(path: &Path, directory: &VoterDirectory) -> Result<Self, AdminError> {
+        let roster = ManifestFile::load(&path.join(MANIFEST_FILE))?.roster;
+        let addresses = roster
+            .iter_voters()
+            .map(|voter| match voter.name == directory.name {
+                true => get_local_address(directory),
+                false => voter.address.clone(),
+            });
+        Ok(Self {
+            cluster: Arc::new(Cluster::new(directory.manifest.clone())?),
+            identity: directory.identity.clone(),
+            ledger: directory.config.ledger.clone(),
+            addresses: addresses.collect(),
+        })
+    }
+
+    /// Returns the cluster.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    /// Returns the participant's ledger connection.
+    pub fn ledger(&self) -> &RpcConfig {
+        &self.ledger
+    }
+
+    /// Connects to `voter`.
+    pub async fn connect_voter(&self, voter: VoterIndex) -> Result<VoterLink, AdminError> {
+        let index = usize::from(voter);
+        let address = self.addresses.get(index).and_then(Option::as_ref);
+        let address = address.ok_or_else(|| {
+            AdminError::Unavailable("it has no address, because it only dials out".into())
+        })?;
+        VoterLink::connect(&self.identity, &self.cluster.voters()[index], address).await
+    }
+
+    /// Returns the longest verified list of amendments. A close quorum must answer, so the list
+    /// has every amendment whose submission succeeded.
+    pub async fn read_amendments(&self) -> Result<Vec<Arc<Approval>>, AdminError> {
+        let results = join_all(
+            self.iter_voters()
+                .map(|voter| self.read_voter_amendments(voter)),
+        )
+        .await;
+        let (mut lists, mut failures) = (Vec::new(), String::new());
+        for (voter, result) in self.iter_voters().zip(results) {
+            match result {
+                Ok(list) => lists.push(list),
+                Err(error) => failures += &format!("\n  {}: {error}", self.get_name(voter)),
+            }
+        }
+        let (answer_count, required_count) = (lists.len(), self.cluster.quorums().close);
+        if answer_count < required_count {
+            return Err(AdminError::Unavailable(format!(
+                "{answer_count} voters reported their settings, expected at least {required_count}:{failures}"
+            )));
+        }
+        Ok(lists.into_iter().max_by_key(Vec::len).unwrap_or_default())
+    }
+
+    /// Returns the next version of the settings with `edit` applied, and the amendments before it.
+    pub async fn build_amendment(
+        &self,
+        edit: impl FnOnce(&mut Settings) -> Result<(), AdminError>,
+    ) -> Result<(Act, Vec<Arc<Approval>>), AdminError> {
+        let amendments = self.read_amendments().await?;
+        let mut settings = Settings::from_amendments(&self.cluster, &amendments)
+            .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
+        settings.version += 1;
+        edit(&mut settings)?;
+        Ok((Act::Amend(settings), amendments))
+    }
+
+    /// Gives an approved amendment to all voters, or a freeze or a plan to the devices that it
+    /// names. It can be repeated. The caller checks [`Submission::check_recorded`].
+    pub async fn submit_proposal(&self, file: &ProposalFile) -> Result<Submission, AdminError> {
+        file.verify(&self.cluster)?;
+        file.check_approved(&self.cluster, get_unix_time_s())?;
+        let (voters, required_count): (Vec<_>, _) = match file.act() {
+            Act::Amend(_) => (self.iter_voters().collect(), self.cluster.quorums().close),
+            Act::Freeze(_) | Act::Recover(_) => {
+                let devices = file.get_required_devices(&self.cluster);
+                (devices.iter().collect(), devices.len())
+            }
+            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) => {
+                return Err(AdminError::Refused(
+                    "this approval is not submitted to the voters; pass the file to the command that pays, opens the channel or withdraws".into(),
+                ));
+            }
+        };
+        let results = join_all(
+            voters
+                .iter()
+                .map(|&voter| self.submit_to_voter(voter, file)),
+        )
+        .await;
+        let names = voters.iter().map(|&voter| self.get_name(voter));
+        Ok(Submission {
+            results: names.zip(results).collect(),
+            required_count,
+        })
+    }
+
+    /// Amends the settings of the local test cluster in `cluster_directory`, with K of its consoles.
+    pub async fn amend_local_cluster(
+        cluster_directory: &Path,
+        edit: impl FnOnce(&mut Settings),
+    ) -> Result<(), AdminError> {
+        let operator = Self::load(&cluster_directory.join(Name::Device(0).to_string()))?;
+        let (act, amendments) = operator
+            .build_amendment(|settings| {
+                edit(settings);
+                Ok(())
+            })
+            .await?;
+        let file = lnquorum_setup::approve_locally(cluster_directory, act, amendments)?;
+        operator.submit_proposal(&file).await?.check_recorded()
+    }
+
+    async fn submit_to_voter(
+        &self,
+        voter: VoterIndex,
+        file: &ProposalFile,
+    ) -> Result<(), AdminError> {
+        let mut link = self.connect_voter(voter).await?;
+        let version = link.read_status().await?.settings_version;
+        let missing = file.amendments.iter().skip(version as usize).cloned();
+        for approval in missing.chain([Arc::new(file.approval.clone())]) {
+            if link.send_request(Request::SubmitApproval(approval)).await? != Response::Recorded {
+                return Err(build_response_error("Recorded"));
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_voter_amendments(
+        &self,
+        voter: VoterIndex,
+    ) -> Result<Vec<Arc<Approval>>, AdminError> {
+        let request = Request::GetAmendments { after_version: 0 };
+        let Response::Amendments(amendments) = self
+            .connect_voter(voter)
+            .await?
+            .send_request(request)
+            .await?
+        else {
+            return Err(build_response_error("Amendments"));
+        };
+        Settings::from_amendments(&self.cluster, &amendments)
+            .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
+        Ok(amendments)
+    }
+
+    fn iter_voters(&self) -> impl Iterator<Item = VoterIndex> + use<> {
+        (0..).take(self.addresses.len())
+    }
+
+    fn get_name(&self, voter: VoterIndex) -> Name {
+        Name::from_voter_index(self.cluster.threshold(), voter)
+    }
+}

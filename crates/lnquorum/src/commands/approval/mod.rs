@@ -1,0 +1,144 @@
+//! `lnquorum approval`: acts that take the consoles of K devices.
+
+mod propose;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use lnquorum_admin::{Operator, describe_proposal};
+use lnquorum_protocol::{Act, Cluster};
+use lnquorum_setup::{
+    ApprovalError, Console, MANIFEST_FILE, ManifestFile, OPERATOR_NAME, ProposalFile,
+    get_unix_time_s,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a proposal file, on any participant's host.
+    Propose(propose::Args),
+    /// Decode a proposal file. It needs no key and no network.
+    Show(FileArgs),
+    /// On a device: decode a proposal file, ask for confirmation, and add the device's signature.
+    Approve {
+        #[command(flatten)]
+        target: FileArgs,
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Give an approved amendment, freeze or recovery plan to the voters. It needs no node.
+    Submit(FileArgs),
+}
+
+#[derive(clap::Args)]
+struct FileArgs {
+    /// This participant's directory.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The proposal file.
+    file: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(async {
+        match args.action {
+            Action::Propose(args) => propose::propose_act(args).await,
+            Action::Show(FileArgs { dir, file }) => {
+                let cluster = load_cluster(&dir)?;
+                print_proposal(&cluster, &ProposalFile::load(&file, &cluster)?)
+            }
+            Action::Approve { target, yes } => approve_proposal(&target, yes).await,
+            Action::Submit(target) => submit_proposal(&target).await,
+        }
+    })
+}
+
+/// Verifies the manifest in a participant's or a local cluster's `directory`, without its keys.
+pub fn load_cluster(directory: &Path) -> anyhow::Result<Cluster> {
+    let operator_directory = directory.join(OPERATOR_NAME);
+    let directory = if operator_directory.is_dir() {
+        &operator_directory
+    } else {
+        directory
+    };
+    Ok(Cluster::new(
+        ManifestFile::load(&directory.join(MANIFEST_FILE))?.to_manifest()?,
+    )?)
+}
+
+/// Prints `question`, and fails unless the next line of standard input is `yes`.
+pub fn require_confirmation(question: &str) -> anyhow::Result<()> {
+    print!("{question} Type yes to confirm: ");
+    std::io::stdout().flush()?;
+    let mut answer = String::new();
+    std::io::stdin()
+        .read_line(&mut answer)
+        .context("cannot read the confirmation")?;
+    ensure!(answer.trim() == "yes", "not confirmed; nothing was changed");
+    Ok(())
+}
+
+fn print_proposal(cluster: &Cluster, file: &ProposalFile) -> anyhow::Result<()> {
+    print!("{}", describe_proposal(cluster, file, get_unix_time_s())?);
+    Ok(())
+}
+
+async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Result<()> {
+    let console = Console::open(&target.dir)?;
+    let (cluster, directory) = (console.cluster(), console.directory());
+    let mut file = ProposalFile::load(&target.file, cluster)?;
+    print_proposal(cluster, &file)?;
+    let now_s = get_unix_time_s();
+    if let Err(ApprovalError::ConflictingAmendment {
+        version,
+        expires_at_s,
+    }) = console.check_proposal(&file, now_s)
+        && expires_at_s <= now_s
+    {
+        let amendments = Operator::from_voter(&target.dir, directory)?.read_amendments().await.with_context(|| {
+            format!("cannot tell whether this console's earlier amendment for version {version} was submitted")
+        })?;
+        ensure!(
+            amendments.len() < version as usize,
+            "the voters already have settings version {version}; propose the change again"
+        );
+        console.discard_expired_amendment(version, now_s)?;
+    }
+    console.check_proposal(&file, now_s)?;
+    if !is_confirmed {
+        require_confirmation(&format!("Approve this as {}?", directory.name))?;
+    }
+    console.approve_proposal(&mut file, get_unix_time_s())?;
+    file.save(&target.file)?;
+    let missing_count =
+        usize::from(cluster.threshold().k()).saturating_sub(file.approval.votes.len());
+    match (missing_count, file.act()) {
+        (0, Act::Withdraw(_)) => {
+            println!("Approved. Next: lnquorum wallet withdraw --approval FILE")
+        }
+        (0, Act::Pay(_) | Act::Push { .. }) => println!("Approved. Give the file to the node."),
+        (0, _) => println!("Approved. Next: lnquorum approval submit FILE"),
+        _ => println!("Approved. Take the file to {missing_count} more consoles."),
+    }
+    Ok(())
+}
+
+async fn submit_proposal(target: &FileArgs) -> anyhow::Result<()> {
+    let operator = Operator::load(&target.dir)?;
+    let file = ProposalFile::load(&target.file, operator.cluster())?;
+    let submission = operator.submit_proposal(&file).await?;
+    for (name, result) in &submission.results {
+        match result {
+            Ok(()) => println!("{name:<9} recorded"),
+            Err(error) => println!("{name:<9} {error}"),
+        }
+    }
+    Ok(submission.check_recorded()?)
+}

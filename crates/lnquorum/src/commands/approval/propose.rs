@@ -1,0 +1,246 @@
+//! `lnquorum approval propose`: from command-line values to a proposal file.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bitcoin::address::NetworkUnchecked;
+use bitcoin::{Address, ScriptBuf};
+use lnquorum_admin::{AdminError, Operator};
+use lnquorum_crypto::PublicIdentity;
+use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
+use lnquorum_setup::{MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, get_unix_time_s};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// This participant's directory.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    proposal: ProposalArgs,
+    #[command(subcommand)]
+    act: ActArgs,
+}
+
+/// Where a new proposal goes, and how long it is valid.
+#[derive(clap::Args)]
+pub struct ProposalArgs {
+    /// The proposal file to create.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The time in which to approve and use the proposal.
+    #[arg(long, default_value_t = 86_400, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=MAX_PROPOSAL_LIFETIME_S))]
+    expires_in_s: u64,
+}
+
+#[derive(clap::Subcommand)]
+enum ActArgs {
+    #[command(flatten)]
+    Amend(Amendment),
+    /// Allow one Lightning payment, with its retries and parts.
+    Payment {
+        /// The payment hash, in hex.
+        #[arg(long, value_parser = parse_hash)]
+        payment_hash: [u8; 32],
+        /// The amount for the recipient.
+        #[arg(long)]
+        amount_msat: u64,
+        /// What routing may cost in addition.
+        #[arg(long, default_value_t = 0)]
+        fee_limit_msat: u64,
+    },
+    /// Allow the node to give funds to the peer of the channel that it opens on one slot.
+    Push {
+        /// The slot of the new channel.
+        #[arg(long)]
+        slot: Slot,
+        /// The amount for the peer.
+        #[arg(long)]
+        amount_msat: u64,
+    },
+    /// Allow one payment from the on-chain wallet.
+    Withdrawal {
+        /// The recipient.
+        #[arg(long)]
+        address: Address<NetworkUnchecked>,
+        /// The amount for the recipient.
+        #[arg(long)]
+        amount_sat: u64,
+        /// The largest fee.
+        #[arg(long, default_value_t = 10_000)]
+        max_fee_sat: u64,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum Amendment {
+    /// Change policy limits.
+    Limits {
+        /// The limits to change, as in daily_spending_limit_sat=50000.
+        #[arg(required = true, value_name = "NAME=VALUE")]
+        assignments: Vec<String>,
+    },
+    /// Stop signing newly offered HTLCs. Settlements and closes continue.
+    Suspend,
+    /// End a suspension.
+    Resume,
+    /// Replace the node's key, which locks the old node out.
+    NodeKey {
+        /// The new node's identity file from `setup init`, or its public key.
+        #[arg(value_parser = parse_identity)]
+        key: PublicIdentity,
+    },
+    /// Add or remove watchtower keys, the operator's key among them.
+    Watchtowers {
+        /// An identity file or a public key to add.
+        #[arg(long, value_parser = parse_identity, value_name = "KEY", required_unless_present = "remove")]
+        add: Vec<PublicIdentity>,
+        /// An identity file or a public key to remove.
+        #[arg(long, value_parser = parse_identity, value_name = "KEY")]
+        remove: Vec<PublicIdentity>,
+    },
+}
+
+pub async fn propose_act(args: Args) -> anyhow::Result<()> {
+    let operator = Operator::load(&args.dir)?;
+    let cluster = operator.cluster();
+    let (act, amendments) = match args.act {
+        ActArgs::Amend(amendment) => {
+            let edit = |settings: &mut Settings| {
+                edit_settings(settings, amendment)
+                    .map_err(|error| AdminError::Refused(format!("{error:#}")))
+            };
+            operator.build_amendment(edit).await?
+        }
+        ActArgs::Payment {
+            payment_hash,
+            amount_msat,
+            fee_limit_msat,
+        } => (
+            Act::Pay(Payment {
+                payment_hash,
+                amount_msat,
+                fee_limit_msat,
+            }),
+            Vec::new(),
+        ),
+        ActArgs::Push { slot, amount_msat } => (Act::Push { slot, amount_msat }, Vec::new()),
+        ActArgs::Withdrawal {
+            address,
+            amount_sat,
+            max_fee_sat,
+        } => {
+            let script_pubkey = parse_address(cluster, address)?;
+            let follower = lnquorum_admin::follow_wallet(cluster, operator.ledger()).await?;
+            let withdrawal =
+                lnquorum_admin::plan_withdrawal(&follower, script_pubkey, amount_sat, max_fee_sat)
+                    .await?;
+            (Act::Withdraw(withdrawal), Vec::new())
+        }
+    };
+    args.proposal.write_proposal(cluster, act, amendments)
+}
+
+/// Returns the script of `address`, which must be on the manifest's network.
+pub fn parse_address(
+    cluster: &Cluster,
+    address: Address<NetworkUnchecked>,
+) -> anyhow::Result<ScriptBuf> {
+    let network = cluster
+        .manifest()
+        .roster
+        .get_network()
+        .context("the manifest's network is unknown")?;
+    ensure!(
+        address.is_valid_for_network(network),
+        "{} is not an address on {network}",
+        address.assume_checked_ref()
+    );
+    Ok(address.assume_checked().script_pubkey())
+}
+
+impl ProposalArgs {
+    /// Fails if the output file exists, because it may hold signatures.
+    pub fn check_output(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.output.exists(),
+            "{} exists; choose another --output",
+            self.output.display()
+        );
+        Ok(())
+    }
+
+    /// Creates the proposal file and prints it.
+    pub fn write_proposal(
+        &self,
+        cluster: &Cluster,
+        act: Act,
+        amendments: Vec<Arc<Approval>>,
+    ) -> anyhow::Result<()> {
+        self.check_output()?;
+        let proposal = Proposal {
+            expires_at_s: get_unix_time_s() + self.expires_in_s,
+            act,
+        };
+        let file = ProposalFile::new(cluster, proposal, amendments)?;
+        file.save(&self.output)?;
+        super::print_proposal(cluster, &file)?;
+        println!(
+            "Wrote {}. Run `lnquorum approval approve` on it on {} devices.",
+            self.output.display(),
+            cluster.threshold().k()
+        );
+        Ok(())
+    }
+}
+
+fn edit_settings(settings: &mut Settings, amendment: Amendment) -> anyhow::Result<()> {
+    match amendment {
+        Amendment::Limits { assignments } => {
+            settings.limits = edit_limits(&settings.limits, &assignments)?
+        }
+        Amendment::Suspend => settings.suspended = true,
+        Amendment::Resume => settings.suspended = false,
+        Amendment::NodeKey { key } => settings.node_key = key,
+        Amendment::Watchtowers { add, remove } => {
+            for key in &remove {
+                ensure!(
+                    settings.watchtower_keys.contains(key),
+                    "{key} is not a watchtower key"
+                );
+            }
+            settings.watchtower_keys.retain(|key| !remove.contains(key));
+            settings.watchtower_keys.extend(add);
+        }
+    }
+    Ok(())
+}
+
+fn edit_limits(limits: &Limits, assignments: &[String]) -> anyhow::Result<Limits> {
+    let mut limits = limits.clone();
+    for assignment in assignments {
+        let parsed = assignment
+            .split_once('=')
+            .and_then(|(name, value)| Some((name, value.parse::<u64>().ok()?)));
+        let (name, value) =
+            parsed.with_context(|| format!("expected NAME=INTEGER, got {assignment:?}"))?;
+        let mut fields = serde_json::to_value(&limits)?;
+        fields[name] = value.into();
+        limits = serde_json::from_value(fields).with_context(|| format!("cannot set {name}"))?;
+    }
+    Ok(limits)
+}
+
+fn parse_hash(text: &str) -> Result<[u8; 32], String> {
+    bitcoin::hex::FromHex::from_hex(text).map_err(|_| "expected 64 hex digits".into())
+}
+
+fn parse_identity(text: &str) -> Result<PublicIdentity, String> {
+    text.parse()
+        .or_else(|_| match Participant::load(Path::new(text)) {
+            Ok(participant) => Ok(participant.identity),
+            Err(error) => Err(format!(
+                "expected a public key or an identity file: {error}"
+            )),
+        })
+}

@@ -1,0 +1,34 @@
+//! `lnquorum audit`: checks the devices' output logs.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use lnquorum_admin::audit::{Colluders, audit_directories};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A local cluster's directory, or a voter's. Repeat it for several voters.
+    #[arg(long, required = true)]
+    dir: Vec<PathBuf>,
+    /// Add what colluders can compute from their keys: `all` sets of K-1 devices, or one, as in `0,3`.
+    #[arg(long, default_value = "none", value_name = "DEVICES")]
+    colluders: Colluders,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let report =
+        super::block_on(async { Ok(audit_directories(&args.dir, args.colluders).await?) })?;
+    match args.json {
+        true => println!("{}", serde_json::to_string_pretty(&report)?),
+        false => println!("{report}"),
+    }
+    ensure!(
+        report.is_clean(),
+        "the audit found {} violations",
+        report.finding_count
+    );
+    Ok(())
+}

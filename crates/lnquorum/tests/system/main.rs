@@ -4,5 +4,6 @@
 mod bench;
 mod command;
 mod local_cluster;
+mod onchain;
 mod setup;
 mod voter_process;

@@ -1,0 +1,122 @@
+//! Revoked commitments of the peer, punished by the node.
+
+use bitcoin::Transaction;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
+
+use super::scenario::*;
+
+/// Has the first peer keep its commitment with four HTLCs, then settles them all, so that only the
+/// voters' history explains that commitment. Returns our balance on the second channel.
+pub async fn revoke_saved_commitment(scenario: &mut Scenario) -> u64 {
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Misbehave(Misbehavior::SaveCommitment),
+        )
+        .await;
+    scenario.wait_for_htlc_count(scenario.first, 4).await;
+    for forward in [INCOMING_PAID, OFFERED_PAID] {
+        scenario.resolve_forward(forward, Resolution::Fulfill).await;
+    }
+    for forward in [INCOMING_UNPAID, OFFERED_UNPAID] {
+        scenario.resolve_forward(forward, Resolution::Fail).await;
+    }
+    scenario.wait_for_htlc_count(scenario.first, 0).await;
+    scenario.wait_for_htlc_count(scenario.second, 0).await;
+    SECOND_BALANCE_SAT - INCOMING_PAID.outgoing_sat + OFFERED_PAID.get_incoming_sat()
+}
+
+/// Mines the saved commitment, and returns it with the total of its outputs but the anchors.
+pub async fn confirm_breach(scenario: &Scenario) -> (Transaction, u64) {
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Broadcast(CommitmentChoice::Saved),
+        )
+        .await;
+    let breach = scenario.confirm_closing(scenario.first).await;
+    assert_eq!(breach.output.len(), 8);
+    let total_sat: u64 = breach
+        .output
+        .iter()
+        .map(|output| output.value.to_sat())
+        .sum();
+    (breach, total_sat - 2 * ANCHOR_SAT)
+}
+
+/// Waits until our transactions spend every output of `breach` but the anchors.
+pub async fn wait_for_penalties(scenario: &Scenario, breach: &Transaction) {
+    for output in &breach.output[2..] {
+        scenario.wait_for_claim(breach, output.value.to_sat()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_breach_is_punished_in_full_also_after_a_reorganization() {
+    let mut scenario = Scenario::start(|options| options.starts_watchtower = true).await;
+    let second_balance_sat = revoke_saved_commitment(&mut scenario).await;
+    let (breach, penalty_sat) = confirm_breach(&scenario).await;
+    wait_for_penalties(&scenario, &breach).await;
+
+    // The new chain has the breach but none of the penalties, and neither has the mempool.
+    let height = scenario.mine(1).await;
+    scenario
+        .ledger
+        .invalidate_blocks_from(height - 1)
+        .await
+        .unwrap();
+    scenario
+        .ledger
+        .evict_transaction(breach.compute_txid())
+        .await
+        .unwrap();
+    scenario
+        .ledger
+        .mine_transactions(std::slice::from_ref(&breach))
+        .await
+        .unwrap();
+    scenario.mine(2).await;
+    wait_for_penalties(&scenario, &breach).await;
+    scenario.force_close(scenario.second).await;
+    scenario
+        .check_final_balance(penalty_sat + second_balance_sat)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_level_transactions_of_a_breach_are_punished_and_settle_their_forwards() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Misbehave(Misbehavior::SaveCommitment),
+        )
+        .await;
+    scenario.wait_for_htlc_count(scenario.first, 4).await;
+    for forward in [INCOMING_PAID, INCOMING_UNPAID] {
+        scenario.resolve_forward(forward, Resolution::Fail).await;
+    }
+    scenario.wait_for_htlc_count(scenario.first, 2).await;
+    scenario.wait_for_htlc_count(scenario.second, 2).await;
+    scenario.cluster.kill(Process::Node);
+    let (breach, penalty_sat) = confirm_breach(&scenario).await;
+    assert_eq!(scenario.claim_as_peer(scenario.first).await, 2);
+    scenario.mine(1).await;
+    scenario.start_node().await;
+    let mut second_balance_sat = SECOND_BALANCE_SAT;
+    for forward in [OFFERED_PAID, OFFERED_UNPAID] {
+        let second_level = scenario
+            .wait_for_spend(find_output(&breach, forward.outgoing_sat))
+            .await;
+        scenario
+            .wait_for_claim(&second_level.transaction, forward.outgoing_sat)
+            .await;
+        second_balance_sat += forward.get_incoming_sat();
+    }
+    scenario.wait_for_htlc_count(scenario.second, 0).await;
+    scenario.force_close(scenario.second).await;
+    scenario
+        .check_final_balance(penalty_sat + second_balance_sat)
+        .await;
+}

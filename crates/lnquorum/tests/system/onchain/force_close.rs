@@ -1,0 +1,195 @@
+//! Force closes by either party, resolved by the node.
+
+use bitcoin::FeeRate;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
+
+use super::scenario::*;
+
+/// Scenario 10. The ledger checks every script and sighash type.
+#[tokio::test(flavor = "multi_thread")]
+async fn our_force_close_resolves_htlcs_in_both_directions() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    scenario.force_close(scenario.first).await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    assert_eq!(closing.output.len(), 8);
+    scenario.finish_forwards(&closing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchor_spend_raises_the_fee_and_is_replaced_when_fees_rise_again() {
+    let mut scenario = Scenario::start(|options| options.starts_watchtower = true).await;
+    let set_feerate = async |sat_per_vb: u64| {
+        scenario
+            .ledger
+            .set_min_feerate(FeeRate::from_sat_per_kwu(250 * sat_per_vb))
+            .await
+            .unwrap()
+    };
+    set_feerate(5).await;
+    scenario.force_close(scenario.first).await;
+    set_feerate(10).await;
+    scenario.mine(1).await;
+    assert_eq!(
+        scenario
+            .wait_for_spend(scenario.first.funding_outpoint)
+            .await
+            .height,
+        None
+    );
+    let closing = scenario
+        .wait_for_spend(scenario.first.funding_outpoint)
+        .await;
+    // Anchors are the smallest outputs, so they come first.
+    let anchors = [0, 1].map(|vout| bitcoin::OutPoint::new(closing.txid, vout));
+    wait_until("a package of 10 sat/vB", async || {
+        let child = scenario
+            .ledger
+            .get_spends(&anchors)
+            .await
+            .unwrap()
+            .into_iter()
+            .flatten()
+            .next()?;
+        ((child.fee + closing.fee).to_sat()
+            >= 10 * (child.transaction.vsize() + closing.transaction.vsize()) as u64)
+            .then_some(())
+    })
+    .await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    set_feerate(1).await;
+    scenario.finish_forwards(&closing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_node_closes_after_an_offered_htlc_expires() {
+    let scenario = Scenario::start(|_| {}).await;
+    scenario
+        .mine_to_offset(OFFERED_UNPAID.expiry_offset + 2)
+        .await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    scenario
+        .wait_for_claim(&closing, OFFERED_UNPAID.get_first_sat())
+        .await;
+    assert!(
+        scenario
+            .get_spend(scenario.second.funding_outpoint)
+            .await
+            .is_none()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_peers_force_close_is_resolved_after_a_restart() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    scenario.cluster.kill(Process::Node);
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Broadcast(CommitmentChoice::Latest),
+        )
+        .await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    scenario.mine(2).await;
+    scenario.start_node().await;
+    scenario.wait_for_htlc_count(scenario.second, 4).await;
+    scenario.finish_forwards(&closing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_htlc_that_the_peers_older_live_commitment_lacks_is_failed_back() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Misbehave(Misbehavior::WithholdRevocation),
+        )
+        .await;
+    let absent = TestForward {
+        payment_id: 6,
+        outgoing_sat: 23_000,
+        ..OFFERED_PAID
+    };
+    scenario.send_forward(absent, Resolution::Hold).await;
+    scenario.wait_for_peer_htlc_count(scenario.first, 5).await;
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Broadcast(CommitmentChoice::OldestUnrevoked),
+        )
+        .await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    assert_eq!(closing.output.len(), 8);
+    scenario.mine(2).await;
+    scenario.wait_for_htlc_count(scenario.second, 4).await;
+    scenario.finish_forwards(&closing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reorganization_replaces_our_commitment_with_the_peers() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Broadcast(CommitmentChoice::Latest),
+        )
+        .await;
+    let theirs = scenario
+        .wait_for_spend(scenario.first.funding_outpoint)
+        .await;
+    scenario
+        .ledger
+        .evict_transaction(theirs.txid)
+        .await
+        .unwrap();
+    scenario.force_close(scenario.first).await;
+    let ours = scenario.confirm_closing(scenario.first).await;
+    assert_ne!(ours, theirs.transaction);
+    let height = scenario.mine(0).await;
+    scenario
+        .wait_for_channel(scenario.first, |summary| {
+            summary
+                .resolution
+                .as_ref()
+                .is_some_and(|status| status["closing_type"] == "local")
+        })
+        .await;
+    scenario
+        .ledger
+        .invalidate_blocks_from(height)
+        .await
+        .unwrap();
+    scenario
+        .ledger
+        .mine_transactions(std::slice::from_ref(&theirs.transaction))
+        .await
+        .unwrap();
+    scenario.mine(1).await;
+    scenario.finish_forwards(&theirs.transaction).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_force_close_without_witnesses_needs_only_three_devices() {
+    let mut scenario = Scenario::start(|options| options.witness_count = Some(0)).await;
+    scenario.cluster.kill(Process::Voter(0));
+    scenario.cluster.pause(Process::Voter(3)).unwrap();
+    for channel in [scenario.first, scenario.second] {
+        scenario.force_close(channel).await;
+    }
+    let (first, second) = (
+        scenario.confirm_closing(scenario.first).await,
+        scenario.confirm_closing(scenario.second).await,
+    );
+    scenario.mine_to_offset(INCOMING_UNPAID.expiry_offset).await;
+    for forward in PENDING_FORWARDS {
+        scenario
+            .wait_for_claim(
+                if forward.is_incoming { &second } else { &first },
+                forward.outgoing_sat,
+            )
+            .await;
+    }
+    scenario
+        .check_final_balance(FIRST_BALANCE_SAT + SECOND_BALANCE_SAT)
+        .await;
+}

@@ -1,0 +1,170 @@
+//! A commitment of the peer that the voters have only as an uncertified step.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bitcoin::Transaction;
+use lnquorum_chain::{Follower, FollowerConfig};
+use lnquorum_channel::compute_payment_hash;
+use lnquorum_client::Client;
+use lnquorum_node::onchain::{
+    Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError, SignedCommitment,
+};
+use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
+use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::{
+    Backing, CloseCertificate, Cluster, CoordinatorSignature, Limits, Operation, SignedStep, Slot,
+    Step, StepHeader, Update, VoterIndex,
+};
+use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, PeerSeed, Resolution};
+
+use super::scenario::*;
+
+/// Signs with the real cluster, but reports `record` instead of the voters' latest.
+struct FixedRecordBackend {
+    client: Client,
+    record: ChannelRecord,
+}
+
+#[async_trait]
+impl Backend for FixedRecordBackend {
+    fn get_cluster(&self) -> &Cluster {
+        self.client.get_cluster()
+    }
+
+    fn get_limits(&self) -> Limits {
+        self.client.get_limits()
+    }
+
+    async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError> {
+        Backend::sign_spend(&self.client, request).await
+    }
+
+    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError> {
+        Backend::force_close(&self.client, slot).await
+    }
+
+    async fn certify_close(
+        &self,
+        slot: Slot,
+        number: u64,
+    ) -> Result<Arc<CloseCertificate>, OnChainError> {
+        Backend::certify_close(&self.client, slot, number).await
+    }
+
+    async fn read_record(&self, _: Slot) -> Result<ChannelRecord, OnChainError> {
+        Ok(self.record.clone())
+    }
+
+    async fn request_history(
+        &self,
+        voter: VoterIndex,
+        request: HistoryRequest,
+    ) -> Result<HistoryResponse, OnChainError> {
+        Backend::request_history(&self.client, voter, request).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let directory = CoordinatorDirectory::load(scenario.cluster.directory()).unwrap();
+    let client = Client::connect(&directory).await.unwrap();
+    let slot = scenario
+        .wait_for_channel(scenario.first, |_| true)
+        .await
+        .slot;
+    let parent = wait_until("the record", async || {
+        client.read_record(slot).await.ok()?.certified
+    })
+    .await;
+
+    let hidden = TestForward {
+        payment_id: 6,
+        outgoing_sat: 23_000,
+        ..OFFERED_UNPAID
+    };
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Misbehave(Misbehavior::WithholdRevocation),
+        )
+        .await;
+    scenario.send_forward(hidden, Resolution::Hold).await;
+    scenario.wait_for_peer_htlc_count(scenario.first, 5).await;
+    scenario.cluster.kill(Process::Node);
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Broadcast(CommitmentChoice::Latest),
+        )
+        .await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    scenario.mine_to_offset(hidden.expiry_offset).await;
+
+    let record = ChannelRecord::new(parent.state.clone());
+    let wallet_script = Some(scenario.wallet_script.clone());
+    let follower = Follower::start(
+        scenario.ledger.get_rpc().clone(),
+        FollowerConfig {
+            wallet_script,
+            ..FollowerConfig::default()
+        },
+    );
+    let (onchain, _) = OnChain::start(
+        Arc::new(FixedRecordBackend {
+            client,
+            record: record.clone(),
+        }),
+        follower,
+        OnChainConfig::for_watchtower(),
+    );
+    onchain.update_records([record.clone()]);
+    scenario
+        .wait_for_claim(&closing, OFFERED_UNPAID.outgoing_sat)
+        .await;
+    assert_eq!(
+        wait_until("a status", async || onchain.get_resolution(slot))
+            .await
+            .unknown_output_count,
+        1
+    );
+    assert!(
+        scenario
+            .get_spend(find_output(&closing, hidden.outgoing_sat))
+            .await
+            .is_none()
+    );
+
+    let addition = Update::Add {
+        amount_msat: hidden.outgoing_sat * 1000,
+        payment_hash: compute_payment_hash(
+            &PeerSeed::new(PEER_SEED).derive_preimage(hidden.payment_id),
+        ),
+        cltv_expiry: scenario.base_height + hidden.expiry_offset,
+        funding: (0, Backing::Allowance),
+    };
+    let number = parent.state.channel.as_ref().unwrap().next_remote_number;
+    let step = Step {
+        header: StepHeader {
+            sequence: parent.state.sequence + 1,
+            ..parent.certificate.header
+        },
+        operations: vec![Operation::SignRemote {
+            number,
+            updates: vec![addition],
+            dropped_htlc_ids: Vec::new(),
+        }],
+    };
+    let signature = CoordinatorSignature {
+        key: directory.manifest.settings.node_key,
+        attestation: directory.identity.attest(&[0; 32]),
+    };
+    onchain.update_records([ChannelRecord {
+        pending_steps: vec![Arc::new(SignedStep { step, signature })],
+        ..record
+    }]);
+    scenario.wait_for_claim(&closing, hidden.outgoing_sat).await;
+}

@@ -1,0 +1,9 @@
+//! Every way in which a channel ends on the ledger, with the wallet's final balance checked to the
+//! satoshi.
+
+mod breach;
+mod force_close;
+mod hidden_step;
+mod scenario;
+mod spend_policy;
+mod watchtower;

@@ -1,6 +1,7 @@
 //! The error of every operator tool.
 
 use lnquorum_chain::RpcError;
+use lnquorum_client::ClientError;
 use lnquorum_protocol::{ManifestError, RecordError};
 use lnquorum_setup::{ApprovalError, SetupError};
 use lnquorum_storage::StorageError;
@@ -36,6 +37,15 @@ impl From<RpcError> for AdminError {
         match error {
             RpcError::Unreachable(_) => Self::Unavailable(error.to_string()),
             _ => Self::Refused(error.to_string()),
+        }
+    }
+}
+
+impl From<ClientError> for AdminError {
+    fn from(error: ClientError) -> Self {
+        match error.is_retryable() {
+            true => Self::Unavailable(error.to_string()),
+            false => Self::Refused(error.to_string()),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! | decode a proposal for a console | [`describe_proposal`] |
 //! | read the settings, submit an approved act | [`Operator`] |
 //! | check the devices' outputs | [`audit`] |
+//! | get all funds out with K devices | [`recovery`] |
 
 pub mod audit;
 mod description;
@@ -12,6 +13,7 @@ mod error;
 mod link;
 mod operator;
 mod own_records;
+pub mod recovery;
 mod wallet;
 
 pub use description::{describe_proposal, format_address, format_devices, parse_devices};

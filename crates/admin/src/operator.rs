@@ -7,7 +7,10 @@ use std::sync::Arc;
 use futures::future::join_all;
 use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::IdentityKey;
-use lnquorum_protocol::{Act, Approval, Cluster, Request, Response, Settings, VoterIndex};
+use lnquorum_protocol::{
+    Act, Approval, CertifiedState, Cluster, REPORT_SLOT_COUNT, ReportRequest, Request, Response,
+    Settings, Slot, VoterIndex,
+};
 use lnquorum_setup::{
     CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile, VoterDirectory,
     get_unix_time_s,
@@ -203,6 +206,45 @@ impl Operator {
             .await?;
         let file = lnquorum_setup::approve_locally(cluster_directory, act, amendments)?;
         operator.submit_proposal(&file).await?.check_recorded()
+    }
+
+    /// Returns the verified states of `voter` that have more steps than `get_step_count` of their slot.
+    pub(crate) async fn read_later_states(
+        &self,
+        voter: VoterIndex,
+        get_step_count: impl Fn(Slot) -> u64,
+    ) -> Result<Vec<Arc<CertifiedState>>, AdminError> {
+        let mut link = self.connect_voter(voter).await?;
+        let (mut states, mut next_slot) = (Vec::new(), Some::<Slot>(0));
+        while let Some(first_slot) = next_slot {
+            let slots = first_slot..first_slot.saturating_add(REPORT_SLOT_COUNT);
+            // A certificate proves itself, so the report need not be fresh.
+            let request = ReportRequest {
+                challenge: [0; 32],
+                settings_version: u32::MAX,
+                first_slot,
+                step_counts: slots.map(&get_step_count).collect(),
+            };
+            let Response::Report(report) = link.send_request(Request::GetReport(request)).await?
+            else {
+                return Err(build_response_error("Report"));
+            };
+            for certified in report
+                .statement
+                .slots
+                .iter()
+                .filter_map(|slot| slot.certified.clone())
+            {
+                certified
+                    .verify(&self.cluster)
+                    .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
+                if certified.state.sequence >= get_step_count(certified.state.slot) {
+                    states.push(certified);
+                }
+            }
+            next_slot = report.statement.next_slot.filter(|slot| *slot > first_slot);
+        }
+        Ok(states)
     }
 
     async fn submit_to_voter(

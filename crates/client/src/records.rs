@@ -90,10 +90,16 @@ impl ReportedItems {
 impl Client {
     /// Reads the record of `slot` from a close quorum.
     pub async fn read_record(&self, slot: Slot) -> Result<SlotRecord> {
+        self.read_record_from(slot, self.cluster().quorums().close)
+            .await
+    }
+
+    /// Like [`Self::read_record`], from the first `voter_count` voters that respond.
+    pub async fn read_record_from(&self, slot: Slot, voter_count: usize) -> Result<SlotRecord> {
         let mut exchange = Exchange::start(self, self.list_voters(), Request::GetRecord(slot));
         let (mut items, mut reporter_count) = (ReportedItems::default(), 0);
         let deadline = self.compute_deadline();
-        while reporter_count < self.cluster().quorums().close {
+        while reporter_count < voter_count {
             match exchange
                 .require_response(deadline, "the records of a close quorum")
                 .await?

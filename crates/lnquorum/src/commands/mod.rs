@@ -15,6 +15,7 @@ mod invoice;
 mod node;
 mod node_control;
 mod pay;
+mod recover;
 mod setup;
 #[cfg(feature = "sim")]
 mod sim_ledger;
@@ -23,6 +24,7 @@ mod sim_peers;
 #[cfg(feature = "sim")]
 mod sim_voter;
 mod voter;
+mod wallet;
 mod watchtower;
 
 use std::future::Future;
@@ -58,6 +60,10 @@ pub enum Command {
     Approval(approval::Args),
     /// Check from the devices' output logs that no state is both signed and revoked.
     Audit(audit::Args),
+    /// Show the on-chain wallet's address or balance, or withdraw from it.
+    Wallet(wallet::Args),
+    /// Get all funds out with K devices, when everything else is lost.
+    Recover(recover::Args),
     /// Measure the peer secret store on this disk.
     BenchStorage(bench_storage::Args),
     /// Close, sweep and punish from the voters' records, beside the node or without it.
@@ -93,6 +99,8 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Approval(args) => approval::run(args),
             Self::Audit(args) => audit::run(args),
+            Self::Wallet(args) => wallet::run(args),
+            Self::Recover(args) => recover::run(args),
             Self::BenchStorage(args) => bench_storage::run(args),
             Self::Watchtower(args) => watchtower::run(args),
             Self::Completions(args) => completions::run(args),

@@ -155,6 +155,8 @@ pub struct ResolutionStatus {
     pub unknown_output_count: usize,
     /// Whether nothing is pending or unknown, and every spend is at depth.
     pub is_resolved: bool,
+    /// The same, not counting incoming HTLCs whose preimage is unknown.
+    pub awaits_only_preimages: bool,
 }
 
 /// The handle to a resolver and its wallet. The last clone's drop stops the resolver.

@@ -40,6 +40,8 @@ pub(super) struct Outputs {
     pub claimable: Vec<Claimable>,
     /// The total of the outputs that wait for a timelock or a preimage.
     pub waiting_sat: u64,
+    /// The part of `waiting_sat` that waits for a preimage.
+    pub locked_by_preimage_sat: u64,
     /// The depth of the newest transaction that spends the funding output or one of the outputs.
     pub min_spend_depth: u32,
     /// The preimages that spends of offered HTLCs revealed, by payment hash.
@@ -146,6 +148,9 @@ impl Survey<'_> {
         if let Some(spend) = self.ledger.get_spend(&outpoint) {
             outputs.min_spend_depth = outputs.min_spend_depth.min(spend.depth);
             return Some(spend);
+        }
+        if action.is_none() {
+            outputs.locked_by_preimage_sat += value_sat;
         }
         match action.filter(|action| depth >= action.min_depth && self.height >= action.min_height)
         {

@@ -284,8 +284,10 @@ impl<'a> Pass<'a> {
             .await;
         let abandoned_sat = *result.as_ref().unwrap_or(&0);
         let pending_sat = outputs.waiting_sat + claimable_sat - abandoned_sat;
-        let is_resolved =
-            is_at_depth && pending_sat == 0 && outputs.min_spend_depth >= limits.confirmation_depth;
+        let awaits_only_preimages = is_at_depth
+            && pending_sat == outputs.locked_by_preimage_sat
+            && outputs.min_spend_depth >= limits.confirmation_depth;
+        let is_resolved = awaits_only_preimages && pending_sat == 0;
         self.memo.status = Some(ResolutionStatus {
             closing_txid: closing.txid,
             closing_type: match closing.kind {
@@ -302,6 +304,7 @@ impl<'a> Pass<'a> {
                 .filter(|kind| **kind == OutputKind::Unknown)
                 .count(),
             is_resolved,
+            awaits_only_preimages,
         });
         if is_resolved {
             self.send_event(

@@ -188,7 +188,13 @@ impl Scheduler {
     }
 
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
-        self.table.lock().get_closure(slot)?.status.clone()
+        let mut table = self.table.lock();
+        let closure = table.get_closure(slot)?;
+        let mut status = closure.status.clone()?;
+        // A pass that is due or running may have a new preimage.
+        let is_current = !closure.is_due && closure.memo.is_some();
+        status.awaits_only_preimages &= status.is_resolved || is_current;
+        Some(status)
     }
 
     pub fn get_record(&self, slot: Slot) -> Option<ChannelRecord> {

@@ -6,12 +6,15 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use lnquorum_admin::recovery::review_plan;
 use lnquorum_admin::{Operator, describe_proposal};
 use lnquorum_protocol::{Act, Cluster};
 use lnquorum_setup::{
     ApprovalError, Console, MANIFEST_FILE, ManifestFile, OPERATOR_NAME, ProposalFile,
     get_unix_time_s,
 };
+
+pub use self::propose::{ProposalArgs, parse_address};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -112,6 +115,9 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
         console.discard_expired_amendment(version, now_s)?;
     }
     console.check_proposal(&file, now_s)?;
+    if let Act::Recover(plan) = file.act() {
+        println!("{}", review_plan(directory, plan).await?);
+    }
     if !is_confirmed {
         require_confirmation(&format!("Approve this as {}?", directory.name))?;
     }
@@ -123,6 +129,7 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
         (0, Act::Withdraw(_)) => {
             println!("Approved. Next: lnquorum wallet withdraw --approval FILE")
         }
+        (0, Act::Recover(_)) => println!("Approved. Next: lnquorum recover sweep --plan FILE"),
         (0, Act::Pay(_) | Act::Push { .. }) => println!("Approved. Give the file to the node."),
         (0, _) => println!("Approved. Next: lnquorum approval submit FILE"),
         _ => println!("Approved. Take the file to {missing_count} more consoles."),

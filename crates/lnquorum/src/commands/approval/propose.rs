@@ -11,6 +11,8 @@ use lnquorum_crypto::PublicIdentity;
 use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
 use lnquorum_setup::{MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, get_unix_time_s};
 
+use crate::commands::node_control::parse_hex;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// This participant's directory.
@@ -40,7 +42,7 @@ enum ActArgs {
     /// Allow one Lightning payment, with its retries and parts.
     Payment {
         /// The payment hash, in hex.
-        #[arg(long, value_parser = parse_hash)]
+        #[arg(long, value_parser = parse_hex::<32>)]
         payment_hash: [u8; 32],
         /// The amount for the recipient.
         #[arg(long)]
@@ -229,10 +231,6 @@ fn edit_limits(limits: &Limits, assignments: &[String]) -> anyhow::Result<Limits
         limits = serde_json::from_value(fields).with_context(|| format!("cannot set {name}"))?;
     }
     Ok(limits)
-}
-
-fn parse_hash(text: &str) -> Result<[u8; 32], String> {
-    bitcoin::hex::FromHex::from_hex(text).map_err(|_| "expected 64 hex digits".into())
 }
 
 fn parse_identity(text: &str) -> Result<PublicIdentity, String> {

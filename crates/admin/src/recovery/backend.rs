@@ -1,0 +1,105 @@
+//! The resolver's backend without a close quorum: the plan replaces the close votes.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bitcoin::Transaction;
+use lnquorum_client::Client;
+use lnquorum_node::onchain::{Backend, ChannelRecord, OnChainError, SignedCommitment};
+use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
+use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::{
+    CloseAuthority, CloseCertificate, Cluster, CommitmentId, Limits, Slot, VoterIndex,
+};
+
+pub(super) struct RecoveryBackend {
+    pub client: Client,
+    /// The commitments of the approved plan, in slot order.
+    pub commitments: Vec<CommitmentId>,
+}
+
+impl RecoveryBackend {
+    fn build_certificate(&self, slot: Slot) -> Option<Arc<CloseCertificate>> {
+        let index = self
+            .commitments
+            .binary_search_by_key(&slot, |id| id.slot)
+            .ok()?;
+        let commitment = self
+            .client
+            .get_state(slot)?
+            .get_local_commitment(self.commitments[index].number)?;
+        Some(Arc::new(CloseCertificate {
+            commitment,
+            authority: CloseAuthority::Recovery,
+        }))
+    }
+
+    fn get_device_count(&self) -> usize {
+        self.client.cluster().threshold().k().into()
+    }
+}
+
+#[async_trait]
+impl Backend for RecoveryBackend {
+    fn get_cluster(&self) -> &Cluster {
+        self.client.cluster()
+    }
+
+    fn get_limits(&self) -> Limits {
+        self.client.get_limits()
+    }
+
+    async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError> {
+        Ok(self.client.sign_spend(request).await?)
+    }
+
+    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError> {
+        let certificate = self.build_certificate(slot).ok_or_else(|| {
+            OnChainError::Refused(format!(
+                "slot {slot} must be closed, but no approved plan names it"
+            ))
+        })?;
+        let signed = self.client.sign_close(certificate).await?;
+        Ok(SignedCommitment {
+            transaction: signed.transaction,
+            certificate: signed.certificate,
+        })
+    }
+
+    async fn certify_close(
+        &self,
+        slot: Slot,
+        number: u64,
+    ) -> Result<Arc<CloseCertificate>, OnChainError> {
+        let has_number =
+            |certificate: &Arc<CloseCertificate>| certificate.commitment.content.number == number;
+        if let Some(certificate) = self.build_certificate(slot).filter(has_number) {
+            return Ok(certificate);
+        }
+        let record = self
+            .client
+            .read_record_from(slot, self.get_device_count())
+            .await?;
+        record.close_certificates.into_iter().find(has_number).ok_or_else(|| {
+            OnChainError::Refused(format!("commitment {number} of slot {slot} has confirmed, but no approved plan names it; make a new plan"))
+        })
+    }
+
+    async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError> {
+        let record = self
+            .client
+            .read_record_from(slot, self.get_device_count())
+            .await?;
+        ChannelRecord::from_slot_record(record).ok_or_else(|| {
+            OnChainError::Unavailable(format!("no device reported a state of slot {slot}"))
+        })
+    }
+
+    async fn request_history(
+        &self,
+        voter: VoterIndex,
+        request: HistoryRequest,
+    ) -> Result<HistoryResponse, OnChainError> {
+        self.client.request_history(voter, request).await
+    }
+}

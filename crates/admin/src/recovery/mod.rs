@@ -1,0 +1,209 @@
+//! Recovery of all funds with K devices and nothing else.
+//!
+//! The tool keeps only its key. Progress is in the frozen devices' records and on the ledger, so
+//! every call can be interrupted and repeated.
+
+mod backend;
+mod channels;
+mod review;
+mod start;
+mod sweep;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use lnquorum_chain::Follower;
+use lnquorum_client::{Client, SlotRecord};
+use lnquorum_crypto::{DeviceSet, PublicIdentity};
+use lnquorum_protocol::{CertifiedState, Cluster, Request, Response, VoterIndex, VoterStatus};
+use lnquorum_setup::{CoordinatorDirectory, Name};
+use tokio::time::Instant;
+
+pub use self::channels::{ChannelOverview, FundingStatus};
+pub use self::review::{PlanReview, review_plan};
+pub use self::start::{StartOptions, start_recovery};
+pub use self::sweep::{Progress, SweepOptions};
+use crate::wallet::wait_until_synced;
+use crate::{AdminError, Operator, follow_wallet, format_devices};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CONCURRENT_ADOPTION_COUNT: usize = 64;
+
+/// The coordinator of a recovery, connected to the K frozen devices.
+pub struct Recovery {
+    client: Client,
+    follower: Follower,
+    devices: DeviceSet,
+    /// The merged records of the devices, in slot order. Frozen devices add none.
+    records: Vec<SlotRecord>,
+}
+
+impl Recovery {
+    /// Connects with the key in `path` to the devices that are frozen for it, and reads their records.
+    pub async fn open(path: &Path) -> Result<Self, AdminError> {
+        let directory = CoordinatorDirectory::load(path)?;
+        let client = Client::connect(&directory).await?;
+        let follower = follow_wallet(client.cluster(), &directory.config.ledger).await?;
+        let devices = wait_until_frozen(&client, directory.identity.public_identity()).await?;
+        let mut recovery = Self {
+            client,
+            follower,
+            devices,
+            records: Vec::new(),
+        };
+        recovery.read_records().await?;
+        Ok(recovery)
+    }
+
+    /// Returns the cluster.
+    pub fn cluster(&self) -> &Cluster {
+        self.client.cluster()
+    }
+
+    /// Gives the frozen devices every later certified state that another surviving voter has.
+    /// Returns, for each such voter, the number of those states or why it was not read.
+    pub async fn import_states(
+        &mut self,
+        source: &Operator,
+    ) -> Result<Vec<(Name, Result<usize, AdminError>)>, AdminError> {
+        let voters = (0..)
+            .take(self.cluster().voters().len())
+            .filter(|voter| !self.devices.contains(*voter));
+        let mut results = Vec::new();
+        for voter in Vec::from_iter(voters) {
+            let get_step_count = |slot| {
+                self.client
+                    .get_state(slot)
+                    .map_or(0, |state| state.sequence + 1)
+            };
+            let result = source.read_later_states(voter, get_step_count).await;
+            if let Ok(states) = &result {
+                for device in self.devices.iter() {
+                    self.send_states(device, states.clone()).await?;
+                }
+                self.read_records().await?;
+            }
+            results.push((
+                Name::from_voter_index(self.cluster().threshold(), voter),
+                result.map(|states| states.len()),
+            ));
+        }
+        Ok(results)
+    }
+
+    async fn read_records(&mut self) -> Result<(), AdminError> {
+        self.records = self.client.list_records_from(self.devices.len()).await?;
+        self.records.sort_by_key(|record| record.slot);
+        for certified in self.iter_certified() {
+            if let Some(channel) = &certified.state.channel {
+                self.follower
+                    .watch_outpoint(channel.parameters().funding_outpoint);
+            }
+        }
+        wait_until_synced(&self.follower).await
+    }
+
+    /// Brings each device to the highest certified states, against which its console checks a plan.
+    async fn catch_up_devices(&self) -> Result<(), AdminError> {
+        let step_count: u64 = self
+            .iter_certified()
+            .map(|certified| certified.state.sequence + 1)
+            .sum();
+        for device in self.devices.iter() {
+            if read_status(&self.client, device)
+                .await
+                .is_none_or(|status| status.step_count != step_count)
+            {
+                self.send_states(device, self.iter_certified().cloned().collect())
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_states(
+        &self,
+        device: VoterIndex,
+        states: Vec<Arc<CertifiedState>>,
+    ) -> Result<(), AdminError> {
+        let adopt_state = async |certified| match self
+            .client
+            .request(device, Request::Adopt(certified))
+            .await?
+        {
+            Response::Recorded => Ok(()),
+            Response::Refused(refusal) => Err(AdminError::Unavailable(format!(
+                "device{device} refused a certified state: {refusal}"
+            ))),
+            _ => Err(crate::link::build_response_error("Recorded")),
+        };
+        stream::iter(states)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, |certified| {
+                adopt_state(certified)
+            })
+            .await
+    }
+
+    fn iter_certified(&self) -> impl Iterator<Item = &Arc<CertifiedState>> {
+        self.records
+            .iter()
+            .filter_map(|record| record.certified.as_ref())
+    }
+}
+
+async fn read_status(client: &Client, device: VoterIndex) -> Option<VoterStatus> {
+    match client.request(device, Request::GetStatus).await {
+        Ok(Response::Status(status)) => Some(*status),
+        _ => None,
+    }
+}
+
+/// Returns the K devices that are frozen for `key`.
+async fn wait_until_frozen(client: &Client, key: PublicIdentity) -> Result<DeviceSet, AdminError> {
+    let threshold = client.cluster().threshold();
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    loop {
+        let statuses = join_all(
+            threshold
+                .devices()
+                .iter()
+                .map(|device| read_status(client, device)),
+        )
+        .await;
+        let freezes = statuses.into_iter().map(|status| {
+            status?
+                .freeze
+                .filter(|freeze| freeze.coordinator_key == key)
+        });
+        let frozen: Vec<_> = (0..)
+            .zip(freezes)
+            .filter_map(|(device, freeze)| Some((device, freeze?.devices)))
+            .collect();
+        let list_members = |set| {
+            frozen
+                .iter()
+                .filter(move |(_, named)| *named == set)
+                .map(|(device, _)| *device)
+        };
+        let mut named_sets = frozen.iter().map(|(_, named)| *named);
+        if let Some(devices) = named_sets.find(|set| {
+            set.len() == usize::from(threshold.k())
+                && DeviceSet::from_iter(list_members(*set)) == *set
+        }) {
+            return Ok(devices);
+        }
+        if Instant::now() >= deadline {
+            return Err(AdminError::Unavailable(format!(
+                "expected {} running devices that are frozen for this recovery, got {}; approve and submit the freeze, and check the addresses in config.toml",
+                threshold.k(),
+                format_devices(frozen.iter().map(|(device, _)| *device).collect())
+            )));
+        }
+        tokio::time::sleep(CONNECT_POLL_INTERVAL).await;
+    }
+}

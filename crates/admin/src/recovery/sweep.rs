@@ -1,0 +1,231 @@
+//! The last phase of a recovery: close, resolve, and drain the wallet.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_chain::LedgerView;
+use lnquorum_client::SlotRecord;
+use lnquorum_node::onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
+use lnquorum_protocol::{Act, Approval, CommitmentId};
+
+use super::backend::RecoveryBackend;
+use super::{FundingStatus, Recovery};
+use crate::AdminError;
+
+/// The resolver's passes run in the background, so their results are polled.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What [`Recovery::sweep_funds`] may do.
+#[derive(Clone, Debug, Default)]
+pub struct SweepOptions {
+    /// The approved plan. Without one, only channels that peers close are swept, into the wallet.
+    pub plan: Option<Approval>,
+    /// Whether to drain the wallet before every channel is resolved, which leaves nothing for the
+    /// fees of anchor spends and HTLC transactions.
+    pub drains_early: bool,
+}
+
+/// The state of a sweep.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Channels whose funding output no confirmed transaction spends.
+    pub open_count: usize,
+    /// Closed channels with outputs that are or may become ours.
+    pub resolving_count: usize,
+    /// Closed channels with nothing left for us.
+    pub resolved_count: usize,
+    /// Channels whose funding transaction is in no block. They are not waited for.
+    pub unconfirmed_count: usize,
+    /// The total of the outputs that are or may become ours.
+    pub pending_sat: u64,
+    /// The total of our channel outputs that are worth less than their fee.
+    pub abandoned_sat: u64,
+    /// The wallet's confirmed balance.
+    pub wallet_sat: u64,
+}
+
+impl Recovery {
+    /// Resolves every channel and, with a plan, pays all funds to its destination. It returns once
+    /// that is at depth, and calls `report` whenever the progress changes.
+    pub async fn sweep_funds(
+        &self,
+        options: SweepOptions,
+        mut report: impl FnMut(&Progress),
+    ) -> Result<Progress, AdminError> {
+        let commitments = match &options.plan {
+            Some(approval) => self.activate_plan(approval).await?,
+            None => Vec::new(),
+        };
+        let backend = RecoveryBackend {
+            client: self.client.clone(),
+            commitments: commitments.clone(),
+        };
+        let (onchain, _) = OnChain::start(
+            Arc::new(backend),
+            self.follower.clone(),
+            OnChainConfig::for_watchtower(),
+        );
+        // All records come first, because one channel's record has the preimages for another.
+        onchain.update_records(
+            self.records
+                .iter()
+                .filter_map(|record| convert_record(record, false)),
+        );
+
+        let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
+        let mut unrequested = commitments;
+        loop {
+            self.request_closes(&onchain, &mut unrequested);
+            let progress = self.measure_progress(&onchain);
+            let is_unchanged = reported.as_ref() == Some(&progress);
+            if !is_unchanged {
+                report(reported.insert(progress.clone()));
+            }
+            // One reading can miss a preimage that moves between two channels while they are read.
+            let is_resolved = is_unchanged && progress.open_count + progress.resolving_count == 0;
+            if options.plan.is_none() && is_resolved {
+                return Ok(progress);
+            }
+            if options.plan.is_some()
+                && (is_resolved || options.drains_early)
+                && let Some(height) = self.follower.get_height()
+            {
+                let depth = self.client.get_settings().limits.confirmation_depth;
+                match self.drain_wallet(&onchain).await {
+                    Ok(true) => waiting_height = Some(height + depth),
+                    Ok(false)
+                        if is_resolved
+                            && waiting_height.is_none_or(|waiting| height >= waiting) =>
+                    {
+                        return Ok(self.measure_progress(&onchain));
+                    }
+                    Ok(false) => {}
+                    Err(error)
+                        if last_error.replace(error.to_string()) != Some(error.to_string()) =>
+                    {
+                        tracing::warn!(%error, "cannot drain the wallet; retrying");
+                    }
+                    Err(_) => {}
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Submits the plan. Devices that have recorded it accept it again after its expiry.
+    async fn activate_plan(&self, approval: &Approval) -> Result<Vec<CommitmentId>, AdminError> {
+        let Act::Recover(plan) = &approval.proposal.act else {
+            return Err(AdminError::Refused(
+                "the proposal is not a recovery plan".into(),
+            ));
+        };
+        self.client
+            .submit_approval(Arc::new(approval.clone()))
+            .await?;
+        Ok(plan.commitments.clone())
+    }
+
+    /// Starts the close of each channel of `commitments` that is funded, and removes it from them.
+    fn request_closes(&self, onchain: &OnChain, commitments: &mut Vec<CommitmentId>) {
+        let mut records = Vec::new();
+        commitments.retain(|id| {
+            let index = self
+                .records
+                .binary_search_by_key(&id.slot, |record| record.slot);
+            let is_funded = |record: &ChannelRecord| {
+                record.state.channel.as_ref().is_some_and(|channel| {
+                    self.get_funding_status(channel) != FundingStatus::Unconfirmed
+                })
+            };
+            let record = index
+                .ok()
+                .and_then(|index| convert_record(&self.records[index], true))
+                .filter(is_funded);
+            let is_waiting = record.is_none();
+            records.extend(record);
+            is_waiting
+        });
+        if !records.is_empty() {
+            onchain.update_records(records);
+        }
+    }
+
+    fn measure_progress(&self, onchain: &OnChain) -> Progress {
+        let mut progress = Progress {
+            wallet_sat: onchain.get_wallet().get_balance_sat(),
+            ..Progress::default()
+        };
+        for (state, channel) in self.iter_channels() {
+            let resolution = onchain.get_resolution(state.slot);
+            match (self.get_funding_status(channel), &resolution) {
+                // The resolver stops watching a channel that is resolved beyond any reorganization.
+                (FundingStatus::Spent | FundingStatus::Unconfirmed, Some(status))
+                    if status.awaits_only_preimages =>
+                {
+                    progress.resolved_count += 1
+                }
+                (FundingStatus::Unconfirmed, _) => progress.unconfirmed_count += 1,
+                (FundingStatus::Open, _) => progress.open_count += 1,
+                (FundingStatus::Spent, _) => progress.resolving_count += 1,
+            }
+            if let Some(status) = resolution {
+                progress.pending_sat += status.pending_sat;
+                progress.abandoned_sat += status.abandoned_sat;
+            }
+        }
+        progress
+    }
+
+    /// Returns whether any wallet output has a spend that is not confirmed yet.
+    async fn drain_wallet(&self, onchain: &OnChain) -> Result<bool, OnChainError> {
+        let list_outpoints = || {
+            let mut outpoints: Vec<_> = self
+                .follower
+                .list_wallet_outputs()
+                .into_iter()
+                .map(|(outpoint, _)| outpoint)
+                .collect();
+            outpoints.sort_unstable();
+            outpoints
+        };
+        let outpoints = list_outpoints();
+        let txids = onchain.get_wallet().drain().await?;
+        for txid in &txids {
+            tracing::info!(%txid, "paid the wallet to the destination");
+        }
+        let spenders = self
+            .follower
+            .get_rpc()
+            .get_mempool_spenders(&outpoints)
+            .await?;
+        // A block may have taken a spend out of the mempool, and brought change.
+        self.follower.wait_until_synced().await;
+        Ok(!txids.is_empty()
+            || spenders.iter().any(Option::is_some)
+            || list_outpoints() != outpoints)
+    }
+}
+
+fn convert_record(record: &SlotRecord, is_close_requested: bool) -> Option<ChannelRecord> {
+    Some(ChannelRecord {
+        is_close_requested,
+        ..ChannelRecord::from_slot_record(record.clone())?
+    })
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "channels: {} open, {} resolving, {} resolved, {} unfunded; sat: {} pending, {} abandoned, {} in the wallet",
+            self.open_count,
+            self.resolving_count,
+            self.resolved_count,
+            self.unconfirmed_count,
+            self.pending_sat,
+            self.abandoned_sat,
+            self.wallet_sat
+        )
+    }
+}

@@ -1,0 +1,255 @@
+//! `lnquorum recover`: gets all funds out with K devices and nothing else.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use bitcoin::Address;
+use bitcoin::address::NetworkUnchecked;
+use lnquorum_admin::recovery::{
+    ChannelOverview, FundingStatus, Recovery, StartOptions, SweepOptions, start_recovery,
+};
+use lnquorum_admin::{Operator, format_address, parse_devices};
+use lnquorum_chain::RpcConfig;
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::Act;
+use lnquorum_setup::{ApprovalError, ProposalFile};
+
+use super::approval::{ProposalArgs, parse_address, require_confirmation};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Step 1: create a fresh coordinator key, and propose to freeze the remaining devices for it.
+    Start(StartArgs),
+    /// Step 2, after the freeze is submitted: list the channels and the peers to ask for a close.
+    Status {
+        /// The recovery's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Print the channels as JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Step 3, optional: sweep and punish the closes of peers into the wallet. It closes nothing.
+    Wait {
+        /// The recovery's directory.
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Step 4: propose the commitments to close with, and the destination of all funds.
+    Plan(PlanArgs),
+    /// Step 5: carry out the approved plan. Run it again after an interruption.
+    Sweep {
+        /// The recovery's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The approved plan.
+        #[arg(long, value_name = "FILE")]
+        plan: PathBuf,
+        /// Pay out the wallet at once, although unresolved channels may need it for fees.
+        #[arg(long)]
+        drain_early: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct StartArgs {
+    /// The directory to create for the recovery's key.
+    #[arg(long)]
+    dir: PathBuf,
+    /// A copy of any device's manifest.bin.
+    #[arg(long, value_name = "FILE")]
+    manifest: PathBuf,
+    /// Exactly K remaining devices, as in 0,2,4.
+    #[arg(long, value_parser = parse_devices)]
+    devices: DeviceSet,
+    /// The JSON-RPC URL of this host's bitcoind.
+    #[arg(long, value_name = "URL")]
+    ledger_url: String,
+    /// bitcoind's cookie file.
+    #[arg(long, value_name = "FILE")]
+    ledger_cookie_file: Option<PathBuf>,
+    /// Where devices that dial out connect.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    #[command(flatten)]
+    proposal: ProposalArgs,
+}
+
+#[derive(clap::Args)]
+struct PlanArgs {
+    /// The recovery's directory.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The address that gets all funds.
+    #[arg(long, value_name = "ADDRESS")]
+    destination: Address<NetworkUnchecked>,
+    /// A participant's directory, whose key is used to read any other surviving voters too.
+    #[arg(long, value_name = "DIR")]
+    source: Option<PathBuf>,
+    /// Do not ask whether to wait for the peers instead.
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    proposal: ProposalArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    super::block_on(async {
+        match args.step {
+            Step::Start(args) => propose_freeze(args),
+            Step::Status { dir, json } => {
+                let recovery = Recovery::open(&dir).await?;
+                match json {
+                    true => println!(
+                        "{}",
+                        serde_json::to_string_pretty(&recovery.list_channels())?
+                    ),
+                    false => print_channels(&recovery, &recovery.list_channels()),
+                }
+                Ok(())
+            }
+            Step::Wait { dir } => {
+                let recovery = Recovery::open(&dir).await?;
+                recovery
+                    .sweep_funds(SweepOptions::default(), |progress| println!("{progress}"))
+                    .await?;
+                println!(
+                    "Every channel is resolved. Next, to pay out the wallet: lnquorum recover plan"
+                );
+                Ok(())
+            }
+            Step::Plan(args) => propose_plan(args).await,
+            Step::Sweep {
+                dir,
+                plan,
+                drain_early,
+            } => sweep_funds(&dir, &plan, drain_early).await,
+        }
+    })
+}
+
+fn propose_freeze(args: StartArgs) -> anyhow::Result<()> {
+    args.proposal.check_output()?;
+    let cookie_file = args
+        .ledger_cookie_file
+        .map(std::path::absolute)
+        .transpose()?;
+    let options = StartOptions {
+        manifest_path: args.manifest,
+        devices: args.devices,
+        ledger: RpcConfig {
+            cookie_file,
+            ..RpcConfig::new(args.ledger_url)
+        },
+        listen: args.listen,
+    };
+    let (cluster, freeze) = start_recovery(&args.dir, options)?;
+    println!(
+        "A freeze cannot be undone. If {} voters can still be reached, close the channels normally instead.\n",
+        cluster.quorums().close
+    );
+    args.proposal
+        .write_proposal(&cluster, Act::Freeze(freeze), Vec::new())
+}
+
+async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
+    args.proposal.check_output()?;
+    let destination = parse_address(&super::approval::load_cluster(&args.dir)?, args.destination)?;
+    let mut recovery = Recovery::open(&args.dir).await?;
+    if let Some(source) = &args.source {
+        for (name, result) in recovery.import_states(&Operator::load(source)?).await? {
+            match result {
+                Ok(state_count) => println!("{name} had {state_count} later states."),
+                Err(error) => println!("{name} was not read: {error}"),
+            }
+        }
+    }
+    let mut channels = recovery.list_channels();
+    channels.retain(|channel| channel.funding_status == FundingStatus::Open);
+    if !channels.is_empty() {
+        print_channels(&recovery, &channels);
+        println!(
+            "\nThese channels are open. The safer way is to ask each peer to force close, and to run\n\
+             `lnquorum recover wait` meanwhile. If one of the frozen devices lies or has an old disk,\n\
+             this plan can name a revoked commitment, and the peer can then take the whole channel.\n\
+             Do not wait for a peer beyond the nearest HTLC expiry."
+        );
+        if !args.yes {
+            require_confirmation(&format!(
+                "Plan a force close of {} channels now?",
+                channels.len()
+            ))?;
+        }
+    }
+    let plan = recovery.build_plan(destination).await?;
+    args.proposal
+        .write_proposal(recovery.cluster(), Act::Recover(plan), Vec::new())
+}
+
+async fn sweep_funds(directory: &Path, plan_path: &Path, drains_early: bool) -> anyhow::Result<()> {
+    let cluster = super::approval::load_cluster(directory)?;
+    let file = ProposalFile::load(plan_path, &cluster)?;
+    let Act::Recover(plan) = file.act() else {
+        anyhow::bail!("{} is not a recovery plan", plan_path.display());
+    };
+    let (approval_count, required_count) = (file.approval.votes.len(), plan.devices.len());
+    anyhow::ensure!(
+        approval_count == required_count,
+        ApprovalError::Incomplete {
+            approval_count,
+            required_count
+        }
+    );
+    let destination = format_address(&cluster, &plan.destination);
+    let options = SweepOptions {
+        plan: Some(file.approval),
+        drains_early,
+    };
+    let recovery = Recovery::open(directory).await?;
+    let progress = recovery
+        .sweep_funds(options, |progress| println!("{progress}"))
+        .await?;
+    let remaining_sat = progress.abandoned_sat + progress.wallet_sat;
+    println!(
+        "Recovery is complete: the funds are at {destination}, except {remaining_sat} sat that are worth less than their fee."
+    );
+    if progress.unconfirmed_count > 0 {
+        println!(
+            "{} channels were never funded. If a funding transaction confirms, run this again.",
+            progress.unconfirmed_count
+        );
+    }
+    Ok(())
+}
+
+fn print_channels(recovery: &Recovery, channels: &[ChannelOverview]) {
+    let format_number =
+        |number: Option<u64>| number.map_or("-".into(), |number| number.to_string());
+    println!(
+        "Height: {}",
+        format_number(recovery.get_height().map(u64::from))
+    );
+    println!(
+        "{:>7} {:<11} {:>10} {:>14} {:>5} {:>8}  {:<66}  FUNDING OUTPUT",
+        "SLOT", "FUNDING", "COMMITMENT", "BALANCE_SAT", "HTLCS", "EXPIRY", "PEER"
+    );
+    for channel in channels {
+        println!(
+            "{:>7} {:<11} {:>10} {:>14} {:>5} {:>8}  {}  {}",
+            channel.slot,
+            format!("{:?}", channel.funding_status).to_lowercase(),
+            format_number(channel.commitment_number),
+            channel.balance_sat,
+            channel.htlc_count,
+            format_number(channel.nearest_htlc_expiry.map(u64::from)),
+            hex::encode(channel.peer_id),
+            channel.funding_outpoint
+        );
+    }
+}

@@ -23,6 +23,7 @@ mod sim_ledger;
 mod sim_peers;
 #[cfg(feature = "sim")]
 mod sim_voter;
+mod status;
 mod voter;
 mod wallet;
 mod watchtower;
@@ -53,6 +54,8 @@ pub enum Command {
     Pay(pay::Args),
     /// Create a payment hash that the node settles.
     Invoice(invoice::Args),
+    /// Show how many more failures the cluster can take, and each voter's state.
+    Status(status::Args),
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
@@ -95,6 +98,7 @@ impl Command {
             Self::Channel(args) => channel::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Invoice(args) => invoice::run(args),
+            Self::Status(args) => status::run(args),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),
             Self::Approval(args) => approval::run(args),

@@ -1,0 +1,56 @@
+//! `lnquorum status`: how many more failures the cluster can take, and what needs attention.
+
+mod query;
+mod report;
+mod text;
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lnquorum_protocol::Cluster;
+use lnquorum_setup::CoordinatorDirectory;
+
+use self::report::StatusReport;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[2J\x1b[H";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A local cluster's directory, or that of the node, a watchtower or the operator.
+    /// Faulty and slow voters are shown only with the node's.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Print one JSON object per line.
+    #[arg(long)]
+    json: bool,
+    /// Repeat every two seconds until Ctrl-C.
+    #[arg(long)]
+    watch: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let directory = CoordinatorDirectory::load(&args.dir)?;
+    let cluster = Cluster::new(directory.manifest.clone())?;
+    super::block_on(async {
+        loop {
+            let (answers, node) = tokio::join!(
+                query::query_voters(&directory),
+                query::query_node(&args.dir)
+            );
+            let report = StatusReport::build(&cluster, answers, node);
+            let mut output = std::io::stdout().lock();
+            match (args.json, args.watch && output.is_terminal()) {
+                (true, _) => writeln!(output, "{}", serde_json::to_string(&report)?),
+                (false, true) => write!(output, "{CLEAR_SCREEN}{report}"),
+                (false, false) => write!(output, "{report}"),
+            }?;
+            if !args.watch {
+                return Ok(());
+            }
+            drop(output);
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+    })
+}

@@ -34,7 +34,11 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize {
     }
 
     fn read(path: &Path) -> Result<Self, SetupError> {
-        let bytes = zeroize::Zeroizing::new(read_file(path)?);
+        Self::decode(&zeroize::Zeroizing::new(read_file(path)?), path)
+    }
+
+    /// Parses the content of a file. `path` appears only in errors.
+    fn decode(bytes: &[u8], path: &Path) -> Result<Self, SetupError> {
         let build_error = |reason: String| SetupError::from_invalid_file(path, reason);
         let header = format!("lnquorum {} {}\n", Self::KIND, Self::VERSION);
         let (body, checksum) = bytes

@@ -105,6 +105,11 @@ impl ProposalFile {
         Ok(file)
     }
 
+    /// Parses the content of a file that errors call `name`. It does not verify the signatures.
+    pub fn parse(bytes: &[u8], name: &str) -> Result<Self, SetupError> {
+        Self::decode(bytes, Path::new(name))
+    }
+
     /// Atomically replaces the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), SetupError> {
         self.write(path)

@@ -9,6 +9,7 @@ mod channel;
 #[cfg(feature = "sim")]
 mod cluster;
 mod completions;
+mod gateway;
 #[cfg(feature = "sim")]
 mod demo;
 mod invoice;
@@ -71,6 +72,8 @@ pub enum Command {
     BenchStorage(bench_storage::Args),
     /// Close, sweep and punish from the voters' records, beside the node or without it.
     Watchtower(watchtower::Args),
+    /// Serve the signing API over gRPC, for a node in another language.
+    Gateway(gateway::Args),
     /// Print a completion script for a shell.
     Completions(completions::Args),
     /// Run the simulated regtest ledger.
@@ -107,6 +110,7 @@ impl Command {
             Self::Recover(args) => recover::run(args),
             Self::BenchStorage(args) => bench_storage::run(args),
             Self::Watchtower(args) => watchtower::run(args),
+            Self::Gateway(args) => gateway::run(args),
             Self::Completions(args) => completions::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),

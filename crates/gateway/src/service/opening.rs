@@ -1,0 +1,162 @@
+//! The calls that open a channel.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, TxOut};
+use lnquorum_channel::{FundingKey, Side};
+use lnquorum_client::ClientError;
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::spend::{Purpose, SpendRequest, build_funding_transaction};
+use lnquorum_protocol::{Missing, Opening, Operation, Phase, Refusal, get_party_keys};
+
+use super::Service;
+use crate::error::{CallError, CallResult};
+use crate::format::{format_channel_keys, format_funding};
+use crate::parse::*;
+use crate::proto;
+
+const MAX_REQUEST_ID_BYTES: usize = 64;
+
+impl Service {
+    pub(super) async fn new_channel(
+        &self,
+        request: proto::NewChannelRequest,
+    ) -> CallResult<proto::ChannelKeys> {
+        let size = request.request_id.len();
+        if !(1..=MAX_REQUEST_ID_BYTES).contains(&size) {
+            return Err(CallError::from_argument(format!(
+                "request_id: expected 1 to {MAX_REQUEST_ID_BYTES} bytes, got {size}"
+            )));
+        }
+        let reservation = Arc::clone(
+            self.reservations
+                .lock()
+                .entry(request.request_id)
+                .or_default(),
+        );
+        let reserve_slot =
+            || async { Ok::<_, ClientError>(self.client.reserve_slot().await?.slot) };
+        format_channel_keys(
+            &self
+                .lock_slot(*reservation.get_or_try_init(reserve_slot).await?)
+                .await?
+                .state,
+        )
+    }
+
+    pub(super) async fn build_funding(
+        &self,
+        request: proto::BuildFundingRequest,
+    ) -> CallResult<proto::FundingTransaction> {
+        let our_key = get_party_keys(&self.lock_slot(request.slot).await?.state.keys).funding_key;
+        let key = FundingKey::new(
+            &our_key,
+            &parse_point(
+                "counterparty_funding_key",
+                &request.counterparty_funding_key,
+            )?,
+        )
+        .map_err(Refusal::from)?;
+        let output = TxOut {
+            value: Amount::from_sat(request.funding_sat),
+            script_pubkey: key.build_script_pubkey(),
+        };
+        Ok(format_funding(&build_funding_transaction(
+            self.client.cluster(),
+            vec![output],
+            &parse_wallet_inputs(&request.inputs)?,
+            request.fee_sat,
+        )?))
+    }
+
+    pub(super) async fn setup_channel(
+        &self,
+        request: proto::SetupChannelRequest,
+    ) -> CallResult<proto::Channel> {
+        let push_approval = (!request.push_approval.is_empty())
+            .then(|| parse_approval("push_approval", &request.push_approval));
+        let opening = Opening {
+            peer_id: parse_bytes("counterparty_node_id", &request.counterparty_node_id)?,
+            funder: if request.is_funder {
+                Side::Local
+            } else {
+                Side::Remote
+            },
+            funding_outpoint: parse_outpoint(
+                "funding_outpoint",
+                request.funding_outpoint.as_ref(),
+            )?,
+            funding_sat: request.funding_sat,
+            push_msat: request.push_msat,
+            push_approval: push_approval.transpose()?,
+            feerate_per_kw: request.feerate_per_kw,
+            local_config: parse_config("holder_config", request.holder_config)?,
+            remote_config: parse_config("counterparty_config", request.counterparty_config)?,
+            remote_keys: parse_keys(require_field(
+                "counterparty_keys",
+                request.counterparty_keys.as_ref(),
+            )?)?,
+            remote_point: parse_point(
+                "counterparty_first_point",
+                &request.counterparty_first_point,
+            )?,
+            open_height: self
+                .follower
+                .get_height()
+                .ok_or(Refusal::NotYet(Missing::Ledger))?,
+        };
+        let mut slot = self.lock_slot(request.slot).await?;
+        let is_repeated = slot
+            .state
+            .channel
+            .as_ref()
+            .map(|channel| channel.parameters())
+            .is_some_and(|known| {
+                (known.funding_outpoint, known.funding_sat, known.remote_keys)
+                    == (
+                        opening.funding_outpoint,
+                        opening.funding_sat,
+                        opening.remote_keys,
+                    )
+            });
+        if !is_repeated {
+            let outpoint = opening.funding_outpoint;
+            slot.submit_step(vec![Operation::Open(Box::new(opening))], None)
+                .await?;
+            self.follower.watch_outpoint(outpoint);
+        }
+        self.reservations
+            .lock()
+            .retain(|_, reserved| reserved.get() != Some(&request.slot));
+        slot.describe_channel()
+    }
+
+    pub(super) async fn sign_funding(
+        &self,
+        request: proto::SignFundingRequest,
+    ) -> CallResult<proto::FundingTransaction> {
+        let _slot = self.lock_slot(request.slot).await?;
+        let spend = SpendRequest {
+            purpose: Purpose::Funding(vec![request.slot]),
+            wallet_inputs: parse_wallet_inputs(&request.inputs)?,
+            fee_sat: request.fee_sat,
+        };
+        Ok(format_funding(&self.client.sign_spend(spend).await?))
+    }
+
+    pub(super) async fn activate_channel(
+        &self,
+        request: proto::ActivateChannelRequest,
+    ) -> CallResult<proto::Channel> {
+        let remote_point = parse_point(
+            "counterparty_second_point",
+            &request.counterparty_second_point,
+        )?;
+        let mut slot = self.lock_slot(request.slot).await?;
+        if slot.get_channel()?.phase == Phase::Opening {
+            slot.submit_step(vec![Operation::Ready { remote_point }], None)
+                .await?;
+        }
+        slot.describe_channel()
+    }
+}

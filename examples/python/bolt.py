@@ -1,0 +1,75 @@
+"""The few BOLT 1 and BOLT 2 encodings that the example needs."""
+
+import socket
+import struct
+
+INIT, ERROR = 16, 17
+OPEN_CHANNEL, ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, CHANNEL_READY = range(32, 37)
+COMMITMENT_SIGNED, REVOKE_AND_ACK, UPDATE_FEE, CHANNEL_REESTABLISH = 132, 133, 134, 136
+
+SIMPLE_TAPROOT, INDEPENDENT_SECRETS = 80, 266
+NODE_ID_RECORD = 65537
+
+
+def encode_features(*bits: int) -> bytes:
+    return sum(1 << bit for bit in bits).to_bytes(max(bits) // 8 + 1, "big")
+
+
+def encode_record(record_type: int, value: bytes) -> bytes:
+    """Encodes a TLV record whose type and length are below 253."""
+    return bytes([record_type, len(value)]) + value
+
+
+class Reader:
+    """Consumes the fields of one message."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+
+    def read_bytes(self, size: int) -> bytes:
+        value, self.data = self.data[:size], self.data[size:]
+        return value
+
+    def read_integer(self, size: int) -> int:
+        return int.from_bytes(self.read_bytes(size), "big")
+
+    def read_bigsize(self) -> int:
+        first = self.read_integer(1)
+        return first if first < 253 else self.read_integer(2 << (first - 253))
+
+    def read_records(self) -> dict[int, bytes]:
+        records = {}
+        while self.data:
+            record_type = self.read_bigsize()
+            records[record_type] = self.read_bytes(self.read_bigsize())
+        return records
+
+
+class Connection:
+    """A peer connection with length-prefixed messages in place of BOLT 8, after `init`."""
+
+    def __init__(self, listener: socket.socket) -> None:
+        self.socket, _ = listener.accept()
+        self.socket.settimeout(listener.gettimeout())
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.stream = self.socket.makefile("rb")
+        init = self.receive_message(INIT)
+        init.read_bytes(init.read_integer(2))
+        features = init.read_bytes(init.read_integer(2))
+        self.node_id = init.read_records()[NODE_ID_RECORD]
+        self.send_message(INIT, struct.pack(">HH", 0, len(features)), features)
+
+    def send_message(self, message_type: int, *fields: bytes) -> None:
+        body = b"".join(fields)
+        self.socket.sendall(struct.pack(">HH", len(body) + 2, message_type) + body)
+
+    def receive_message(self, expected_type: int) -> Reader:
+        message = Reader(self.stream.read(int.from_bytes(self.stream.read(2), "big")))
+        message_type = message.read_integer(2)
+        if message_type != expected_type:
+            raise ConnectionError(f"expected type {expected_type}, got {message_type}: {message.data!r}")
+        return message
+
+    def close(self) -> None:
+        self.stream.close()
+        self.socket.close()

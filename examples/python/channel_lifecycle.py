@@ -1,0 +1,220 @@
+"""Opens, updates, reconnects and force-closes a channel through `lnquorum gateway`.
+
+Usage: python channel_lifecycle.py PATH_TO_LNQUORUM [UPDATE_COUNT]
+
+The program holds no key and does no cryptography. Its peer checks every signature and secret.
+"""
+
+import os
+import statistics
+import struct
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+import bolt
+from sandbox import TIMEOUT_S, Sandbox, start_sandbox
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "crates/gateway/proto"))
+api, services = grpc.protos_and_services("lnquorum.proto")
+
+FUNDING_SAT, DEPOSIT_SAT, FUNDING_FEE_SAT, FEERATE_PER_KW = 1_000_000, 2_000_000, 1_000, 1_000
+KEY_NAMES = ["funding_key", "revocation_basepoint", "payment_basepoint", "delayed_payment_basepoint", "htlc_basepoint"]
+CONFIG = api.PartyConfig(
+    dust_limit_sat=354,
+    max_htlc_value_in_flight_msat=FUNDING_SAT * 1000,
+    channel_reserve_sat=10_000,
+    htlc_minimum_msat=1,
+    to_self_delay=144,
+    max_accepted_htlcs=483,
+)
+
+
+class Node:
+    """The funder of one channel."""
+
+    def __init__(self, sandbox: Sandbox) -> None:
+        self.sandbox = sandbox
+        names = ["ca.pem", "client-key.pem", "client.pem"]
+        credentials = grpc.ssl_channel_credentials(*((sandbox.credentials_directory / n).read_bytes() for n in names))
+        options = [("grpc.ssl_target_name_override", "localhost"), ("grpc.enable_http_proxy", 0)]
+        self.signer = services.SignerStub(grpc.secure_channel(sandbox.gateway_address, credentials, options))
+        self.peer = bolt.Connection(sandbox.peer_listener)
+        self.slot = 0
+        self.channel_id = self.funding_txid = self.peer_nonce = b""
+
+    def call(self, name: str, request_type: str = "", /, **fields: object) -> Any:
+        """Makes a call, and repeats it while the cluster is unavailable."""
+        request = getattr(api, request_type or name + "Request")(**fields)
+        deadline = time.monotonic() + TIMEOUT_S
+        while True:
+            try:
+                return getattr(self.signer, name)(request, timeout=TIMEOUT_S)
+            except grpc.RpcError as error:
+                if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() > deadline:
+                    raise
+                time.sleep(0.1)
+
+    def open_channel(self) -> None:
+        info = self.call("GetInfo")
+        [deposit] = self.sandbox.call_ledger(
+            "simfund", [{"value": DEPOSIT_SAT, "script_pubkey": info.wallet_script.hex()}]
+        )
+        txid, index = deposit.split(":")
+        outpoint = api.OutPoint(txid=bytes.fromhex(txid)[::-1], index=int(index))
+        spend: dict[str, Any] = {
+            "inputs": [api.WalletInput(outpoint=outpoint, value_sat=DEPOSIT_SAT)],
+            "fee_sat": FUNDING_FEE_SAT,
+        }
+
+        temporary_id = os.urandom(32)
+        ours = self.call("NewChannel", request_id=temporary_id)
+        self.slot = ours.slot
+        self.peer.send_message(
+            bolt.OPEN_CHANNEL,
+            info.chain_hash + temporary_id,
+            struct.pack(">QQQQ", FUNDING_SAT, 0, CONFIG.dust_limit_sat, CONFIG.max_htlc_value_in_flight_msat),
+            struct.pack(">QQI", CONFIG.channel_reserve_sat, CONFIG.htlc_minimum_msat, FEERATE_PER_KW),
+            struct.pack(">HH", CONFIG.to_self_delay, CONFIG.max_accepted_htlcs),
+            *(getattr(ours.keys, name) for name in KEY_NAMES),
+            ours.first.per_commitment_point + b"\0",
+            bolt.encode_record(1, bolt.encode_features(bolt.SIMPLE_TAPROOT, bolt.INDEPENDENT_SECRETS)),
+            bolt.encode_record(4, ours.first.nonce),
+        )
+        accept = self.peer.receive_message(bolt.ACCEPT_CHANNEL)
+        dust, in_flight, reserve, minimum, _, delay, htlc_count = struct.unpack(">32xQQQQIHH", accept.read_bytes(72))
+        keys = api.PartyKeys(**{name: accept.read_bytes(33) for name in KEY_NAMES})
+        first_point = accept.read_bytes(33)
+        self.peer_nonce = accept.read_records()[4]
+
+        funding = self.call(
+            "BuildFunding", slot=self.slot, counterparty_funding_key=keys.funding_key, funding_sat=FUNDING_SAT, **spend
+        ).funding_outpoint
+        self.call(
+            "SetupChannel",
+            slot=self.slot,
+            counterparty_node_id=self.peer.node_id,
+            is_funder=True,
+            funding_outpoint=funding,
+            funding_sat=FUNDING_SAT,
+            feerate_per_kw=FEERATE_PER_KW,
+            holder_config=CONFIG,
+            counterparty_config=api.PartyConfig(
+                dust_limit_sat=dust,
+                max_htlc_value_in_flight_msat=in_flight,
+                channel_reserve_sat=reserve,
+                htlc_minimum_msat=minimum,
+                to_self_delay=delay,
+                max_accepted_htlcs=htlc_count,
+            ),
+            counterparty_keys=keys,
+            counterparty_first_point=first_point,
+        )
+        self.funding_txid = funding.txid
+        created = temporary_id + funding.txid + struct.pack(">H", funding.index)
+        self.peer.send_message(bolt.FUNDING_CREATED, created, bytes(64), self.sign_commitment(0, []))
+        signed = self.peer.receive_message(bolt.FUNDING_SIGNED)
+        self.channel_id = signed.read_bytes(96)[:32]
+        self.validate_commitment(0, signed)
+
+        self.sandbox.call_ledger(
+            "sendrawtransaction", self.call("SignFunding", slot=self.slot, **spend).transaction.hex()
+        )
+        self.sandbox.call_ledger("simmine", info.confirmation_depth)
+        second = ours.second
+        self.peer.send_message(
+            bolt.CHANNEL_READY, self.channel_id, second.per_commitment_point, bolt.encode_record(4, second.nonce)
+        )
+        ready = self.peer.receive_message(bolt.CHANNEL_READY)
+        self.call("ActivateChannel", slot=self.slot, counterparty_second_point=ready.read_bytes(65)[32:])
+        self.peer_nonce = ready.read_records()[4]
+
+    def sign_commitment(self, number: int, updates: list[object]) -> bytes:
+        """Returns the `partial_signature_with_nonce` record for the peer's commitment."""
+        signatures = self.call(
+            "SignCounterpartyCommitment",
+            slot=self.slot,
+            commitment_number=number,
+            updates=updates,
+            counterparty_nonce=self.peer_nonce,
+        )
+        return bolt.encode_record(2, signatures.partial_signature + signatures.nonce)
+
+    def validate_commitment(self, number: int, message: bolt.Reader) -> None:
+        record = message.read_records()[2]
+        signatures = api.CommitmentSignatures(partial_signature=record[:32], nonce=record[32:])
+        self.call("ValidateHolderCommitment", slot=self.slot, commitment_number=number, signatures=signatures)
+
+    def update_fee(self, number: int) -> None:
+        """Runs one full exchange, which produces commitment `number` on both sides."""
+        feerate_per_kw = FEERATE_PER_KW + number
+        signature = self.sign_commitment(number, [api.Update(feerate_per_kw=feerate_per_kw)])
+        self.peer.send_message(bolt.UPDATE_FEE, self.channel_id, struct.pack(">I", feerate_per_kw))
+        self.peer.send_message(bolt.COMMITMENT_SIGNED, self.channel_id, bytes(64 + 2), signature)
+
+        revocation = self.peer.receive_message(bolt.REVOKE_AND_ACK)
+        secret = revocation.read_bytes(64)[32:]
+        self.call(
+            "ValidateCounterpartyRevocation",
+            slot=self.slot,
+            commitment_number=number - 1,
+            per_commitment_secret=secret,
+            next_per_commitment_point=revocation.read_bytes(33),
+        )
+        self.peer_nonce = revocation.read_records()[22][32:]
+
+        commitment = self.peer.receive_message(bolt.COMMITMENT_SIGNED)
+        commitment.read_bytes(32 + 64 + 2)
+        self.validate_commitment(number, commitment)
+        ours = self.call("RevokeHolderCommitment", slot=self.slot, commitment_number=number - 1)
+        self.peer.send_message(
+            bolt.REVOKE_AND_ACK,
+            self.channel_id + ours.per_commitment_secret + ours.next.per_commitment_point,
+            bolt.encode_record(22, self.funding_txid + ours.next.nonce),
+        )
+
+    def reconnect(self) -> None:
+        self.peer.close()
+        self.peer = bolt.Connection(self.sandbox.peer_listener)
+        theirs = self.peer.receive_message(bolt.CHANNEL_REESTABLISH)
+        _, revocation_number, secret, _ = struct.unpack(">32xQQ32s33s", theirs.read_bytes(113))
+        self.peer_nonce = theirs.read_records()[22][32:]
+        claim = {"commitment_number": revocation_number - 1, "per_commitment_secret": secret}
+        if self.call("CheckHolderSecret", slot=self.slot, **claim).verdict != api.CheckHolderSecretResponse.VALID:
+            raise ConnectionError("the peer's claim of our last secret is false")
+        channel = self.call("GetChannel", "ChannelRequest", slot=self.slot)
+        self.peer.send_message(
+            bolt.CHANNEL_REESTABLISH,
+            self.channel_id
+            + struct.pack(">QQ", channel.next_holder_commitment_number, channel.counterparty_revoked_count),
+            channel.last_counterparty_secret + channel.next_holder_commitment.per_commitment_point,
+            bolt.encode_record(22, self.funding_txid + channel.next_holder_commitment.nonce),
+        )
+
+    def force_close(self) -> str:
+        transaction = self.call("ForceClose", "ChannelRequest", slot=self.slot).transaction
+        return str(self.sandbox.call_ledger("sendrawtransaction", transaction.hex()))
+
+
+def main(executable: str, update_count: int) -> None:
+    with start_sandbox(executable) as sandbox:
+        node = Node(sandbox)
+        node.open_channel()
+        print(f"opened channel {node.channel_id.hex()}")
+        durations_ms = []
+        for number in range(1, update_count + 1):
+            start_s = time.monotonic()
+            node.update_fee(number)
+            durations_ms.append((time.monotonic() - start_s) * 1000)
+        print(f"made {update_count} updates, median {statistics.median(durations_ms):.1f} ms")
+        node.reconnect()
+        node.update_fee(update_count + 1)
+        print("reconnected, and made another update")
+        print(f"the ledger accepted our commitment {node.force_close()}")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 10)

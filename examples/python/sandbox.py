@@ -1,0 +1,55 @@
+"""A local cluster with a gateway, a simulated ledger and one simulated peer."""
+
+import json
+import socket
+import subprocess
+import tempfile
+import tomllib
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+TIMEOUT_S = 120
+
+
+@dataclass
+class Sandbox:
+    gateway_address: str
+    credentials_directory: Path
+    ledger_url: str
+    peer_listener: socket.socket
+
+    def call_ledger(self, method: str, *params: object) -> Any:
+        body = json.dumps({"id": 0, "method": method, "params": params}).encode()
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(self.ledger_url, body, TIMEOUT_S) as response:
+            return json.load(response)["result"]
+
+
+@contextmanager
+def start_sandbox(executable: str) -> Iterator[Sandbox]:
+    with ExitStack() as stack:
+
+        def start_process(*arguments: object) -> Iterator[str]:
+            command = [executable, *map(str, arguments)]
+            process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+            stack.callback(process.terminate)
+            return (line.strip() for line in process.stdout or ())
+
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        if "The cluster is running." not in start_process("cluster", "run", "--no-node", "--dir", directory):
+            raise RuntimeError("the cluster did not start")
+        node_directory = directory / "node"
+        ledger_url = tomllib.loads((node_directory / "config.toml").read_text())["ledger"]["url"]
+        gateway_address = next(start_process("gateway", "--dir", node_directory, "--listen", "127.0.0.1:0"))
+
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        listener.settimeout(TIMEOUT_S)
+        node_address = f"127.0.0.1:{listener.getsockname()[1]}"
+        host, port = next(start_process("sim-peers", "--node", node_address, "--ledger-url", ledger_url)).split(":")
+        # The peers run while a controller is connected.
+        stack.enter_context(socket.create_connection((host, int(port)))).sendall(b"lnqpeer\x01")
+        yield Sandbox(gateway_address, node_directory / "gateway", ledger_url, listener)

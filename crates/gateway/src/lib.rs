@@ -13,8 +13,8 @@ use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
 use lnquorum_setup::CoordinatorDirectory;
 use tokio::net::TcpListener;
-use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Server, ServerTlsConfig};
 
 pub use self::credentials::{CREDENTIALS_DIRECTORY, build_client_tls_config};
 pub use self::error::GatewayError;
@@ -30,34 +30,51 @@ pub mod proto {
 /// The most calls in progress on one connection; later ones wait in HTTP/2 flow control.
 const MAX_CONCURRENT_CALL_COUNT: u32 = 4096;
 
-/// Serves the API on `listener` as the node whose directory is `path`, until `shutdown` completes.
-pub async fn run_gateway(
-    path: &Path,
-    listener: TcpListener,
-    shutdown: impl Future<Output = ()>,
-) -> Result<(), GatewayError> {
-    let directory = CoordinatorDirectory::load(path)?;
-    let follower = Follower::start(
-        RpcClient::new(&directory.config.ledger)?,
-        FollowerConfig::default(),
-    );
-    let client = Client::open(&directory, Arc::new(follower.clone())).await?;
-    let tls_config = credentials::load_server_tls_config(path)?;
-    let serve = async {
-        let service = Service::start(client.clone(), follower).await;
-        let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-        let mut server = Server::builder()
-            .tls_config(tls_config)?
-            .max_concurrent_streams(MAX_CONCURRENT_CALL_COUNT);
-        Ok(server
-            .add_service(SignerServer::new(service))
-            .serve_with_incoming(incoming)
-            .await?)
-    };
-    let result = tokio::select! {
-        result = serve => result,
-        () = shutdown => Ok(()),
-    };
-    client.shut_down().await;
-    result
+/// A coordinator with the credentials to serve it.
+pub struct Gateway {
+    client: Client,
+    follower: Follower,
+    tls_config: ServerTlsConfig,
+}
+
+impl Gateway {
+    /// Opens the node's directory at `path`, and creates the credentials in it at the first start.
+    pub async fn open(path: &Path) -> Result<Self, GatewayError> {
+        let directory = CoordinatorDirectory::load(path)?;
+        let follower = Follower::start(
+            RpcClient::new(&directory.config.ledger)?,
+            FollowerConfig::default(),
+        );
+        let client = Client::open(&directory, Arc::new(follower.clone())).await?;
+        Ok(Self {
+            client,
+            follower,
+            tls_config: credentials::load_server_tls_config(path)?,
+        })
+    }
+
+    /// Serves calls on `listener` until `shutdown` completes.
+    pub async fn serve(
+        self,
+        listener: TcpListener,
+        shutdown: impl Future<Output = ()>,
+    ) -> Result<(), GatewayError> {
+        let serve = async {
+            let service = Service::start(self.client.clone(), self.follower).await;
+            let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+            let mut server = Server::builder()
+                .tls_config(self.tls_config)?
+                .max_concurrent_streams(MAX_CONCURRENT_CALL_COUNT);
+            Ok(server
+                .add_service(SignerServer::new(service))
+                .serve_with_incoming(incoming)
+                .await?)
+        };
+        let result = tokio::select! {
+            result = serve => result,
+            () = shutdown => Ok(()),
+        };
+        self.client.shut_down().await;
+        result
+    }
 }

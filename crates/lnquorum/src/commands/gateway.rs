@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use lnquorum_gateway::Gateway;
 use tokio::net::TcpListener;
 
 /// Arguments of `lnquorum gateway`.
@@ -21,8 +22,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     super::block_on(async {
         let shutdown = super::listen_for_shutdown()?;
-        let listener = TcpListener::bind(args.listen).await.with_context(|| format!("cannot listen on {}", args.listen))?;
+        let listener = TcpListener::bind(args.listen)
+            .await
+            .with_context(|| format!("cannot listen on {}", args.listen))?;
+        let gateway = Gateway::open(&args.dir).await?;
         println!("{}", listener.local_addr()?);
-        Ok(lnquorum_gateway::run_gateway(&args.dir, listener, shutdown).await?)
+        Ok(gateway.serve(listener, shutdown).await?)
     })
 }

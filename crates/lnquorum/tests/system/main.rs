@@ -3,6 +3,7 @@
 
 mod bench;
 mod command;
+mod gateway;
 mod local_cluster;
 mod onchain;
 mod setup;

@@ -266,7 +266,9 @@ impl PeerChannel {
     /// Sends `channel_ready`, because the funding transaction has reached the minimum depth.
     pub fn confirm_funding(&mut self, outbox: &mut Outbox) {
         self.is_confirmed = true;
-        if self.is_synchronized && !self.is_abandoned {
+        // The faucet can confirm the output before `funding_signed`, which replaces the nonce.
+        let has_commitment = self.local.remote_signature.is_some();
+        if self.is_synchronized && !self.is_abandoned && has_commitment {
             self.send_channel_ready(outbox);
             self.report_if_usable(0, outbox);
         }
@@ -290,6 +292,9 @@ impl PeerChannel {
             },
             outbox,
         );
+        if self.is_confirmed {
+            self.confirm_funding(outbox);
+        }
         Ok(())
     }
 

@@ -9,5 +9,6 @@ pub mod ledger;
 pub mod link;
 pub mod load;
 pub mod peers;
+pub mod preload;
 pub mod script;
 pub mod workload;

@@ -8,8 +8,8 @@ use tempfile::TempDir;
 const HEADER: &str = "seed = 7\nchannel_count = 12\npeer_count = 5\nduration_s = 3\n";
 const TWO_OF_THREE: &str = "threshold = 2\ndevice_count = 3\n";
 const THREE_OF_FIVE: &str = "threshold = 3\ndevice_count = 5\n";
-const TRAFFIC: &str = "[traffic]\nupdates_per_s = 40\nzipf_exponent = 1.0\npending_htlcs = 3\n\
-    failed_forward_fraction = 0.2\n";
+const TRAFFIC: &str = "traffic.updates_per_s = 40\ntraffic.zipf_exponent = 1.0\n\
+    traffic.pending_htlcs = 3\ntraffic.failed_forward_fraction = 0.2\n";
 
 fn run_bench(settings: &str, arguments: &[&str]) -> (Output, TempDir) {
     let directory = tempfile::tempdir().unwrap();
@@ -97,6 +97,15 @@ fn lying_voters_block_no_update_close_or_penalty() {
         let report = run_passing_bench(&format!("{THREE_OF_FIVE}{faults}"), &[]);
         assert!(report["force_close_ms"].is_number() && report["penalty_ms"].is_number());
     }
+}
+
+#[test]
+fn preloaded_states_are_punished_and_copied_to_a_wiped_voter() {
+    let faults = "traffic.preloaded_secrets = 5000\n\
+        faults = [{ at_s = 0.5, duration_s = 0.5, kind = 'wipe', devices = [0] },\
+        { at_s = 2, kind = 'peer_breach', channel_count = 5 }]";
+    let report = run_passing_bench(&format!("{TWO_OF_THREE}{faults}"), &[]);
+    assert!(report["penalty_ms"].is_number());
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod bench;
 mod command;
 mod gateway;
+mod history;
 mod local_cluster;
 mod onchain;
 mod setup;

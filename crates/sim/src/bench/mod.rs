@@ -6,6 +6,7 @@ mod faults;
 mod load;
 mod node_link;
 mod plot;
+mod preload;
 mod report;
 mod resources;
 mod session;
@@ -92,6 +93,8 @@ pub enum BenchError {
     #[error(transparent)]
     Records(#[from] RecordError),
     #[error(transparent)]
+    Preload(#[from] crate::preload::PreloadError),
+    #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
@@ -157,6 +160,14 @@ pub async fn run_benchmark(
         plans.len(),
         setup_start.elapsed().as_secs_f64()
     ));
+    let secret_count = workload.traffic.preloaded_secrets;
+    if secret_count > 0 {
+        preload::preload_channels(setup.session, &target.testbed, secret_count).await?;
+        progress(&format!(
+            "Preloaded {secret_count} peer secrets a channel ({:.1} s).",
+            setup_start.elapsed().as_secs_f64()
+        ));
+    }
     setup.prepare_channels().await?;
     settle_channels(&mut session).await?;
     target

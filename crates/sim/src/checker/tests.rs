@@ -15,6 +15,7 @@ fn build_evidence() -> Evidence {
         failure: None,
         initial_node_balance_msat: 5000,
         peer: ChannelSnapshot {
+            next_nonce: [0; 66],
             is_usable: true,
             is_idle: true,
             local_number: 2,

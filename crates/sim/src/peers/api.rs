@@ -2,6 +2,7 @@
 
 use bitcoin::{OutPoint, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::wire::PartialSignatureWithNonce;
 use lnquorum_channel::{Htlc, Side, borsh_adapter, wire::ChannelId};
 
 use super::CommitmentSecrets;
@@ -80,6 +81,20 @@ pub enum ChannelAction {
     Misbehave(Misbehavior),
     /// Reports [`ChannelEvent::Snapshot`].
     Describe,
+    /// Jumps from commitment 0 to a later one with the same balances, while disconnected.
+    SkipCommitments(Box<SkippedCommitments>),
+}
+
+/// The node's signatures that a peer would have kept from `count` updates. Both are for
+/// [`ChannelSnapshot::next_nonce`]; the peer completes at most one.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SkippedCommitments {
+    /// The number of the peer's new commitment.
+    pub count: u64,
+    pub signature: PartialSignatureWithNonce,
+    /// One of the revoked commitments, drawn uniformly.
+    pub sample_number: u64,
+    pub sample_signature: PartialSignatureWithNonce,
 }
 
 /// An HTLC that a peer offers to the node.
@@ -299,4 +314,6 @@ pub struct ChannelSnapshot {
     pub verified_htlc_signature_count: u64,
     /// Regenerates the peer's secrets, for comparison with those that the voters store.
     pub secrets: CommitmentSecrets,
+    /// The peer's nonce for its next commitment.
+    pub next_nonce: [u8; 66],
 }

@@ -73,6 +73,12 @@ impl CommitmentSecrets {
         }
     }
 
+    /// Returns the point of commitment `number`.
+    pub fn derive_point(&self, number: u64) -> Point {
+        Point::from_secret(&self.derive_secret(number))
+            .expect("a hash is out of range with probability 2^-127")
+    }
+
     /// Returns the secret of commitment `number`.
     pub fn derive_secret(&self, number: u64) -> [u8; 32] {
         match self.uses_shachain {
@@ -121,8 +127,7 @@ impl ChannelKeys {
     }
 
     pub fn derive_commitment_point(&self, number: u64) -> Point {
-        Point::from_secret(&self.secrets.derive_secret(number))
-            .expect("a hash is out of range with probability 2^-127")
+        self.secrets.derive_point(number)
     }
 
     /// Returns a nonce that this channel has not used before.

@@ -13,9 +13,9 @@ use secp256k1::schnorr;
 
 use super::update_log::{CommitmentState, Update};
 use super::{LocalCommitment, Outbox, PeerChannel, Violation, ensure};
-use crate::peers::Misbehavior;
 use crate::peers::keys::NonceIndex;
 use crate::peers::musig::FundingSession;
+use crate::peers::{Misbehavior, SkippedCommitments};
 
 /// Fewer than twice this many HTLC signatures are handled on the calling thread.
 const MIN_PARALLEL_SIGNATURE_COUNT: usize = 16;
@@ -263,6 +263,31 @@ impl PeerChannel {
     pub(super) fn get_remote_next_point(&self) -> Result<Point, Violation> {
         self.remote_next_point
             .ok_or(Violation("channel_ready is outstanding".into()))
+    }
+
+    /// Continues as if commitments `0..skipped.count` had been signed and revoked.
+    pub(super) fn skip_commitments(
+        &mut self,
+        skipped: &SkippedCommitments,
+    ) -> Result<(), Violation> {
+        ensure(
+            self.local.state.number == 0 && self.is_idle() && !self.is_synchronized,
+            "the channel is connected or has had an update",
+        )?;
+        let nonce = self.local_nonce;
+        let mut verify_signature = |number, signature| {
+            self.local_nonce = nonce;
+            let state = CommitmentState {
+                number,
+                ..self.local.state.clone()
+            };
+            self.verify_commitment(state, signature, Vec::new())
+        };
+        let sample = verify_signature(skipped.sample_number, &skipped.sample_signature)?;
+        self.local = verify_signature(skipped.count, &skipped.signature)?;
+        self.old_commitments.random_revoked = Some(sample);
+        self.old_commitments.revoked_count = skipped.count;
+        Ok(())
     }
 
     /// Keeps the newest revoked commitment, and a uniform sample of all (reservoir sampling).

@@ -167,6 +167,7 @@ impl PeerChannel {
             }
             ChannelAction::Broadcast(choice) => self.broadcast_commitment(choice, outbox),
             ChannelAction::ClaimHtlcs => Ok(()),
+            ChannelAction::SkipCommitments(skipped) => self.skip_commitments(&skipped),
             ChannelAction::Misbehave(Misbehavior::SaveCommitment) => {
                 self.old_commitments.saved = Some(Arc::clone(&self.local));
                 Ok(())
@@ -297,6 +298,7 @@ impl PeerChannel {
             feerate_per_kw: state.feerate_per_kw,
             verified_htlc_signature_count: self.verified_htlc_signature_count,
             secrets: self.keys.secrets,
+            next_nonce: self.local_nonce.1.serialize(),
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use bitcoin::FeeRate;
 use lnquorum_sim::cluster::Process;
+use lnquorum_sim::faulty_voter::write_behavior_file;
 use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
+use lnquorum_sim::workload::LieBehavior;
 
 use super::scenario::*;
 
@@ -168,28 +170,48 @@ async fn a_reorganization_replaces_our_commitment_with_the_peers() {
     scenario.finish_forwards(&theirs.transaction).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_force_close_without_witnesses_needs_only_three_devices() {
-    let mut scenario = Scenario::start(|options| options.witness_count = Some(0)).await;
-    scenario.cluster.kill(Process::Voter(0));
-    scenario.cluster.pause(Process::Voter(3)).unwrap();
+/// Closes both channels while devices 0 and 1 misbehave, and times out every offered HTLC.
+async fn close_with_lying_devices(witness_count: u8, behaviors: [LieBehavior; 2]) {
+    let mut scenario = Scenario::start(|options| options.witness_count = Some(witness_count)).await;
+    for (device, behavior) in (0..).map(Process::Voter).zip(behaviors) {
+        let path = scenario.cluster.get_directory(device).join("behavior.json");
+        scenario.cluster.set_command(
+            device,
+            [
+                "sim-voter".as_ref(),
+                "--behavior-file".as_ref(),
+                path.as_os_str(),
+            ],
+        );
+        write_behavior_file(&path, Some(behavior)).unwrap();
+        scenario.cluster.restart(device).unwrap();
+    }
     for channel in [scenario.first, scenario.second] {
         scenario.force_close(channel).await;
     }
-    let (first, second) = (
-        scenario.confirm_closing(scenario.first).await,
-        scenario.confirm_closing(scenario.second).await,
-    );
+    let first = scenario.confirm_closing(scenario.first).await;
+    let second = scenario.confirm_closing(scenario.second).await;
     scenario.mine_to_offset(INCOMING_UNPAID.expiry_offset).await;
     for forward in PENDING_FORWARDS {
-        scenario
-            .wait_for_claim(
-                if forward.is_incoming { &second } else { &first },
-                forward.outgoing_sat,
-            )
-            .await;
+        let closing = if forward.is_incoming { &second } else { &first };
+        scenario.wait_for_claim(closing, forward.outgoing_sat).await;
     }
     scenario
         .check_final_balance(FIRST_BALANCE_SAT + SECOND_BALANCE_SAT)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_lying_devices_cannot_block_a_close_with_witnesses() {
+    close_with_lying_devices(2, [LieBehavior::WrongSignature, LieBehavior::Silent]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_lying_devices_cannot_block_a_close_without_witnesses() {
+    close_with_lying_devices(0, [LieBehavior::WrongSignature; 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_silent_devices_cannot_block_a_close_without_witnesses() {
+    close_with_lying_devices(0, [LieBehavior::Silent; 2]).await;
 }

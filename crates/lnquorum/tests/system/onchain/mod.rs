@@ -6,4 +6,5 @@ mod force_close;
 mod hidden_step;
 mod scenario;
 mod spend_policy;
+mod wallet;
 mod watchtower;

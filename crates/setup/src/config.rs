@@ -1,7 +1,7 @@
 //! `config.toml`. It holds addresses and resources; policy is in the manifest.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU8;
 
 use lnquorum_chain::RpcConfig;
@@ -57,6 +57,16 @@ pub struct NodeConfig {
     /// The bounds on the node's resources.
     #[serde(default)]
     pub limits: NodeLimits,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            peer_listen: (Ipv4Addr::UNSPECIFIED, 9735).into(),
+            control_listen: (Ipv4Addr::LOCALHOST, 9738).into(),
+            limits: NodeLimits::default(),
+        }
+    }
 }
 
 /// The bounds on the reference node's resources.

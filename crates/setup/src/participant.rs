@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::config::{check_ledger_url, parse_port};
 use crate::file::Record;
 use crate::{
-    CONFIG_FILE, CoordinatorConfig, KEY_FILE, KeyFile, Passphrase, SetupError, VoterConfig,
-    create_private_directory, write_toml,
+    CONFIG_FILE, CoordinatorConfig, KEY_FILE, KeyFile, NodeConfig, Passphrase, SetupError,
+    VoterConfig, create_private_directory, write_toml,
 };
 
 /// A participant's role and index. Names sort in roster order.
@@ -113,6 +113,7 @@ pub fn initialize_participant(
             &CoordinatorConfig {
                 listen,
                 ledger,
+                node: (name == Name::Node).then(NodeConfig::default),
                 ..Default::default()
             },
         )?;

@@ -9,9 +9,9 @@ mod channel;
 #[cfg(feature = "sim")]
 mod cluster;
 mod completions;
-mod gateway;
 #[cfg(feature = "sim")]
 mod demo;
+mod gateway;
 mod invoice;
 mod node;
 mod node_control;

@@ -7,5 +7,6 @@ mod gateway;
 mod history;
 mod local_cluster;
 mod onchain;
+mod operations;
 mod setup;
 mod voter_process;

@@ -4,7 +4,7 @@
 mod breach;
 mod force_close;
 mod hidden_step;
-mod scenario;
+pub mod scenario;
 mod spend_policy;
 mod wallet;
 mod watchtower;

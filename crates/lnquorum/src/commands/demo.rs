@@ -77,4 +77,10 @@ fn print_result(report: &Report) {
         format_time(report.penalty_ms)
     );
     println!("  No channel failed and no update was lost.");
+    if let Some(audit) = &report.audit {
+        println!(
+            "  The audit checked {} outputs of the devices: no state has both its signature and its\n  revocation secret, even with the keys of any two devices.",
+            audit.release_count + audit.signature_share_count
+        );
+    }
 }

@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lnquorum_admin::audit::{Colluders, audit_directories};
 use lnquorum_client::Client;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -92,6 +93,8 @@ pub enum BenchError {
     Client(#[from] lnquorum_client::ClientError),
     #[error(transparent)]
     Records(#[from] RecordError),
+    #[error("the audit failed")]
+    Audit(#[from] lnquorum_admin::AdminError),
     #[error(transparent)]
     Preload(#[from] crate::preload::PreloadError),
     #[error(transparent)]
@@ -134,6 +137,7 @@ pub async fn run_benchmark(
         channels: vec![ChannelState::default(); plans.len()],
         generator: LoadGenerator::new(workload, &plans),
         indexes: Default::default(),
+        early_node_events: Default::default(),
         connected_peers: Default::default(),
         node_openings: Default::default(),
         failed_openings: Vec::new(),
@@ -266,5 +270,11 @@ pub async fn run_benchmark(
     report.add_arrivals(&arrivals);
     report.add_usage(&usage_before, &usage_after, workload.device_count);
     report.add_findings(check_history(&evidence));
+    if matches!(options.target, TargetOptions::Local { .. }) {
+        progress(
+            "Auditing every device's outputs, with the keys of every possible set of colluders.",
+        );
+        report.add_audit(audit_directories(std::slice::from_ref(directory), Colluders::All).await?);
+    }
     Ok(report)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
+use lnquorum_admin::audit::AuditReport;
 use serde::Serialize;
 
 use super::resources::ResourceUsage;
@@ -41,8 +42,10 @@ pub struct Report {
     pub device_peak_rss_mib: Option<f64>,
     /// By process name; empty for a deployed cluster.
     pub processes: BTreeMap<String, ProcessReport>,
-    /// The first findings of the history checker and the audit.
+    /// The first findings of the history checker.
     pub findings: Vec<Finding>,
+    /// `None` for a deployed cluster, whose devices are audited on their own hosts.
+    pub audit: Option<AuditReport>,
 }
 
 /// What one process consumed.
@@ -112,6 +115,14 @@ impl Report {
         findings.truncate(MAX_LISTED_FINDING_COUNT);
         self.findings = findings;
     }
+
+    /// A voter that the audit could not read counts as a violation.
+    pub(super) fn add_audit(&mut self, mut audit: AuditReport) {
+        self.audit_violation_count += audit.finding_count as usize + audit.unread_voters.len();
+        self.passed &= self.audit_violation_count == 0;
+        audit.findings.truncate(MAX_LISTED_FINDING_COUNT);
+        self.audit = Some(audit);
+    }
 }
 
 impl std::fmt::Display for Report {
@@ -155,6 +166,9 @@ impl std::fmt::Display for Report {
                 formatter,
                 "Device       {cpu_us:.0} us of CPU per update, {rss_mib:.0} MiB at peak"
             )?;
+        }
+        if let Some(audit) = self.audit.as_ref().filter(|_| !self.passed) {
+            writeln!(formatter, "{audit}")?;
         }
         for finding in &self.findings {
             writeln!(formatter, "{finding}")?;

@@ -57,6 +57,8 @@ pub struct Session {
     pub channels: Vec<ChannelState>,
     pub generator: LoadGenerator,
     pub indexes: HashMap<ChannelId, u32>,
+    /// The node's last event of each channel that the peers have not reported as funded.
+    pub early_node_events: HashMap<ChannelId, (Timestamp, control::Event)>,
     pub connected_peers: HashSet<u32>,
     /// The channel that the node is opening, by peer.
     pub node_openings: HashMap<u32, u32>,
@@ -234,12 +236,15 @@ impl Session {
                     self.channels[channel as usize].funding = Some((channel_id, funding_outpoint));
                     self.indexes.insert(channel_id, channel);
                     self.generator.set_channel_id(channel, channel_id);
+                    if let Some((time, event)) = self.early_node_events.remove(&channel_id) {
+                        self.handle_node_event(time, event);
+                    }
                 }
             }
             EventKind::Channel { channel_id, event } => match self.indexes.get(&channel_id) {
                 Some(channel) => self.handle_channel_event(*channel, event, time),
                 None => {
-                    tracing::warn!(%channel_id, ?event, "event of a channel that is not funded")
+                    tracing::debug!(%channel_id, ?event, "event of a channel that is not funded")
                 }
             },
         }
@@ -297,8 +302,8 @@ impl Session {
         let (control::Event::RemoteRevocationStored { channel_id, .. }
         | control::Event::ChannelUsable { channel_id }
         | control::Event::ChannelClosing { channel_id, .. }) = event;
-        // The peer reports `Funded` at least three blocks before the node reports anything.
         let Some(&channel) = self.indexes.get(&channel_id) else {
+            self.early_node_events.insert(channel_id, (time, event));
             return;
         };
         let state = &mut self.channels[channel as usize];

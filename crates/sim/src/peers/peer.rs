@@ -214,6 +214,13 @@ impl Peer {
                 channel.handle_message(message.clone(), &mut self.outbox);
             }
         } else if let Some(channel) = self.channels.get_mut(&channel_id) {
+            if let (Message::Error(error), Some(request_id)) =
+                (&message, channel.get_unfinished_request_id())
+            {
+                let reason = String::from_utf8_lossy(&error.data).into();
+                self.channels.remove(&channel_id);
+                return self.report_open_failure(Some(request_id), reason);
+            }
             channel.handle_message(message, &mut self.outbox);
             self.touched_ids.insert(channel_id);
         } else {

@@ -1,0 +1,108 @@
+//! `lnquorum audit` on the logs of a real cluster.
+
+use lnquorum_admin::Operator;
+use lnquorum_admin::audit::FindingKind;
+use lnquorum_protocol::{Output, RecordKey, Request, StoredRecord};
+use lnquorum_setup::VoterDirectory;
+use lnquorum_sim::cluster::Process;
+use lnquorum_storage::{Batch, Store};
+use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
+
+use super::{AuditReport, Path, assert_command_fails, build_command, run_audit};
+use crate::onchain::scenario::Scenario;
+
+/// Makes `device` log the terms of the commitment that it signed, as if it had released them.
+fn log_release_after_signature(cluster_directory: &Path, device: u8, slot: u32) {
+    let directory =
+        VoterDirectory::load(&cluster_directory.join(format!("device{device}"))).unwrap();
+    let store = Store::open(directory.data_directory.join(STORE_DIRECTORY)).unwrap();
+    let value = store
+        .get(
+            RECORD_TABLE,
+            borsh::to_vec(&RecordKey::Votes(slot)).unwrap(),
+        )
+        .unwrap()
+        .unwrap();
+    let StoredRecord::Votes(_, mut votes) = StoredRecord::decode(&value).unwrap() else {
+        panic!("expected a vote record");
+    };
+    let number = votes.revoked_count;
+    votes.outputs.push(Output::Released {
+        number,
+        terms: directory.group_keys.unwrap().derive_terms(slot, number),
+    });
+    let (key, value) = StoredRecord::Votes(slot, votes).encode();
+    let mut batch = Batch::default();
+    batch.put(RECORD_TABLE, key, value);
+    store.commit(batch).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_reads_running_and_stopped_voters_and_fails_on_a_released_secret() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let directory = scenario.cluster.directory().to_owned();
+    let slot = scenario
+        .wait_for_channel(scenario.first, |_| true)
+        .await
+        .slot;
+    scenario.force_close(scenario.first).await;
+    scenario.cluster.kill(Process::Node);
+    let running = run_audit(&directory);
+    assert_eq!(
+        (
+            running.read_voters.len(),
+            running.colluder_set_count,
+            running.full_signature_count
+        ),
+        (7, 10, 1)
+    );
+    assert!(running.full_secret_count >= 2, "{running}");
+    assert_command_fails(
+        &directory,
+        "audit --dir . --colluders 0,1,2",
+        "at most 2 colluders",
+    );
+
+    for name in ["node", "device1"] {
+        let mut link = Operator::load(&directory.join(name))
+            .unwrap()
+            .connect_voter(0)
+            .await
+            .unwrap();
+        let error = link
+            .send_request(Request::GetOwnRecords(0))
+            .await
+            .unwrap_err();
+        assert!(
+            error.to_string().contains("may not make this request"),
+            "{error}"
+        );
+    }
+
+    scenario.cluster.stop_all().unwrap();
+    let stopped = run_audit(&directory);
+    assert_eq!(
+        (
+            stopped.slot_count,
+            stopped.full_secret_count,
+            stopped.full_signature_count
+        ),
+        (running.slot_count, running.full_secret_count, 1)
+    );
+    (0..3).for_each(|device| log_release_after_signature(&directory, device, slot));
+    let output = build_command(&directory, "audit --dir . --json")
+        .output()
+        .unwrap();
+    let report: AuditReport = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success());
+    let expected = FindingKind::SignatureAndSecret {
+        colluders: Vec::new(),
+    };
+    assert!(
+        report
+            .findings
+            .iter()
+            .any(|finding| (finding.slot, &finding.kind) == (slot, &expected)),
+        "{report}"
+    );
+}

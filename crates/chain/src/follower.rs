@@ -5,12 +5,15 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, TxOut};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{ConfirmedOutput, ConfirmedSpend, LedgerView, RpcClient, index::Index, synchronizer};
+use crate::{
+    ConfirmedOutput, ConfirmedSpend, LedgerView, RpcClient, index::Index, rescan::Rescans,
+    synchronizer,
+};
 
 /// Settings of a [`Follower`].
 #[derive(Clone, Debug)]
@@ -42,6 +45,7 @@ pub(crate) struct Shared {
     pub rpc: RpcClient,
     pub config: FollowerConfig,
     pub state: RwLock<State>,
+    pub rescans: Rescans,
     /// Starts a synchronization pass.
     pub wakeup: Notify,
     pub changes: watch::Sender<()>,
@@ -53,6 +57,7 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub index: Index,
     pub height: u32,
+    pub tip_hash: Option<BlockHash>,
     /// When the index last matched the server's tip. Wall-clock time, which unlike `Instant`
     /// advances during a suspend.
     pub synced_at: Option<SystemTime>,
@@ -75,6 +80,7 @@ impl Follower {
             rpc,
             config,
             state: RwLock::default(),
+            rescans: Rescans::default(),
             wakeup: Notify::new(),
             changes: watch::Sender::new(()),
             completed_sync_requests: watch::Sender::new(0),

@@ -5,13 +5,20 @@ use std::{
     sync::Arc,
 };
 
-use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{Amount, Block, OutPoint, Script, Transaction, TxOut, Txid};
 
 /// Level 0 is a funding outpoint, 1 a commitment's output, 2 a second-level transaction's output.
 const MAX_LEVEL: u8 = 2;
 
 /// A block's transactions with their ids, computed outside the index's lock.
 pub(crate) type BlockTransactions = Vec<(Txid, Arc<Transaction>)>;
+
+pub(crate) fn compute_txids(block: Block) -> BlockTransactions {
+    let transactions = block.txdata.into_iter();
+    transactions
+        .map(|transaction| (transaction.compute_txid(), Arc::new(transaction)))
+        .collect()
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Entry {
@@ -112,8 +119,10 @@ impl Index {
         }
     }
 
-    /// Removes everything that blocks above `height` recorded.
-    pub fn disconnect_blocks_above(&mut self, height: u32) {
+    /// Removes everything that blocks above `height` recorded. Returns the roots that need a look-up,
+    /// because only their spend was known.
+    pub fn disconnect_blocks_above(&mut self, height: u32) -> Vec<OutPoint> {
+        let mut unknown_roots = Vec::new();
         self.entries.retain(|outpoint, entry| {
             entry
                 .output
@@ -122,8 +131,10 @@ impl Index {
                 .spend
                 .take_if(|(_, spend_height)| *spend_height > height)
                 .is_some()
+                && self.spent_roots.remove(outpoint)
+                && entry.output.is_none()
             {
-                self.spent_roots.remove(outpoint);
+                unknown_roots.push(*outpoint);
             }
             entry.level == 0 || entry.output.is_some()
         });
@@ -133,6 +144,7 @@ impl Index {
                 .take_if(|spend_height| *spend_height > height);
             entry.height <= height
         });
+        unknown_roots
     }
 
     /// Adds the result of a rescan that ended at the same block as this index.

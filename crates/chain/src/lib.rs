@@ -7,6 +7,7 @@
 mod follower;
 mod index;
 mod methods;
+mod rescan;
 mod rpc;
 mod synchronizer;
 

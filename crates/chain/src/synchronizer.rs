@@ -11,18 +11,23 @@ use bitcoin::{Block, BlockHash, OutPoint};
 use crate::{
     RpcError,
     follower::Shared,
-    index::{BlockTransactions, Index, WalletEntry},
+    index::{Index, WalletEntry, compute_txids},
+    rescan,
 };
 
 /// Also the delay until a reorganization that does not lengthen the chain is detected.
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A deeper reorganization rebuilds the index.
 const MAX_RETAINED_HASH_COUNT: usize = 288;
 
 /// Keeps `shared.state` current until the future is dropped.
 pub(crate) async fn run(shared: Arc<Shared>) {
-    tokio::join!(poll_for_blocks(&shared), synchronize_repeatedly(&shared));
+    tokio::join!(
+        poll_for_blocks(&shared),
+        synchronize_repeatedly(&shared),
+        rescan::run(&shared)
+    );
 }
 
 async fn poll_for_blocks(shared: &Shared) {
@@ -95,9 +100,11 @@ impl Synchronizer<'_> {
             state.index.prune(final_height);
         }
         drop(state);
-        self.shared
-            .completed_sync_requests
-            .send_replace(request_count);
+        if self.shared.rescans.is_idle() {
+            self.shared
+                .completed_sync_requests
+                .send_replace(request_count);
+        }
         Ok(())
     }
 
@@ -143,7 +150,7 @@ impl Synchronizer<'_> {
             height,
             self.shared.config.wallet_script.as_deref(),
         );
-        state.height = height;
+        (state.height, state.tip_hash) = (height, Some(hash));
         self.hashes.push_back(hash);
         if self.hashes.len() > MAX_RETAINED_HASH_COUNT {
             self.hashes.pop_front();
@@ -168,8 +175,9 @@ impl Synchronizer<'_> {
                 .truncate(self.hashes.len() - stale_count as usize);
             let mut state = self.shared.state.write();
             let height = tip_height.saturating_sub(stale_count);
-            state.index.disconnect_blocks_above(height);
-            state.height = height;
+            let unknown_outpoints = state.index.disconnect_blocks_above(height);
+            state.pending_lookups.extend(unknown_outpoints);
+            (state.height, state.tip_hash) = (height, self.hashes.back().copied());
             if self.hashes.is_empty() {
                 state.synced_at = None;
             }
@@ -204,7 +212,7 @@ impl Synchronizer<'_> {
         for outpoint in &state.pending_lookups {
             index.insert_root(*outpoint);
         }
-        (state.index, state.height) = (index, height);
+        (state.index, state.height, state.tip_hash) = (index, height, Some(hash));
         self.hashes.push_back(hash);
         self.has_changes = true;
         Ok(())
@@ -240,57 +248,21 @@ impl Synchronizer<'_> {
                 }
             }
         }
-        self.rescan_outpoints(missing_outpoints).await
+        self.queue_rescans(missing_outpoints).await
     }
 
-    /// Reads the blocks since the confirmation of `outpoints`, which are spent or unconfirmed.
-    /// A separate index collects the result, so a spent output never appears unspent.
-    async fn rescan_outpoints(&mut self, outpoints: Vec<OutPoint>) -> Result<(), RpcError> {
-        let rpc = &self.shared.rpc;
+    /// Queues a rescan for those of `outpoints`, which are spent or unconfirmed, that are spent.
+    async fn queue_rescans(&self, outpoints: Vec<OutPoint>) -> Result<(), RpcError> {
         let txids: HashSet<_> = outpoints.iter().map(|outpoint| outpoint.txid).collect();
-        let heights = rpc.get_confirmation_heights(&Vec::from_iter(txids)).await?;
-        let tip_height = self.get_height();
-        let Some(first_height) = heights
-            .values()
-            .copied()
-            .min()
-            .filter(|height| *height <= tip_height)
-        else {
-            return Ok(());
-        };
-        let mut index = Index::default();
-        for outpoint in outpoints
+        let heights = self
+            .shared
+            .rpc
+            .get_confirmation_heights(&Vec::from_iter(txids))
+            .await?;
+        let targets = outpoints
             .into_iter()
-            .filter(|outpoint| heights.contains_key(&outpoint.txid))
-        {
-            index.insert_root(outpoint);
-        }
-        let reorganized =
-            || RpcError::Unreachable("the chain was reorganized during a rescan".into());
-        let mut last_hash = None;
-        for height in first_height..=tip_height {
-            let hash = rpc.get_block_hash(height).await?;
-            let block = rpc.get_block(hash).await?;
-            if last_hash
-                .replace(hash)
-                .is_some_and(|parent| parent != block.header.prev_blockhash)
-            {
-                return Err(reorganized());
-            }
-            index.connect_block(&compute_txids(block), height, None);
-        }
-        if last_hash.as_ref() != self.hashes.back() {
-            return Err(reorganized());
-        }
-        self.shared.state.write().index.merge(index);
-        self.has_changes = true;
+            .filter_map(|outpoint| Some((outpoint, *heights.get(&outpoint.txid)?)));
+        self.shared.rescans.queue_targets(targets.collect());
         Ok(())
     }
-}
-
-fn compute_txids(block: Block) -> BlockTransactions {
-    let transactions = block.txdata.into_iter();
-    transactions
-        .map(|transaction| (transaction.compute_txid(), Arc::new(transaction)))
-        .collect()
 }

@@ -223,7 +223,7 @@ impl Scheduler {
         };
         let limits = self.backend.get_limits();
         let horizon = height.saturating_add(limits.min_expiry_gap_blocks);
-        self.visit_entries(|table, slot, is_closing, _| {
+        self.visit_entries(|table, slot, is_closing, funding_outpoint| {
             let has_near_expiry = |entry: &Entry| {
                 entry
                     .record
@@ -232,6 +232,7 @@ impl Scheduler {
             };
             if !is_closing
                 && table.entries.get(&slot).is_some_and(has_near_expiry)
+                && self.follower.get_unspent_output(funding_outpoint).is_some()
                 && self
                     .compute_deadline(table, slot, &limits)
                     .is_some_and(|deadline| deadline.close_height <= height)

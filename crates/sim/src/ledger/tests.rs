@@ -331,3 +331,60 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
         (Some(height), 2)
     );
 }
+
+#[tokio::test]
+async fn the_follower_finds_old_spends_and_restores_their_outputs_in_a_reorganization() {
+    let ledger = Ledger::new();
+    let outpoints = ledger.fund(&vec![build_output(100_000); 2]).unwrap();
+    submit_transaction(&ledger, &build_spend(outpoints[0], 99_000)).unwrap();
+    ledger.mine(300);
+    let (_server, follower) = start_follower(&ledger, None).await;
+    follower.wait_until_synced().await;
+    submit_transaction(&ledger, &build_spend(outpoints[1], 99_000)).unwrap();
+    ledger.mine(1);
+    follower.wait_until_synced().await;
+    outpoints
+        .iter()
+        .for_each(|outpoint| follower.watch_outpoint(*outpoint));
+    follower.wait_until_synced().await;
+    assert_eq!(follower.get_spend(&outpoints[0]).unwrap().depth, 301);
+    assert_eq!(follower.get_spend(&outpoints[1]).unwrap().depth, 1);
+    invalidate_tip(&ledger);
+    follower.wait_until_synced().await;
+    assert_eq!(
+        follower.get_unspent_output(&outpoints[1]).unwrap().depth,
+        300
+    );
+}
+
+/// Prints the costs at 100,000 watched outpoints.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn the_follower_watches_100_000_outpoints() {
+    let ledger = Ledger::new();
+    let (server, follower) = start_follower(&ledger, None).await;
+    let client = LedgerClient::new(server.get_rpc_config()).unwrap();
+    let start = std::time::Instant::now();
+    let outpoints = client
+        .fund(&vec![build_output(1_000); 100_000])
+        .await
+        .unwrap();
+    client.mine_mempool().await.unwrap();
+    follower.wait_until_synced().await;
+    println!("fund, mine and follow: {:?}", start.elapsed());
+    let start = std::time::Instant::now();
+    outpoints
+        .iter()
+        .for_each(|outpoint| follower.watch_outpoint(*outpoint));
+    follower.wait_until_synced().await;
+    println!("look up: {:?}", start.elapsed());
+    assert!(
+        outpoints
+            .iter()
+            .all(|outpoint| follower.get_unspent_output(outpoint).is_some())
+    );
+    let (start, mut changes) = (std::time::Instant::now(), follower.subscribe_changes());
+    ledger.mine(1);
+    changes.changed().await.unwrap();
+    println!("notify of a block: {:?}", start.elapsed());
+}

@@ -15,8 +15,9 @@ use crate::error::{ClientError, Result};
 use crate::latency::{Candidate, Ranking};
 use crate::link::LinkState;
 
-/// A voter that answers nothing for this long does not count toward a quorum.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A voter that answers nothing for this long does not count toward a quorum. Losing the quorum
+/// disconnects every peer, so the timeout must outlast a stalled disk.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long after an invalid response a device signs only if no other can.
 const DISTRUST_PERIOD: Duration = Duration::from_secs(60);
@@ -217,8 +218,15 @@ impl Client {
     /// Expires requests and notices silent voters.
     pub(crate) async fn run_monitor(self) {
         loop {
+            let started_at = Instant::now();
             tokio::time::sleep(MONITOR_INTERVAL).await;
+            // If this process was stalled, the responses are waiting in its sockets.
+            let was_stalled = started_at.elapsed() > 10 * MONITOR_INTERVAL;
             for link in &self.shared.links {
+                if was_stalled {
+                    link.lock().restart_silence(Instant::now());
+                    continue;
+                }
                 link.lock()
                     .expire_requests(Instant::now(), self.shared.options.request_timeout);
             }

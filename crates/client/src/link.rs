@@ -151,6 +151,11 @@ impl LinkState {
             .map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// Measures the current silence from `now`.
+    pub fn restart_silence(&mut self, now: Instant) {
+        self.silent_since = self.silent_since.map(|_| now);
+    }
+
     /// Ends the connection, and fails its requests.
     pub fn disconnect(&mut self) {
         self.connection_id += 1;

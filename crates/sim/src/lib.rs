@@ -8,6 +8,7 @@ pub mod faulty_voter;
 pub mod ledger;
 pub mod link;
 pub mod load;
+pub mod mutation;
 pub mod peers;
 pub mod preload;
 pub mod script;

@@ -3,3 +3,5 @@
 #![allow(clippy::unwrap_used)]
 
 mod life_cycle;
+mod mutations;
+mod theft;

@@ -1,0 +1,250 @@
+//! A patched copy of the source, with which tests show that a checker or a rule is needed.
+//!
+//! The product has no switch that removes a check. [`Mutant::create`] copies the workspace and adds
+//! such switches to the copy. One build serves all mutations, because [`MUTATION_VARIABLE`] selects
+//! them at run time, and it reuses the compiled dependencies of the calling test.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+/// A comma-separated list of mutations. The name of a policy rule is the mutation that skips it.
+pub const MUTATION_VARIABLE: &str = "LNQUORUM_MUTATION";
+
+/// The files and directories of the workspace that a build needs.
+const SOURCE_ENTRIES: [&str; 3] = ["Cargo.toml", "Cargo.lock", "crates"];
+
+/// Each patch is a file, a pattern that occurs exactly once in it, and its replacement.
+const PATCHES: &[(&str, &str, &str)] = &[
+    // Another version keeps the copy's artifacts apart from the original's in the build directory.
+    (
+        "Cargo.toml",
+        concat!(
+            "[workspace.package]\nversion = \"",
+            env!("CARGO_PKG_VERSION")
+        ),
+        concat!(
+            "[workspace.package]\nversion = \"",
+            env!("CARGO_PKG_VERSION"),
+            "+mutant"
+        ),
+    ),
+    (
+        "crates/protocol/src/lib.rs",
+        "mod approval;",
+        r#"mod approval;
+        fn is_mutated(name: &str) -> bool {
+            static NAMES: std::sync::LazyLock<String> =
+                std::sync::LazyLock::new(|| std::env::var("LNQUORUM_MUTATION").unwrap_or_default());
+            NAMES.split(',').any(|selected| selected == name)
+        }"#,
+    ),
+    (
+        "crates/protocol/src/rule.rs",
+        "if is_satisfied {",
+        "if is_satisfied || crate::is_mutated(self.name()) {",
+    ),
+    // Any K voters form a quorum.
+    (
+        "crates/protocol/src/quorum.rs",
+        "let honest_majority =",
+        r#"if crate::is_mutated("quorum_of_k") {
+            return Ok(Self { update: signer_count, close: signer_count });
+        }
+        let honest_majority ="#,
+    ),
+    // A vote reaches the disk only with the next certificate.
+    (
+        "crates/protocol/src/voter/records.rs",
+        "let dirty_keys = mem::take(&mut records.dirty_keys);",
+        r#"let is_deferred = crate::is_mutated("vote_before_sync")
+            && records.dirty_keys.iter().all(|key| matches!(key, RecordKey::Votes(_)));
+        let dirty_keys = if is_deferred { BTreeSet::new() } else { mem::take(&mut records.dirty_keys) };"#,
+    ),
+    // One step may hold n+1 and revoke n.
+    (
+        "crates/protocol/src/transition/commitments.rs",
+        "self.parent.get_next_local_number(),",
+        r#"if crate::is_mutated("merged_hold_and_revoke") { &self.state } else { self.parent }
+            .get_next_local_number(),"#,
+    ),
+    // Voters ignore both watermarks.
+    (
+        "crates/protocol/src/voter/slot_record.rs",
+        "if sign_watermark <= number",
+        r#"if sign_watermark <= number && !crate::is_mutated("no_watermark")"#,
+    ),
+    (
+        "crates/protocol/src/voter/slot_record.rs",
+        "number >= self.revoked_count",
+        r#"number >= self.revoked_count || crate::is_mutated("no_watermark")"#,
+    ),
+];
+
+/// Why a patched test did not run.
+#[derive(Debug, thiserror::Error)]
+pub enum MutationError {
+    /// The copy could not be written, or cargo could not be started.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The source has changed under a patch.
+    #[error("expected one occurrence of {pattern:?} in {path}, found {count}")]
+    Pattern {
+        /// The file, relative to the workspace.
+        path: &'static str,
+        /// The pattern.
+        pattern: &'static str,
+        /// Its number of occurrences.
+        count: usize,
+    },
+    /// The copy does not compile, or has no such test.
+    #[error("test {name} did not run in the patched copy:\n{output}")]
+    NotRun {
+        /// The test's name.
+        name: String,
+        /// What cargo printed.
+        output: String,
+    },
+}
+
+/// The result of one test in the patched copy.
+#[derive(Debug)]
+pub struct TestOutcome {
+    /// Whether the test passed.
+    pub is_passed: bool,
+    /// What the test printed, with its panic message.
+    pub output: String,
+}
+
+/// The patched copy.
+pub struct Mutant {
+    directory: PathBuf,
+    build_directory: PathBuf,
+}
+
+impl Mutant {
+    /// Brings the copy in `temporary_directory`, which is the test's `env!("CARGO_TARGET_TMPDIR")`,
+    /// up to date. Unchanged files are not written, so that a repeated call causes no rebuild.
+    pub fn create(temporary_directory: impl AsRef<Path>) -> Result<Self, MutationError> {
+        let workspace = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        check_patches(&workspace)?;
+        let directory = temporary_directory.as_ref().join("mutant");
+        fs::create_dir_all(&directory)?;
+        let lock = File::create(directory.join("lock"))?;
+        lock.lock()?;
+        for entry in SOURCE_ENTRIES {
+            copy_patched(&workspace, &directory, Path::new(entry))?;
+        }
+        Ok(Self {
+            directory,
+            build_directory: temporary_directory.as_ref().join("..").canonicalize()?,
+        })
+    }
+
+    /// Builds the copy if needed, and runs test `name` of the integration test binary `target` with
+    /// `mutations`, even if it is ignored. Its child processes inherit them, and its
+    /// `CARGO_BIN_EXE_lnquorum` is the patched binary.
+    pub fn run_test(
+        &self,
+        target: &str,
+        name: &str,
+        mutations: &str,
+    ) -> Result<TestOutcome, MutationError> {
+        // `--workspace` selects the dependency features of `cargo test --workspace`.
+        let result = Command::new(env!("CARGO"))
+            .current_dir(&self.directory)
+            .env("CARGO_BUILD_BUILD_DIR", &self.build_directory)
+            .env("CARGO_TARGET_DIR", self.directory.join("target"))
+            .env(MUTATION_VARIABLE, mutations)
+            .args([
+                "test",
+                "--offline",
+                "--quiet",
+                "--workspace",
+                "--test",
+                target,
+            ])
+            .args(["--", "--exact", "--include-ignored", "--show-output", name])
+            .output()?;
+        let output = String::from_utf8_lossy(&result.stdout).into_owned();
+        if !output.contains("running 1 test") {
+            return Err(MutationError::NotRun {
+                name: name.into(),
+                output: output + &String::from_utf8_lossy(&result.stderr),
+            });
+        }
+        Ok(TestOutcome {
+            is_passed: result.status.success(),
+            output,
+        })
+    }
+}
+
+fn check_patches(workspace: &Path) -> Result<(), MutationError> {
+    for &(path, pattern, _) in PATCHES {
+        let count = fs::read_to_string(workspace.join(path))?
+            .matches(pattern)
+            .count();
+        if count != 1 {
+            return Err(MutationError::Pattern {
+                path,
+                pattern,
+                count,
+            });
+        }
+    }
+    Ok(())
+}
+
+fn copy_patched(workspace: &Path, directory: &Path, relative_path: &Path) -> io::Result<()> {
+    let (source, destination) = (workspace.join(relative_path), directory.join(relative_path));
+    if source.is_dir() {
+        fs::create_dir_all(&destination)?;
+        for entry in fs::read_dir(&destination)? {
+            let entry = entry?;
+            if !source.join(entry.file_name()).exists() {
+                fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()))?;
+            }
+        }
+        for entry in fs::read_dir(&source)? {
+            copy_patched(
+                workspace,
+                directory,
+                &relative_path.join(entry?.file_name()),
+            )?;
+        }
+        return Ok(());
+    }
+    let mut content = fs::read(source)?;
+    for (_, pattern, replacement) in PATCHES
+        .iter()
+        .filter(|(path, ..)| Path::new(path) == relative_path)
+    {
+        content = String::from_utf8_lossy(&content)
+            .replace(pattern, replacement)
+            .into_bytes();
+    }
+    if fs::read(&destination).ok().as_ref() != Some(&content) {
+        fs::write(destination, content)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_pattern_occurs_once() {
+        check_patches(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")).unwrap();
+    }
+
+    #[test]
+    fn missing_pattern_is_an_error() {
+        let workspace = tempfile::tempdir().unwrap();
+        fs::write(workspace.path().join("Cargo.toml"), "").unwrap();
+        let error = check_patches(workspace.path()).unwrap_err();
+        assert!(matches!(error, MutationError::Pattern { count: 0, .. }));
+    }
+}

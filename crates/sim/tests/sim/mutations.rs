@@ -1,0 +1,36 @@
+//! The checkers can fail: each defect, injected into a patched copy of the source, is caught.
+//!
+//! These tests build that copy, so they are ignored by default.
+
+use lnquorum_sim::mutation::{Mutant, TestOutcome};
+
+fn run_mutant(test_name: &str, mutations: &str) -> TestOutcome {
+    let mutant = Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    (mutant.run_test("sim", test_name, mutations)).unwrap_or_else(|error| panic!("{error}"))
+}
+
+fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) {
+    let outcome = run_mutant(test_name, mutations);
+    println!("{}", outcome.output);
+    assert!(
+        !outcome.is_passed,
+        "{test_name} passed with mutation {mutations}"
+    );
+    assert!(
+        outcome.output.contains(expected_message),
+        "expected {expected_message:?} in the output"
+    );
+}
+
+const THEFT_TEST: &str = "theft::one_liar_cannot_get_a_commitment_revoked_and_signed";
+
+#[test]
+#[ignore = "builds a patched copy of the source"]
+fn quorum_of_k_lets_the_peer_steal() {
+    assert!(run_mutant(THEFT_TEST, "").is_passed);
+    assert_caught(
+        THEFT_TEST,
+        "quorum_of_k",
+        "the peer took 5000000 sat of ours",
+    );
+}

@@ -14,4 +14,4 @@ mod peer;
 mod registry;
 pub mod watchtower;
 
-pub use node::{StartError, run_node};
+pub use node::{NodeError, run_node};

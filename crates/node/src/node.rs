@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use bitcoin::constants::ChainHash;
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
-use lnquorum_client::Client;
+use lnquorum_client::{Client, LogError};
 use lnquorum_protocol::{Backing, Cluster, Slot, Ticket};
 use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};
 use tokio::net::{TcpListener, TcpSocket};
@@ -26,15 +26,15 @@ use crate::{monitor, peer};
 const LISTEN_BACKLOG: u32 = 8192;
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
 
-/// Why the node cannot start.
+/// Why the node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
 #[error("{context}: {source}")]
-pub struct StartError {
+pub struct NodeError {
     context: String,
     source: Box<dyn std::error::Error + Send + Sync>,
 }
 
-impl StartError {
+impl NodeError {
     pub(crate) fn new(
         context: impl ToString,
         source: impl Into<Box<dyn std::error::Error + Send + Sync>>,
@@ -61,6 +61,8 @@ pub(crate) struct Node {
     /// The commitment feerate for the channels that we fund; 0 before the first estimate.
     pub target_feerate_per_kw: AtomicU32,
     pub in_flight_step_count: AtomicUsize,
+    /// Set when the log has failed, which stops the node.
+    pub log_failure: watch::Sender<Option<LogError>>,
     /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.
     pub unrebuilt_slot_count: AtomicUsize,
 }
@@ -70,16 +72,16 @@ pub async fn run_node(
     path: &Path,
     directory: CoordinatorDirectory,
     shutdown: impl Future,
-) -> Result<(), StartError> {
+) -> Result<(), NodeError> {
     let config = directory
         .config
         .node
         .clone()
-        .ok_or_else(|| StartError::new("config.toml", "the table [node] is absent"))?;
+        .ok_or_else(|| NodeError::new("config.toml", "the table [node] is absent"))?;
     let cluster = Cluster::new(directory.manifest.clone())
-        .map_err(|error| StartError::new("invalid manifest", error))?;
+        .map_err(|error| NodeError::new("invalid manifest", error))?;
     let rpc = RpcClient::new(&directory.config.ledger)
-        .map_err(|error| StartError::new("invalid table [ledger]", error))?;
+        .map_err(|error| NodeError::new("invalid table [ledger]", error))?;
     let wallet_script = Some(cluster.wallet_script().clone());
     let follower = Follower::start(
         rpc,
@@ -89,10 +91,10 @@ pub async fn run_node(
         },
     );
     create_private_directory(&directory.data_directory)
-        .map_err(|error| StartError::new("cannot create the data directory", error))?;
+        .map_err(|error| NodeError::new("cannot create the data directory", error))?;
     let client = Client::open(&directory, Arc::new(follower.clone()))
         .await
-        .map_err(|error| StartError::new("cannot start the coordinator", error))?;
+        .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
     let (onchain, onchain_events) = OnChain::start(
         Arc::new(client.clone()),
         follower.clone(),
@@ -105,24 +107,25 @@ pub async fn run_node(
         registry: Registry::default(),
         reservations: Reservations::new(&config.limits),
         invoices: Invoices::open(&directory.data_directory)
-            .map_err(|error| StartError::new("cannot read the invoices", error))?,
+            .map_err(|error| NodeError::new("cannot read the invoices", error))?,
         payments: Payments::default(),
         limits: config.limits,
         events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
         ledger_changes: watch::Sender::new(()),
         target_feerate_per_kw: AtomicU32::new(0),
         in_flight_step_count: AtomicUsize::new(0),
+        log_failure: watch::Sender::new(None),
         unrebuilt_slot_count: AtomicUsize::new(1),
     });
 
     if !config.control_listen.ip().is_loopback() {
-        return Err(StartError::new(
+        return Err(NodeError::new(
             "node.control_listen",
             format!("expected a loopback address, got {}", config.control_listen),
         ));
     }
     let token = control::create_token(path)
-        .map_err(|error| StartError::new("cannot write the control token", error))?;
+        .map_err(|error| NodeError::new("cannot write the control token", error))?;
     // Peers that dial during the recovery wait in the backlog.
     let peer_listener = bind_listener(config.peer_listen)?;
     let (rebuilt_sender, rebuilt) = watch::channel(false);
@@ -143,9 +146,14 @@ pub async fn run_node(
         tokio::spawn(monitor::relay_onchain_events(node.clone(), onchain_events));
         peer::accept_peers(node.clone(), peer_listener).await;
     };
+    let mut log_failure = node.log_failure.subscribe();
     tokio::select! {
         () = serve => {}
+        _ = log_failure.changed() => {}
         _ = shutdown => {}
+    }
+    if let Some(error) = node.log_failure.send_replace(None) {
+        return Err(NodeError::new("the node cannot continue", error));
     }
     client.shut_down().await;
     Ok(())
@@ -214,7 +222,7 @@ impl Node {
     }
 }
 
-fn bind_listener(address: SocketAddr) -> Result<TcpListener, StartError> {
+fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
     let bind = || -> io::Result<TcpListener> {
         let socket = if address.is_ipv4() {
             TcpSocket::new_v4()
@@ -225,5 +233,5 @@ fn bind_listener(address: SocketAddr) -> Result<TcpListener, StartError> {
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
-    bind().map_err(|error| StartError::new(format_args!("cannot listen on {address}"), error))
+    bind().map_err(|error| NodeError::new(format_args!("cannot listen on {address}"), error))
 }

@@ -11,7 +11,7 @@ use lnquorum_channel::wire::{
 use lnquorum_channel::{
     ChannelParameters, FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
 };
-use lnquorum_client::{CertifiedStep, StepRequest};
+use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
@@ -21,7 +21,7 @@ use lnquorum_protocol::{
 use lnquorum_setup::NodeLimits;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse_peer_signatures};
 use crate::control::{ControlError, OpenRequest, OpenedChannel};
@@ -31,6 +31,8 @@ use crate::onchain::FundingPlan;
 use crate::peer::{Connection, format_peer_reason};
 
 const DUST_LIMIT_SAT: u64 = 354;
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most `open_channel` requests in progress, in total and on one connection.
 const MAX_NEGOTIATION_COUNT: usize = 1 << 17;
@@ -372,12 +374,29 @@ async fn lease_slot(node: &Node, is_rate_limited: bool) -> Result<SlotLease<'_>,
                 pool.hourly_limit
             )));
         }
-        None => node.client.reserve_slot().await?,
+        None => reserve_slot(node).await?,
     };
     Ok(SlotLease {
         state,
         pool: Some(pool),
     })
+}
+
+/// Reserves a slot. Refilling the pool needs all devices, so it waits for one that is reconnecting.
+pub(crate) async fn reserve_slot(node: &Node) -> Result<Arc<SlotState>, ClientError> {
+    let deadline = Instant::now() + RESERVATION_TIMEOUT;
+    loop {
+        match node.client.reserve_slot().await {
+            Err(error)
+                if error.is_retryable()
+                    && node.client.is_available()
+                    && Instant::now() < deadline =>
+            {
+                sleep(RESERVATION_RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
 }
 
 fn find_push_slot<'a>(
@@ -432,7 +451,7 @@ async fn submit_opening(
         peer_nonce: Some(peer_nonce),
     };
     let result = node.client.submit(request).await;
-    if matches!(result, Err(lnquorum_client::ClientError::Rejected(_))) {
+    if matches!(result, Err(ClientError::Rejected(_))) {
         slot.pool = pool;
     }
     Ok(result?)

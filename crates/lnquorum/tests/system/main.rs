@@ -7,6 +7,7 @@ mod command;
 mod gateway;
 mod history;
 mod local_cluster;
+mod node;
 mod onchain;
 mod operations;
 mod setup;

@@ -16,12 +16,16 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 impl ChannelTask {
     pub(super) async fn run_closed(&mut self) {
         self.session = None;
+        // The step that was in flight continues in the client, and may still be certified.
+        let mut can_step = matches!(
+            timeout(STEP_TIMEOUT, self.node.client.resume_slot(self.handle.slot)).await,
+            Ok(Ok(_))
+        );
         if let Some(state) = self.node.client.get_state(self.handle.slot) {
             self.set_state(state);
         }
         self.report_stored_outcomes();
         self.mark_rebuilt();
-        let mut can_step = true;
         loop {
             self.read_closed_inputs();
             if can_step && !self.offers.is_empty() {

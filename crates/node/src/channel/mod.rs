@@ -273,6 +273,10 @@ impl ChannelTask {
                 .handle
                 .fail_channel(&self.node, "the voters have recorded a force close"),
             Interruption::Disconnect(reason) => self.drop_session(&reason),
+            Interruption::Client(ClientError::Log(error)) => {
+                self.node.log_failure.send_replace(Some(error));
+                std::future::pending().await
+            }
             Interruption::Client(error @ ClientError::Superseded) => {
                 self.needs_resume = true;
                 self.drop_session(&error.to_string());

@@ -36,7 +36,7 @@ pub(super) async fn handle_request(
                 ..summary
             }))
         }
-        Request::ReserveSlot => encode_answer(node.client.reserve_slot().await?.slot),
+        Request::ReserveSlot => encode_answer(opening::reserve_slot(node).await?.slot),
         Request::OpenChannel(request) => encode_answer(opening::open_channel(node, request).await?),
         Request::CloseChannel { channel_id, force } => {
             let handle = find_channel(node, channel_id)?;

@@ -1,0 +1,276 @@
+//! A lost quorum, voters that disagree, and amendments while a step is in flight.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_client::Client;
+use lnquorum_node::control::{ControlError, Event, Request};
+use lnquorum_protocol::{Act, Operation, Settings, Slot, Update};
+use lnquorum_setup::{KEY_FILE, Name, approve_locally};
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::link::{LinkConditions, ShapedLink};
+use lnquorum_sim::peers::{ChannelAction, HtlcChange, Resolution};
+
+use super::fixture::{Fixture, wait_until};
+use super::proxy::Sender;
+
+const PARTITIONED: LinkConditions = LinkConditions {
+    round_trip: Duration::ZERO,
+    jitter: Duration::ZERO,
+    is_partitioned: true,
+};
+
+#[tokio::test]
+async fn scenario_9_quorum_disappears_at_each_step_of_an_update() {
+    let fixture = Fixture::start().await;
+    let (incoming, outgoing) = (fixture.incoming, fixture.outgoing);
+    // The first four precede a step. The last two follow one whose outputs are being collected.
+    let patterns = [
+        (Sender::Peer, incoming, "commitment_signed"),
+        (Sender::Peer, incoming, "revoke_and_ack"),
+        (Sender::Peer, outgoing, "revoke_and_ack"),
+        (Sender::Peer, outgoing, "update_fulfill_htlc"),
+        (Sender::Node, incoming, "revoke_and_ack"),
+        (Sender::Node, outgoing, "commitment_signed"),
+    ];
+    for (sender, channel_id, name) in patterns {
+        let interception = fixture.proxy.intercept_message(sender, channel_id, name);
+        let payment_id = fixture.send_forward(Resolution::Fulfill).await;
+        let message = interception.await;
+        fixture.set_voter_links(0..3, PARTITIONED);
+        message.deliver();
+        fixture.wait_for_peer_count(0).await;
+        let refusal = fixture.control.call::<Slot>(Request::ReserveSlot).await;
+        assert!(
+            matches!(refusal, Err(ControlError::Unavailable(_))),
+            "{refusal:?}"
+        );
+        fixture.set_voter_links(0..3, LinkConditions::default());
+        fixture.wait_for_outcome(payment_id).await;
+        fixture.check_forwarding().await;
+    }
+    assert!([incoming, outgoing].iter().all(|&channel_id| {
+        fixture
+            .proxy
+            .list_messages(Sender::Node, channel_id, "error")
+            .is_empty()
+    }));
+}
+
+#[tokio::test]
+async fn scenario_11_voters_on_both_sides_of_the_expiry_margin() {
+    let mut ledger_links = Vec::new();
+    let route_through_links = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+        let address = cluster
+            .get_ledger_config()
+            .url
+            .trim_start_matches("http://")
+            .trim_end_matches('/')
+            .parse()
+            .unwrap();
+        for device in 0..2 {
+            let link = ShapedLink::start(address, LinkConditions::default(), 0).unwrap();
+            cluster
+                .edit_voter_config(device, |config| {
+                    config.ledger.url = format!("http://{}", link.get_address())
+                })
+                .unwrap();
+            ledger_links.push(link);
+        }
+    };
+    let fixture = Fixture::start_with(|_| {}, route_through_links).await;
+    fixture.check_forwarding().await;
+    ledger_links
+        .iter()
+        .for_each(|link| link.set_conditions(PARTITIONED));
+
+    // The commitment is lost, and signed again when three devices see the expiry 5 blocks ahead.
+    let interception =
+        fixture
+            .proxy
+            .intercept_message(Sender::Node, fixture.outgoing, "commitment_signed");
+    let payment_id = fixture.send_forward(Resolution::Fulfill).await;
+    let lost_message = interception.await;
+    let height = fixture.ledger.mine(95).await.unwrap();
+    let operator = fixture.connect_operator().await;
+    for device in 2..5 {
+        wait_until("a device to see the blocks", async || {
+            match operator
+                .request(device, lnquorum_protocol::Request::GetStatus)
+                .await
+            {
+                Ok(lnquorum_protocol::Response::Status(status)) => {
+                    (status.ledger_height == Some(height)).then_some(())
+                }
+                _ => None,
+            }
+        })
+        .await;
+    }
+    drop(lost_message);
+    assert_eq!(
+        fixture.wait_for_outcome(payment_id).await,
+        HtlcChange::Failed
+    );
+    fixture.check_forwarding().await;
+}
+
+#[tokio::test]
+async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
+    let fixture = Fixture::start().await;
+    let operator = fixture.connect_operator().await;
+    let mut events = fixture.control.subscribe_events().await.unwrap();
+    let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
+
+    // The second forward waits behind the first, and so shares a step with the revocation of 0.
+    let interception =
+        fixture
+            .proxy
+            .intercept_message(Sender::Peer, fixture.outgoing, "revoke_and_ack");
+    fixture.send_forward(Resolution::Hold).await;
+    let revocation = interception.await;
+    let payment_id = fixture.send_forward(Resolution::Hold).await;
+    fixture.wait_until_idle(fixture.incoming, 2).await;
+    fixture.set_voter_links(
+        0..5,
+        LinkConditions {
+            round_trip: Duration::from_secs(1),
+            ..Default::default()
+        },
+    );
+    revocation.deliver();
+    while events.recv().await.unwrap()
+        != (Event::RemoteRevocationStored {
+            channel_id: fixture.outgoing,
+            commitment_number: 0,
+        })
+    {}
+    fixture.set_voter_links(0..5, PARTITIONED);
+    let operations = wait_for_pending_step(&operator, 6, slot).await;
+    assert!(
+        operations
+            .iter()
+            .any(|operation| matches!(operation, Operation::RevokeLocal { number: 0, .. })),
+        "{operations:?}"
+    );
+    assert!(operations.iter().any(|operation| matches!(operation, Operation::SignRemote { updates, .. } if matches!(updates[..], [Update::Add { .. }]))), "{operations:?}");
+    operator.certify_close(slot, 0).await.unwrap();
+    fixture.set_voter_links(0..5, LinkConditions::default());
+
+    fixture.wait_for_closing(fixture.outgoing).await;
+    fixture.ledger.mine(4).await.unwrap();
+    assert_eq!(
+        fixture.wait_for_outcome(payment_id).await,
+        HtlcChange::Failed
+    );
+    wait_until("a usable incoming channel", async || {
+        fixture
+            .describe_peer(fixture.incoming)
+            .await
+            .is_usable
+            .then_some(())
+    })
+    .await;
+    let next_id = fixture.send_forward(Resolution::Fulfill).await;
+    assert_eq!(fixture.wait_for_outcome(next_id).await, HtlcChange::Failed);
+}
+
+#[tokio::test]
+async fn scenario_14_limit_is_lowered_while_a_step_has_three_votes() {
+    let fixture = Fixture::start().await;
+    amend_during_fee_update(&fixture, |settings| {
+        settings.limits.max_feerate_per_kw = 1_000
+    })
+    .await;
+    fixture.set_voter_links(0..4, LinkConditions::default());
+    check_fee_update(&fixture).await;
+}
+
+#[tokio::test]
+async fn scenario_14_node_key_is_replaced_while_a_step_has_three_votes() {
+    let mut fixture = Fixture::start().await;
+    let new_key = fixture
+        .cluster
+        .load_coordinator(Name::Watchtower(0))
+        .unwrap()
+        .identity
+        .public_identity();
+    amend_during_fee_update(&fixture, |settings| {
+        settings.watchtower_keys.retain(|key| *key != new_key);
+        settings.node_key = new_key;
+    })
+    .await;
+    fixture.cluster.kill(Process::Node);
+    fixture.cluster.wipe(Process::Node).unwrap();
+    let get_key_path = |process| fixture.cluster.get_directory(process).join(KEY_FILE);
+    std::fs::copy(
+        get_key_path(Process::Watchtower),
+        get_key_path(Process::Node),
+    )
+    .unwrap();
+    fixture.set_voter_links(0..4, LinkConditions::default());
+    fixture.start_node().await;
+    check_fee_update(&fixture).await;
+}
+
+/// Leaves the step that holds the peer's `update_fee` with three votes, and amends the settings.
+async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Settings)) {
+    let operator = fixture.connect_operator().await;
+    let slot = fixture.wait_until_idle(fixture.incoming, 0).await.slot;
+    let mut settings = Settings {
+        version: 1,
+        ..Settings::clone(&operator.get_settings())
+    };
+    amend(&mut settings);
+    let approval = approve_locally(
+        fixture.cluster.directory(),
+        Act::Amend(settings),
+        Vec::new(),
+    )
+    .unwrap()
+    .approval;
+    let interception =
+        fixture
+            .proxy
+            .intercept_message(Sender::Peer, fixture.incoming, "commitment_signed");
+    fixture
+        .send_action(
+            fixture.incoming,
+            ChannelAction::UpdateFee {
+                feerate_per_kw: 2_000,
+            },
+        )
+        .await;
+    let commitment = interception.await;
+    fixture.set_voter_links(0..4, PARTITIONED);
+    commitment.deliver();
+    for voter in 4..7 {
+        wait_for_pending_step(&operator, voter, slot).await;
+    }
+    operator.submit_approval(Arc::new(approval)).await.unwrap();
+}
+
+async fn check_fee_update(fixture: &Fixture) {
+    fixture.wait_until_idle(fixture.incoming, 0).await;
+    assert_eq!(
+        fixture.describe_peer(fixture.incoming).await.feerate_per_kw,
+        2_000
+    );
+    fixture.check_forwarding().await;
+}
+
+/// Returns the operations of the step on `slot` that `voter` has voted for without a certificate.
+async fn wait_for_pending_step(operator: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
+    wait_until("a vote", async || {
+        match operator
+            .request(voter, lnquorum_protocol::Request::GetRecord(slot))
+            .await
+        {
+            Ok(lnquorum_protocol::Response::Record(report)) => {
+                Some(report.pending.last()?.step.operations.clone())
+            }
+            _ => None,
+        }
+    })
+    .await
+}

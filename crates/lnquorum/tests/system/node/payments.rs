@@ -1,0 +1,287 @@
+//! The node's own payments, its invoices, and an approved push.
+
+use lnquorum_channel::compute_payment_hash;
+use lnquorum_node::control::{Invoice, PaymentReceipt};
+use lnquorum_protocol::{Act, Payment};
+use lnquorum_setup::approve_locally;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::peers::{ChannelAction, HtlcChange, Instruction, Resolution};
+
+use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+
+/// A payment to peer 1.
+struct TestPayment {
+    id: u64,
+    preimage: [u8; 32],
+    amount_sat: u64,
+}
+
+impl TestPayment {
+    fn new(fixture: &Fixture, amount_sat: u64) -> Self {
+        let id = fixture.allocate_id().into();
+        Self {
+            id,
+            preimage: fixture.peer_options.seed.derive_preimage(id),
+            amount_sat,
+        }
+    }
+
+    /// Writes `approval.bin` in the cluster's directory.
+    fn approve(&self, fixture: &Fixture) {
+        let payment = Payment {
+            payment_hash: compute_payment_hash(&self.preimage),
+            amount_msat: self.amount_sat * 1000,
+            fee_limit_msat: 0,
+        };
+        save_approval(fixture, Act::Pay(payment));
+    }
+
+    async fn send(
+        &self,
+        fixture: &Fixture,
+        resolution: Resolution,
+        extra_arguments: &str,
+    ) -> Result<PaymentReceipt, String> {
+        let arguments = format!(
+            "pay --peer-id {} --payment-hash {} --amount-msat {} --payload {}{extra_arguments}",
+            hex::encode(fixture.get_peer_id(1)),
+            hex::encode(compute_payment_hash(&self.preimage)),
+            self.amount_sat * 1000,
+            hex::encode(
+                Instruction {
+                    payment_id: self.id,
+                    resolution
+                }
+                .to_payload()
+            ),
+        );
+        fixture
+            .run_command(&arguments)
+            .await
+            .map(|output| serde_json::from_str(&output).unwrap())
+    }
+}
+
+const APPROVAL_ARGUMENTS: &str = " --approval approval.bin";
+
+fn save_approval(fixture: &Fixture, act: Act) {
+    let directory = fixture.cluster.directory();
+    approve_locally(directory, act, Vec::new())
+        .unwrap()
+        .save(&directory.join("approval.bin"))
+        .unwrap();
+}
+
+#[track_caller]
+fn assert_refusal(result: Result<PaymentReceipt, String>, expected_text: &str) {
+    let message = result.unwrap_err();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[tokio::test]
+async fn one_approval_covers_retries_and_parts_and_pays_once() {
+    let fixture = Fixture::start().await;
+    let second = fixture.open_from_peer(1).await;
+    let payment = TestPayment::new(&fixture, PUSH_SAT + 1_000);
+    assert_refusal(
+        payment.send(&fixture, Resolution::Fulfill, "").await,
+        "daily_limit",
+    );
+    payment.approve(&fixture);
+    assert_refusal(
+        payment
+            .send(&fixture, Resolution::Fail, APPROVAL_ARGUMENTS)
+            .await,
+        "parts were failed",
+    );
+
+    let receipt = payment
+        .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
+        .await
+        .unwrap();
+    assert_eq!(
+        (receipt.preimage, receipt.attempt_count),
+        (payment.preimage, 2)
+    );
+    assert_refusal(
+        payment
+            .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
+            .await,
+        "paid or in flight",
+    );
+    let balance_msat = fixture
+        .wait_until_idle(fixture.outgoing, 0)
+        .await
+        .local_balance_msat
+        + fixture.wait_until_idle(second, 0).await.local_balance_msat;
+    assert_eq!(balance_msat, (2 * PUSH_SAT - payment.amount_sat) * 1000);
+}
+
+#[tokio::test]
+async fn part_that_fails_after_a_restart_returns_to_its_approval() {
+    let mut fixture = Fixture::start().await;
+    let payment = TestPayment::new(&fixture, 50_000);
+    payment.approve(&fixture);
+    tokio::select! {
+        result = payment.send(&fixture, Resolution::Hold, APPROVAL_ARGUMENTS) => panic!("{result:?}"),
+        _ = fixture.wait_until_idle(fixture.outgoing, 1) => {}
+    }
+    fixture.cluster.kill(Process::Node);
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.outgoing, 1).await;
+    assert_refusal(
+        payment
+            .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
+            .await,
+        "paid or in flight",
+    );
+    fixture
+        .send_action(
+            fixture.outgoing,
+            ChannelAction::ResolveHtlc {
+                payment_id: payment.id,
+                resolution: Resolution::Fail,
+            },
+        )
+        .await;
+    wait_until("the second attempt", async || {
+        payment
+            .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
+            .await
+            .ok()
+    })
+    .await;
+    assert_eq!(
+        fixture
+            .wait_until_idle(fixture.outgoing, 0)
+            .await
+            .local_balance_msat,
+        (PUSH_SAT - 50_000) * 1000
+    );
+}
+
+#[tokio::test]
+async fn payment_above_the_remaining_daily_limit_is_replaced_and_the_channel_continues() {
+    let fixture = Fixture::start_with(
+        |options| options.limits.daily_spending_limit_sat = 30_000,
+        |_| {},
+    )
+    .await;
+    TestPayment::new(&fixture, 20_000)
+        .send(&fixture, Resolution::Fulfill, "")
+        .await
+        .unwrap();
+    assert_refusal(
+        TestPayment::new(&fixture, 20_000)
+            .send(&fixture, Resolution::Fulfill, "")
+            .await,
+        "refused by the devices",
+    );
+    assert_eq!(
+        fixture
+            .wait_until_idle(fixture.outgoing, 0)
+            .await
+            .local_balance_msat,
+        (PUSH_SAT - 20_000) * 1000
+    );
+    assert_eq!(
+        fixture
+            .wait_for_outcome(fixture.send_forward(Resolution::Fulfill).await)
+            .await,
+        HtlcChange::Fulfilled
+    );
+}
+
+#[tokio::test]
+async fn invoice_is_settled_once_its_parts_add_up() {
+    let mut fixture = Fixture::start().await;
+    let output = fixture
+        .run_command(&format!("invoice --amount-msat {}", 2 * FORWARD_MSAT))
+        .await
+        .unwrap();
+    let invoice: Invoice = serde_json::from_str(&output).unwrap();
+    let send_part = async |fixture: &Fixture, payment_hash| {
+        let payment = fixture.build_forward(Resolution::Hold).await;
+        fixture
+            .send_payment(lnquorum_sim::peers::Payment {
+                payment_hash: Some(payment_hash),
+                forward: None,
+                ..payment
+            })
+            .await
+    };
+    assert_eq!(
+        fixture
+            .wait_for_outcome(send_part(&fixture, [5; 32]).await)
+            .await,
+        HtlcChange::Failed
+    );
+    let first_id = send_part(&fixture, invoice.payment_hash).await;
+    fixture.wait_until_idle(fixture.incoming, 1).await;
+    fixture.cluster.kill(Process::Node);
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.incoming, 1).await;
+    for payment_id in [first_id, send_part(&fixture, invoice.payment_hash).await] {
+        assert_eq!(
+            fixture.wait_for_outcome(payment_id).await,
+            HtlcChange::Fulfilled
+        );
+    }
+    assert_eq!(
+        fixture
+            .wait_until_idle(fixture.incoming, 0)
+            .await
+            .local_balance_msat,
+        PUSH_SAT * 1000 + 2 * FORWARD_MSAT
+    );
+}
+
+#[tokio::test]
+async fn channel_opens_with_an_approved_push() {
+    let fixture = Fixture::start().await;
+    fixture.deposit_to_wallet(2 * FUNDING_SAT).await;
+    let slot = fixture
+        .run_command("channel reserve")
+        .await
+        .unwrap()
+        .trim()
+        .parse()
+        .unwrap();
+    save_approval(
+        &fixture,
+        Act::Push {
+            slot,
+            amount_msat: 123_000_000,
+        },
+    );
+    let arguments = format!(
+        "channel open --peer-id {} --amount-sat {FUNDING_SAT} --push-approval approval.bin",
+        hex::encode(fixture.get_peer_id(0))
+    );
+    let channel_id = fixture
+        .run_command(&arguments)
+        .await
+        .unwrap()
+        .split(' ')
+        .nth(1)
+        .unwrap()
+        .parse()
+        .unwrap();
+    fixture.confirm_channel(channel_id).await;
+    let summary: serde_json::Value = serde_json::from_str(
+        &fixture
+            .run_command(&format!("channel show {channel_id}"))
+            .await
+            .unwrap(),
+    )
+    .unwrap();
+    assert_eq!(summary["remote_balance_msat"], 123_000_000);
+    assert!(
+        fixture
+            .run_command(&arguments)
+            .await
+            .unwrap_err()
+            .contains("has a channel")
+    );
+}

@@ -10,20 +10,22 @@ use crate::error::{Result, WithPath};
 
 /// Opens a database whose commits are synced. `layout` sets the pragmas that must precede the
 /// first write, and `schema` creates the tables.
+///
+/// Checkpoints run inside a commit, so they are small: see `journal/record-store.md`.
 pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
         | OpenFlags::SQLITE_OPEN_CREATE
         | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    // This VFS keeps the log's index in memory, shared by the connections of one process.
-    let connection =
-        Connection::open_with_flags_and_vfs(path, flags, "unix-excl").with_path(path)?;
+    let connection = Connection::open_with_flags(path, flags).with_path(path)?;
     connection
         .execute_batch(&format!(
-            "{layout}
+            "PRAGMA locking_mode = EXCLUSIVE;
+             {layout}
              PRAGMA journal_mode = WAL;
              PRAGMA synchronous = FULL;
              PRAGMA fullfsync = ON;
-             PRAGMA journal_size_limit = 67108864;
+             PRAGMA wal_autocheckpoint = 128;
+             PRAGMA journal_size_limit = 8388608;
              PRAGMA cache_size = -2048;
              PRAGMA temp_store = MEMORY;
              PRAGMA cell_size_check = ON;

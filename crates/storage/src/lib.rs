@@ -7,9 +7,7 @@
 //!
 //! Every method blocks on the disk.
 
-mod background;
 mod batch;
-mod checkpoint;
 mod database;
 mod directory;
 mod error;

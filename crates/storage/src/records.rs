@@ -5,17 +5,11 @@ use std::path::{Path, PathBuf};
 use rusqlite::{Connection, OptionalExtension};
 
 use crate::batch::{Batch, HistoryOperation, Table};
-use crate::checkpoint::Checkpointer;
 use crate::database::{compute_checksum, decode_row, encode_row, open_database};
 use crate::error::{Result, StorageError, WithPath};
 
-/// A typical channel record fits one 8 KiB page, so an overwrite logs one page. Checkpoints are
-/// left to [`Checkpointer`].
-const LAYOUT: &str = "PRAGMA page_size = 8192; PRAGMA wal_autocheckpoint = 0;";
-const PAGE_SIZE_BYTES: usize = 8192;
-
-/// The estimated size of the log at which a checkpoint starts.
-const CHECKPOINT_PAGE_COUNT: usize = 1024;
+/// A typical channel record fits one 8 KiB page, so an overwrite logs one page.
+const LAYOUT: &str = "PRAGMA page_size = 8192;";
 
 /// Every commit adds one journal row and the newest row is never deleted, so its key is also the
 /// commit count.
@@ -36,8 +30,6 @@ pub(crate) struct RecordDatabase {
     commit_count: i64,
     /// The journal rows up to this key are deleted.
     trimmed_count: i64,
-    /// An estimate of the pages written since the last checkpoint.
-    logged_page_count: usize,
 }
 
 impl RecordDatabase {
@@ -50,7 +42,6 @@ impl RecordDatabase {
             path,
             commit_count: 0,
             trimmed_count: 0,
-            logged_page_count: 0,
         };
         let integrity: String = database
             .connection
@@ -72,18 +63,6 @@ impl RecordDatabase {
 
     pub fn get_commit_count(&self) -> i64 {
         self.commit_count
-    }
-
-    pub fn open_checkpointer(&self) -> Result<Checkpointer> {
-        Checkpointer::open(&self.path)
-    }
-
-    pub fn is_checkpoint_due(&self) -> bool {
-        self.logged_page_count >= CHECKPOINT_PAGE_COUNT
-    }
-
-    pub fn record_checkpoint(&mut self) {
-        self.logged_page_count = 0;
     }
 
     /// Durably writes `batch`. The history has applied the commits up to `applied_count`.
@@ -122,14 +101,6 @@ impl RecordDatabase {
             connection.prepare_cached("COMMIT")?.execute([])
         };
         write_transaction().with_path(&self.path)?;
-        let values = batch
-            .record_writes
-            .iter()
-            .map(|write| write.value.as_deref().unwrap_or_default());
-        let page_counts = values
-            .chain([&operations[..]])
-            .map(|value| 1 + value.len() / PAGE_SIZE_BYTES);
-        self.logged_page_count += page_counts.sum::<usize>();
         self.commit_count = commit_count;
         self.trimmed_count = trimmed_count.unwrap_or(self.trimmed_count);
         Ok(())

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lnquorum_protocol::history::{
@@ -11,9 +12,7 @@ use lnquorum_protocol::history::{
 };
 use parking_lot::Mutex;
 
-use crate::background::{BackgroundThread, Signal};
 use crate::batch::{Batch, HistoryOperation, Table, encode_key};
-use crate::checkpoint::Checkpointer;
 use crate::directory::{Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::history::{HashedChunk, History, HistorySummary};
@@ -34,7 +33,7 @@ const MAX_QUEUED_OPERATION_COUNT: usize = 65_536;
 #[derive(Clone)]
 pub struct Store {
     state: Arc<StoreState>,
-    threads: Arc<Threads>,
+    _maintenance_thread: Arc<MaintenanceThread>,
 }
 
 impl Store {
@@ -44,7 +43,6 @@ impl Store {
         let lock = lock_directory(directory)?;
         let (watermark, synced_count) = Watermark::open(directory)?;
         let (records, operations) = RecordDatabase::open(directory, synced_count)?;
-        let checkpointer = records.open_checkpointer()?;
         let history = History::open(&directory.join("history"))?;
         sync_directory(directory)?;
         let state = Arc::new(StoreState {
@@ -59,18 +57,11 @@ impl Store {
             failure: OnceLock::new(),
             _lock: lock,
         });
-        let (checkpoint_state, maintenance_state) = (state.clone(), state.clone());
-        let threads = Arc::new(Threads {
-            checkpoint: BackgroundThread::spawn("checkpoint", move |signals| {
-                checkpoint_state.run_checkpoints(&checkpointer, signals)
-            })
-            .with_path(directory)?,
-            _maintenance: BackgroundThread::spawn("storage", move |signals| {
-                maintenance_state.run_maintenance(signals)
-            })
-            .with_path(directory)?,
-        });
-        Ok(Self { state, threads })
+        let maintenance_thread = MaintenanceThread::spawn(state.clone()).with_path(directory)?;
+        Ok(Self {
+            state,
+            _maintenance_thread: Arc::new(maintenance_thread),
+        })
     }
 
     /// Makes `batch` durable, atomically and with one `fsync`. After an error, every later call
@@ -87,9 +78,6 @@ impl Store {
                 .watermark
                 .write_commit_count(records.get_commit_count())
         })?;
-        if records.is_checkpoint_due() {
-            self.threads.checkpoint.send_wake();
-        }
         let mut queue = state.queue.lock();
         queue.commit_count = records.get_commit_count();
         queue.operations.extend(batch.history_operations);
@@ -205,12 +193,6 @@ impl Store {
     }
 }
 
-/// The fields are dropped in order, so the maintenance thread ends with the only connection.
-struct Threads {
-    checkpoint: BackgroundThread,
-    _maintenance: BackgroundThread,
-}
-
 /// Locks are taken in the order `records`, `history`, `queue`.
 struct StoreState {
     records: Mutex<RecordDatabase>,
@@ -276,25 +258,10 @@ impl StoreState {
         })
     }
 
-    fn run_checkpoints(
-        &self,
-        checkpointer: &Checkpointer,
-        signals: &mpsc::Receiver<Signal>,
-    ) -> Result<()> {
-        while signals.recv() == Ok(Signal::Wake) {
-            // A signal may be left from before the last checkpoint ended.
-            if self.records.lock().is_checkpoint_due() {
-                let checkpoint_log = || checkpointer.checkpoint_log(|| self.records.lock());
-                self.poison_on_error(checkpoint_log)?.record_checkpoint();
-            }
-        }
-        Ok(())
-    }
-
-    fn run_maintenance(&self, signals: &mpsc::Receiver<Signal>) -> Result<()> {
+    fn run_maintenance(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
         self.access_history(|_| Ok(()))?;
         let mut flushed_at = Instant::now();
-        while signals.recv_timeout(MAINTENANCE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+        while stop.recv_timeout(MAINTENANCE_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
             self.poison_on_error(|| self.watermark.sync_file())?;
             let is_queue_long = self.queue.lock().operations.len() > MAX_QUEUED_OPERATION_COUNT / 8;
             if is_queue_long || flushed_at.elapsed() >= FLUSH_INTERVAL {
@@ -307,5 +274,36 @@ impl StoreState {
         self.access_history(|_| records.clear_journal())?;
         self.watermark.sync_file()?;
         records.compact_file()
+    }
+}
+
+/// Stops and joins the thread when dropped.
+struct MaintenanceThread {
+    stop: mpsc::SyncSender<()>,
+    handle: Option<JoinHandle<()>>,
+}
+
+impl MaintenanceThread {
+    fn spawn(state: Arc<StoreState>) -> std::io::Result<Self> {
+        let (stop, receiver) = mpsc::sync_channel(1);
+        let handle = std::thread::Builder::new()
+            .name("storage".into())
+            .spawn(move || {
+                if let Err(error) = state.run_maintenance(&receiver) {
+                    tracing::error!(%error, "storage maintenance stopped");
+                }
+            })?;
+        Ok(Self {
+            stop,
+            handle: Some(handle),
+        })
+    }
+}
+
+impl Drop for MaintenanceThread {
+    fn drop(&mut self) {
+        // The send fails only if the thread has stopped, and the thread logs its own errors.
+        let _ = self.stop.send(());
+        let _ = self.handle.take().map(JoinHandle::join);
     }
 }

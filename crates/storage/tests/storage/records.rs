@@ -178,25 +178,3 @@ fn journal_keeps_unapplied_operations_when_trimmed() {
     assert!(journal_start <= 300 || has_background_flush);
     reference.assert_stored(&recovered, journal_start..600);
 }
-
-#[test]
-fn checkpoints_restart_the_log_and_lose_nothing() {
-    let (directory, store) = create_store();
-    let read_log_salt =
-        || std::fs::read(directory.path().join("records.db-wal")).unwrap()[16..24].to_vec();
-    let mut expected = std::collections::BTreeMap::new();
-    let (mut salt, mut restart_count) = (read_log_salt(), 0);
-    for round in 0..=u8::MAX {
-        let (key, value) = (vec![round % 7], vec![round; 1_000_000]);
-        put_record(&store, &key, &value);
-        expected.insert(key, value);
-        restart_count += usize::from(std::mem::replace(&mut salt, read_log_salt()) != salt);
-        if restart_count == 2 {
-            break;
-        }
-    }
-    assert_eq!(restart_count, 2);
-    drop(store);
-    let store = Store::open(directory.path()).unwrap();
-    assert!(scan_records(&store, TABLE).unwrap() == Vec::from_iter(expected));
-}

@@ -10,7 +10,7 @@ use lnquorum_sim::workload::Workload;
 const WORKLOAD: &str = include_str!("demo.toml");
 const NODE_BALANCE_SAT: u64 = 40_000_000;
 /// The cores that the ten processes need to sustain the workload's full rate with headroom.
-const FULL_RATE_CORE_COUNT: usize = 8;
+const FULL_RATE_CORE_COUNT: usize = 16;
 
 /// Arguments of `lnquorum demo`.
 #[derive(clap::Args)]

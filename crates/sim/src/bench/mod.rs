@@ -173,7 +173,6 @@ pub async fn run_benchmark(
         ));
     }
     setup.prepare_channels().await?;
-    settle_channels(&mut session).await?;
     target
         .testbed
         .call(testbed::Testbed::take_snapshots)

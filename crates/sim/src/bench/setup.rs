@@ -6,10 +6,11 @@ use bitcoin::{Amount, ScriptBuf, TxOut};
 use lnquorum_node::control::{NodeInfo, OpenRequest, OpenedChannel, Request};
 
 use super::BenchError;
+use super::load::settle_channels;
 use super::session::{IDLE_TIMEOUT, Session, Watchdog};
 use crate::clock::Timestamp;
 use crate::ledger::LedgerClient;
-use crate::load::{ChannelPlan, plan_held_forwards};
+use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::peers::{ChannelAction, Command, FEERATE_PER_KW, PeerSeed};
 use crate::workload::Workload;
 
@@ -17,7 +18,7 @@ use crate::workload::Workload;
 const WINDOW_SIZE: usize = 2048;
 /// The node funds this many channels; peers fund the others and push the node's balance.
 const MAX_NODE_FUNDED_COUNT: u32 = 4;
-const MAX_FAILED_OPENING_COUNT: usize = 100;
+const MAX_ATTEMPT_COUNT: usize = 5;
 const WALLET_OUTPUT_SAT: u64 = 200_000;
 const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
 const CONFIRMATION_DEPTH: u32 = 3;
@@ -73,37 +74,47 @@ impl Setup<'_> {
     pub async fn prepare_channels(&mut self) -> Result<(), BenchError> {
         let height = self.ledger.get_rpc().get_tip().await?.height;
         self.session.generator.set_height(height);
-        for channels in self.list_transfers() {
-            self.session
-                .generator
-                .start_transfer(channels, self.plans[channels.1 as usize].peer_sat * 1000);
-        }
-        self.wait_for_forwards(0).await?;
-        for channels in plan_held_forwards(self.plans) {
-            self.wait_for_forwards(WINDOW_SIZE).await?;
-            self.session.generator.start_held_forward(channels);
-        }
-        self.wait_for_forwards(0).await?;
-        let history = self.session.generator.get_history();
-        if let Some(forward) = history
-            .forwards
-            .iter()
-            .find(|forward| forward.commits[1].is_none())
-        {
-            let channel = forward.incoming_channel;
-            let reason = self.session.channels[channel as usize]
-                .failure
-                .as_deref()
-                .unwrap_or("it was refused");
-            return Err(BenchError::Setup(format!(
-                "a forward from channel {channel} failed: {reason}"
-            )));
-        }
+        let plans = self.plans;
+        self.commit_forwards(self.list_transfers(), |generator, channels| {
+            generator.start_transfer(channels, plans[channels.1 as usize].peer_sat * 1000);
+        })
+        .await?;
+        self.commit_forwards(plan_held_forwards(plans), LoadGenerator::start_held_forward)
+            .await?;
         for channel in 0..self.workload.channel_count {
             self.session.generator.free_slots(channel);
         }
         self.wait_for_forwards(0).await?;
         self.revoke_first_states().await
+    }
+
+    /// Starts a forward on each pair of `channels`, and repeats those that are refused, as they are
+    /// when an overloaded host loses the quorum.
+    async fn commit_forwards(
+        &mut self,
+        mut channels: Vec<(u32, u32)>,
+        start_forward: impl Fn(&mut LoadGenerator, (u32, u32)),
+    ) -> Result<(), BenchError> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let first_index = self.session.generator.get_history().forwards.len();
+            for pair in channels {
+                self.wait_for_forwards(WINDOW_SIZE).await?;
+                start_forward(&mut self.session.generator, pair);
+            }
+            self.wait_for_forwards(0).await?;
+            channels = (self.session.generator.get_history().forwards[first_index..].iter())
+                .filter(|forward| !forward.is_forwarded())
+                .map(|forward| (forward.incoming_channel, forward.outgoing_channel))
+                .collect();
+            if channels.is_empty() {
+                return Ok(());
+            }
+            settle_channels(self.session).await?;
+        }
+        Err(BenchError::Setup(format!(
+            "{} forwards were refused {MAX_ATTEMPT_COUNT} times",
+            channels.len()
+        )))
     }
 
     /// Pairs each channel that the node funds with the channel whose peer pays its peer's balance.
@@ -196,26 +207,21 @@ impl Setup<'_> {
             .session
             .list_channels(|_, state| state.funding.is_none());
         unsent.reverse();
-        let (mut watchdog, mut failed_count) = (Watchdog::new(IDLE_TIMEOUT), 0);
+        let mut watchdog = Watchdog::new(IDLE_TIMEOUT);
+        let mut last_reason = "the node does not answer".to_owned();
         loop {
             let remaining_count = self.plans.len() - self.session.indexes.len();
             if remaining_count == 0 {
                 return Ok(());
             }
             if watchdog.has_expired(remaining_count) {
-                return Err(BenchError::Timeout {
-                    subject: "funding_signed messages",
-                    remaining_count,
-                });
+                return Err(BenchError::Setup(format!(
+                    "{remaining_count} channels cannot be opened: {last_reason}"
+                )));
             }
             for (channel, reason) in std::mem::take(&mut self.session.failed_openings) {
-                failed_count += 1;
-                if failed_count > MAX_FAILED_OPENING_COUNT {
-                    return Err(BenchError::Setup(format!(
-                        "cannot open channel {channel}: {reason}"
-                    )));
-                }
-                unsent.insert(0, channel);
+                last_reason = reason;
+                unsent.push(channel);
             }
             while remaining_count.saturating_sub(unsent.len()) < WINDOW_SIZE
                 && let Some(channel) = unsent.pop()
@@ -244,37 +250,48 @@ impl Setup<'_> {
             .await
     }
 
-    /// Makes one update, an `update_fee`, on each channel that has had none.
+    /// Makes one update, an `update_fee`, on each channel that has had none. Leaves every channel
+    /// settled, with a current snapshot.
     async fn revoke_first_states(&mut self) -> Result<(), BenchError> {
-        let mut is_updated = vec![false; self.plans.len()];
-        for forward in &self.session.generator.get_history().forwards {
-            is_updated[forward.incoming_channel as usize] = true;
-            is_updated[forward.outgoing_channel as usize] = true;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            settle_channels(self.session).await?;
+            let channels = self.session.list_channels(|_, state| {
+                state
+                    .snapshot
+                    .as_ref()
+                    .is_none_or(|snapshot| snapshot.local_number == 0)
+            });
+            if channels.is_empty() {
+                return Ok(());
+            }
+            let mut sent_count = self.session.committed_fee_count;
+            for channel in channels {
+                if !self
+                    .wait_for_fee_updates(sent_count.saturating_sub(WINDOW_SIZE))
+                    .await?
+                {
+                    break;
+                }
+                let action = ChannelAction::UpdateFee {
+                    feerate_per_kw: FEERATE_PER_KW + 1,
+                };
+                self.session.send_action(channel, action).await?;
+                sent_count += 1;
+            }
         }
-        let channels = self
+        Err(BenchError::Setup(
+            "some channels have no revoked state".into(),
+        ))
+    }
+
+    /// Returns false if the count of committed fee updates stalls below `count`.
+    async fn wait_for_fee_updates(&mut self, count: usize) -> Result<bool, BenchError> {
+        let count_remaining = |session: &Session| count.saturating_sub(session.committed_fee_count);
+        Ok(self
             .session
-            .list_channels(|channel, _| !is_updated[channel as usize]);
-        for (sent_count, channel) in channels.iter().enumerate() {
-            let count_excess = |session: &Session| {
-                sent_count.saturating_sub(session.committed_fee_count + WINDOW_SIZE)
-            };
-            self.session
-                .wait_for_all("fee updates", count_excess)
-                .await?;
-            self.session
-                .send_action(
-                    *channel,
-                    ChannelAction::UpdateFee {
-                        feerate_per_kw: FEERATE_PER_KW + 1,
-                    },
-                )
-                .await?;
-        }
-        self.session
-            .wait_for_all("fee updates", |session| {
-                channels.len().saturating_sub(session.committed_fee_count)
-            })
-            .await
+            .wait_for_zero(IDLE_TIMEOUT, count_remaining)
+            .await?
+            == 0)
     }
 }
 

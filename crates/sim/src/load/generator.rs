@@ -203,6 +203,9 @@ impl LoadGenerator {
                 return;
             };
             let forward = &mut self.history.forwards[payment_id as usize];
+            if is_removed(forward) {
+                continue;
+            }
             forward.resolution = Resolution::Fulfill;
             self.active_payment_ids.insert(payment_id);
             self.released_count += 1;

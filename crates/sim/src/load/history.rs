@@ -124,6 +124,11 @@ impl ForwardRecord {
         )
     }
 
+    /// Returns whether the outgoing HTLC was committed.
+    pub fn is_forwarded(&self) -> bool {
+        self.commits[OUTGOING_ADD].is_some()
+    }
+
     /// Returns whether the node failed the incoming HTLC without offering the outgoing one.
     pub fn is_failed_back(&self) -> bool {
         self.commits[INCOMING_REMOVAL].is_some() && self.commits[OUTGOING_ADD].is_none()

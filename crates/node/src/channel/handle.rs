@@ -157,6 +157,10 @@ impl ChannelHandle {
                 Outcome::Fulfilled(fulfill.payment_preimage),
             );
         }
+        if let Message::RevokeAndAck(revocation) = &message {
+            node.onchain
+                .add_remote_secret(self.slot, revocation.per_commitment_secret);
+        }
         if self.shared.lock().mailbox.len() >= MAX_MAILBOX_LENGTH {
             return connection.close_with_warning(
                 self.id,

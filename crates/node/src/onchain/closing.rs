@@ -125,6 +125,22 @@ impl Closing {
         matches!(self.kind, ClosingKind::Remote { number, .. } if number < revoked_count)
     }
 
+    /// Treats the commitment as revoked if `secret` is that of its point.
+    pub fn apply_secret(&mut self, secret: RemoteSecret) {
+        if let ClosingKind::Remote {
+            number,
+            point: Some(point),
+        } = self.kind
+            && point.matches_secret(&secret.0)
+        {
+            self.kind = ClosingKind::Revoked {
+                number,
+                secret,
+                point,
+            };
+        }
+    }
+
     /// Fetches the secret of a revoked commitment, and matches the HTLCs stored with it.
     pub async fn fetch_secret(
         &self,

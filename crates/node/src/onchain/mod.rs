@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bitcoin::Txid;
 use lnquorum_chain::Follower;
-use lnquorum_protocol::{Backing, Evidence, Slot, SlotState, Ticket};
+use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -208,6 +208,12 @@ impl OnChain {
     /// Records the preimage of an incoming HTLC of `slot`.
     pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {
         self.scheduler.add_preimage(slot, preimage);
+    }
+
+    /// Records the secret of the peer's last `revoke_and_ack`, which is never certified if the
+    /// commitment confirms first.
+    pub fn add_remote_secret(&self, slot: Slot, secret: [u8; 32]) {
+        self.scheduler.add_remote_secret(slot, RemoteSecret(secret));
     }
 
     /// Closes `slot` with our newest commitment, and returns the id of the transaction that spends

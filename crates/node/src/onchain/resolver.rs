@@ -168,16 +168,21 @@ impl<'a> Pass<'a> {
         limits: &Limits,
         height: u32,
     ) -> Result<Progress, OnChainError> {
+        let is_breach = |closing: &Closing| matches!(closing.kind, ClosingKind::Revoked { .. });
+        let was_breach = self.memo.closing.as_ref().is_some_and(is_breach);
         // Whatever is known is claimed even if a later look-up fails.
         let identification = self.identify_closing(&mut record, spend).await;
         let mut closing =
             self.memo.closing.clone().ok_or_else(|| {
                 OnChainError::Refused("the closing transaction is unreadable".into())
             })?;
+        if is_breach(&closing) && !was_breach {
+            tracing::warn!(slot = self.slot, txid = %closing.txid, "the peer broadcast a revoked commitment");
+        }
         let mut progress = self
             .resolve_outputs(&record, &closing, spend.depth, limits, height)
             .await;
-        if !closing.is_complete() && matches!(closing.kind, ClosingKind::Revoked { .. }) {
+        if !closing.is_complete() && is_breach(&closing) {
             closing = closing
                 .fetch_htlcs(self.scheduler.backend.as_ref(), &record)
                 .await?;
@@ -216,10 +221,16 @@ impl<'a> Pass<'a> {
                 .unwrap_or_else(|| record.clone());
             *closing = Closing::identify(record, spend.transaction.clone())?;
         }
+        if let Some(secret) = self
+            .scheduler
+            .get_remote_secret(self.slot)
+            .filter(|_| closing.is_complete())
+        {
+            closing.apply_secret(secret);
+        }
         // This also covers a commitment that was revoked after it confirmed.
         if closing.needs_secret(record) {
             *closing = closing.fetch_secret(backend, record).await?;
-            tracing::warn!(slot = self.slot, txid = %closing.txid, "the peer broadcast a revoked commitment");
         }
         if !is_settled(closing) {
             return Err(OnChainError::Unavailable(format!(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_chain::{Follower, LedgerView};
 use lnquorum_channel::{Side, compute_payment_hash};
-use lnquorum_protocol::{Limits, Slot};
+use lnquorum_protocol::{Limits, RemoteSecret, Slot};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -54,6 +54,8 @@ struct Entry {
     funding_outpoint: OutPoint,
     /// Preimages of incoming HTLCs that no record may have, by payment hash.
     preimages: HashMap<[u8; 32], [u8; 32]>,
+    /// The last secret that the peer sent, unverified.
+    remote_secret: Option<RemoteSecret>,
     /// Set once the channel needs passes.
     closure: Option<Box<Closure>>,
 }
@@ -111,6 +113,7 @@ impl Scheduler {
                         record,
                         funding_outpoint,
                         preimages: HashMap::new(),
+                        remote_secret: None,
                         closure: None,
                     },
                 );
@@ -150,6 +153,20 @@ impl Scheduler {
         {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
+    }
+
+    pub fn add_remote_secret(&self, slot: Slot, secret: RemoteSecret) {
+        let mut table = self.table.lock();
+        if let Some(entry) = table.entries.get_mut(&slot)
+            && entry.remote_secret.replace(secret) != Some(secret)
+            && entry.closure.is_some()
+        {
+            self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        }
+    }
+
+    pub fn get_remote_secret(&self, slot: Slot) -> Option<RemoteSecret> {
+        self.table.lock().entries.get(&slot)?.remote_secret
     }
 
     pub fn request_close(

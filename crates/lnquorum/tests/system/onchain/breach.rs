@@ -1,6 +1,13 @@
 //! Revoked commitments of the peer, punished by the node.
 
+use std::sync::Arc;
+
 use bitcoin::Transaction;
+use lnquorum_chain::{Follower, FollowerConfig};
+use lnquorum_client::Client;
+use lnquorum_node::onchain::{Backend, ClosingType, OnChain, OnChainConfig};
+use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
+use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
 
@@ -119,4 +126,66 @@ async fn second_level_transactions_of_a_breach_are_punished_and_settle_their_for
     scenario
         .check_final_balance(penalty_sat + second_balance_sat)
         .await;
+}
+
+/// The peer's `revoke_and_ack` is in flight when the commitment that it revokes confirms.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    let client =
+        Client::connect(&CoordinatorDirectory::load(scenario.cluster.directory()).unwrap())
+            .await
+            .unwrap();
+    let summary = scenario.wait_for_channel(scenario.first, |_| true).await;
+    let record = wait_until("the record", async || {
+        Backend::read_record(&client, summary.slot).await.ok()
+    })
+    .await;
+    scenario
+        .send_action(
+            scenario.first,
+            ChannelAction::Misbehave(Misbehavior::SaveCommitment),
+        )
+        .await;
+    scenario
+        .resolve_forward(INCOMING_UNPAID, Resolution::Fail)
+        .await;
+    scenario.wait_for_htlc_count(scenario.first, 3).await;
+    scenario.cluster.kill(Process::Node);
+    let range = HistoryRange {
+        start: summary.remote_number,
+        end: summary.remote_number + 1,
+    };
+    let request = HistoryRequest::ReadRange {
+        slot: summary.slot,
+        range,
+    };
+    let secret = wait_until("the secret", async || {
+        match client.request_history(0, request.clone()).await {
+            Ok(HistoryResponse::Chunk(chunk)) => Some(chunk.entries[0].secret),
+            _ => None,
+        }
+    })
+    .await;
+    let (breach, _) = confirm_breach(&scenario).await;
+
+    let wallet_script = Some(scenario.wallet_script.clone());
+    let follower = Follower::start(
+        scenario.ledger.get_rpc().clone(),
+        FollowerConfig {
+            wallet_script,
+            ..FollowerConfig::default()
+        },
+    );
+    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_node());
+    onchain.update_state(record.state);
+    onchain.add_remote_secret(summary.slot, [1; 32]);
+    assert_eq!(
+        wait_until("a status", async || onchain.get_resolution(summary.slot))
+            .await
+            .closing_type,
+        ClosingType::Remote
+    );
+    onchain.add_remote_secret(summary.slot, secret);
+    wait_for_penalties(&scenario, &breach).await;
 }

@@ -126,9 +126,38 @@ async fn a_payment_needs_an_approval_or_a_raised_daily_limit() {
             .then_some(())
     })
     .await;
-    scenario
-        .wait_for_channel(scenario.second, |summary| summary.pending_htlc_count == 4)
-        .await;
+    assert_command_fails(directory, &build_payment(103).1, "daily");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_approved_push_gives_the_peer_its_amount() {
+    let scenario = Scenario::start(|_| {}).await;
+    let directory = scenario.cluster.directory();
+    let slot: u32 = run_command(directory, "channel reserve --dir node")
+        .trim()
+        .parse()
+        .unwrap();
+    approve_act(
+        directory,
+        "push",
+        &format!("push --slot {slot} --amount-msat 30000000"),
+    );
+    let peer_id = hex::encode(PeerSeed::new(PEER_SEED).derive_node_id(0).to_compressed());
+    run_command(
+        directory,
+        &format!(
+            "channel open --dir node --peer-id {peer_id} --amount-sat 100000 --push-approval push"
+        ),
+    );
+    let channels = scenario.control.list_channels().await.unwrap();
+    let opened = channels
+        .iter()
+        .find(|channel| channel.slot == slot)
+        .unwrap();
+    assert_eq!(
+        (opened.local_balance_msat, opened.remote_balance_msat),
+        (70_000_000, 30_000_000)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

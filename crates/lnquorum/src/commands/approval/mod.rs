@@ -132,7 +132,7 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
         (0, Act::Recover(_)) => println!("Approved. Next: lnquorum recover sweep --plan FILE"),
         (0, Act::Pay(_) | Act::Push { .. }) => println!("Approved. Give the file to the node."),
         (0, _) => println!("Approved. Next: lnquorum approval submit FILE"),
-        _ => println!("Approved. Take the file to {missing_count} more consoles."),
+        _ => println!("Approved. Consoles still to approve: {missing_count}."),
     }
     Ok(())
 }

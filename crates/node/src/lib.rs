@@ -12,6 +12,7 @@ mod opening;
 mod payments;
 mod peer;
 mod registry;
+mod reservations;
 pub mod watchtower;
 
 pub use node::{NodeError, run_node};

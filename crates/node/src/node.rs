@@ -18,9 +18,9 @@ use crate::channel::{ChannelTask, Input, Outcome};
 use crate::control::{self, Event};
 use crate::invoices::Invoices;
 use crate::onchain::{OnChain, OnChainConfig};
-use crate::opening::Reservations;
 use crate::payments::{self, Payments};
 use crate::registry::Registry;
+use crate::reservations::Reservations;
 use crate::{monitor, peer};
 
 const LISTEN_BACKLOG: u32 = 8192;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use lnquorum_channel::wire::{
     AcceptChannel, ChannelId, Features, FundingCreated, FundingSigned, Message, OpenChannel,
-    PublicNonceBytes,
+    PartialSignatureWithNonce, PublicNonceBytes,
 };
 use lnquorum_channel::{
     ChannelParameters, FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
@@ -15,13 +15,10 @@ use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Limits, Opening, Operation, Rule, SlotState, check_open_parameters,
-    get_party_keys,
+    Limits, Opening, Operation, Rule, SlotState, check_open_parameters, get_party_keys,
 };
-use lnquorum_setup::NodeLimits;
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse_peer_signatures};
 use crate::control::{ControlError, OpenRequest, OpenedChannel};
@@ -29,60 +26,12 @@ use crate::monitor::estimate_commitment_feerate;
 use crate::node::Node;
 use crate::onchain::FundingPlan;
 use crate::peer::{Connection, format_peer_reason};
+use crate::reservations::{SlotLease, find_push_slot, lease_slot};
 
 const DUST_LIMIT_SAT: u64 = 354;
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
-const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
-/// The most `open_channel` requests in progress, in total and on one connection.
-const MAX_NEGOTIATION_COUNT: usize = 1 << 17;
+/// The most channels being opened on one connection.
 const MAX_PEER_NEGOTIATION_COUNT: usize = 4096;
-
-/// Limits the key slots that peers use up.
-pub(crate) struct Reservations {
-    negotiation_permits: Semaphore,
-    /// A token bucket: the available reservations, and when they were counted.
-    bucket: Mutex<(f64, Instant)>,
-    hourly_limit: f64,
-    /// Slots of negotiations that ended before `Open`. Only their public keys were disclosed.
-    unused_slots: Mutex<Vec<Arc<SlotState>>>,
-}
-
-/// A reserved slot, which is reused if it is dropped before `Open` is submitted.
-struct SlotLease<'a> {
-    state: Arc<SlotState>,
-    pool: Option<&'a Reservations>,
-}
-
-impl Drop for SlotLease<'_> {
-    fn drop(&mut self) {
-        if let Some(pool) = self.pool {
-            pool.unused_slots.lock().push(self.state.clone());
-        }
-    }
-}
-
-impl Reservations {
-    pub fn new(limits: &NodeLimits) -> Self {
-        let hourly_limit = f64::from(limits.max_reservations_per_hour);
-        Self {
-            negotiation_permits: Semaphore::new(MAX_NEGOTIATION_COUNT),
-            bucket: Mutex::new((hourly_limit, Instant::now())),
-            hourly_limit,
-            unused_slots: Mutex::default(),
-        }
-    }
-
-    fn take_token(&self, now: Instant) -> bool {
-        let (token_count, counted_at) = &mut *self.bucket.lock();
-        let elapsed_hours = now.saturating_duration_since(*counted_at).as_secs_f64() / 3600.0;
-        *token_count = (*token_count + elapsed_hours * self.hourly_limit).min(self.hourly_limit);
-        *counted_at = now.max(*counted_at);
-        let is_available = *token_count >= 1.0;
-        *token_count -= f64::from(is_available);
-        is_available
-    }
-}
 
 /// Answers `open_channel` in a task of its own.
 pub(crate) fn start_accepting(
@@ -360,66 +309,6 @@ async fn fund_channel(
     })
 }
 
-async fn lease_slot(node: &Node, is_rate_limited: bool) -> Result<SlotLease<'_>, ControlError> {
-    if let Some(reason) = node.find_overload() {
-        return Err(ControlError::Unavailable(reason.into()));
-    }
-    let pool = &node.reservations;
-    let unused = pool.unused_slots.lock().pop();
-    let state = match unused {
-        Some(state) => state,
-        None if is_rate_limited && !pool.take_token(Instant::now()) => {
-            return Err(ControlError::Unavailable(format!(
-                "max_reservations_per_hour of {} is reached",
-                pool.hourly_limit
-            )));
-        }
-        None => reserve_slot(node).await?,
-    };
-    Ok(SlotLease {
-        state,
-        pool: Some(pool),
-    })
-}
-
-/// Reserves a slot. Refilling the pool needs all devices, so it waits for one that is reconnecting.
-pub(crate) async fn reserve_slot(node: &Node) -> Result<Arc<SlotState>, ClientError> {
-    let deadline = Instant::now() + RESERVATION_TIMEOUT;
-    loop {
-        match node.client.reserve_slot().await {
-            Err(error)
-                if error.is_retryable()
-                    && node.client.is_available()
-                    && Instant::now() < deadline =>
-            {
-                sleep(RESERVATION_RETRY_DELAY).await
-            }
-            result => return result,
-        }
-    }
-}
-
-fn find_push_slot<'a>(
-    node: &Node,
-    approval: &Approval,
-) -> Result<(SlotLease<'a>, u64), ControlError> {
-    let Act::Push { slot, amount_msat } = approval.proposal.act else {
-        return Err(ControlError::Refused(
-            "the approval is not that of a push".into(),
-        ));
-    };
-    let state = node
-        .client
-        .get_state(slot)
-        .filter(|state| state.channel.is_none());
-    let state = state.ok_or_else(|| {
-        ControlError::Refused(format!(
-            "slot {slot} of the approval is not reserved, or has a channel"
-        ))
-    })?;
-    Ok((SlotLease { state, pool: None }, amount_msat))
-}
-
 /// Returns the slot's keys, its point 0 and its nonce 0.
 fn describe_slot(
     node: &Node,
@@ -459,7 +348,7 @@ async fn submit_opening(
 
 async fn get_first_signature(
     step: CertifiedStep,
-) -> Result<lnquorum_channel::wire::PartialSignatureWithNonce, ControlError> {
+) -> Result<PartialSignatureWithNonce, ControlError> {
     let signatures = step
         .signatures
         .ok_or_else(|| ControlError::Refused("the step has no signature".into()))?
@@ -478,9 +367,7 @@ fn build_first_signing() -> Operation {
     }
 }
 
-fn build_first_hold(
-    signature: &lnquorum_channel::wire::PartialSignatureWithNonce,
-) -> Result<Operation, ControlError> {
+fn build_first_hold(signature: &PartialSignatureWithNonce) -> Result<Operation, ControlError> {
     let signatures = parse_peer_signatures(signature, Vec::new())
         .map_err(|error| ControlError::Refused(error.to_string()))?;
     Ok(Operation::HoldLocal {
@@ -591,25 +478,5 @@ async fn receive_reply(reply: oneshot::Receiver<Message>) -> Result<Message, Con
         Err(_) => Err(ControlError::Unavailable(format!(
             "the peer did not answer within {REPLY_TIMEOUT:?}"
         ))),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reservations_are_limited_and_refill_over_an_hour() {
-        let reservations = Reservations::new(&NodeLimits {
-            max_reservations_per_hour: 2,
-            ..Default::default()
-        });
-        let start = Instant::now();
-        let take_tokens = |elapsed_s| {
-            (0..5)
-                .filter(|_| reservations.take_token(start + Duration::from_secs(elapsed_s)))
-                .count()
-        };
-        assert_eq!([0, 1_000, 2_000, 100_000].map(take_tokens), [2, 0, 1, 2]);
     }
 }

@@ -312,21 +312,19 @@ async fn finish_part(
     let outcome = receiver
         .await
         .map_err(|_| ControlError::Unavailable("the node is stopping".into()))?;
-    while backing == Backing::Payment && matches!(outcome, Outcome::Released(Evidence::Certified)) {
-        let guard = node.payments.book_lock.lock().await;
-        match submit_book_step(
-            node,
-            vec![Operation::UnroutePayment {
-                payment_hash,
-                route,
-            }],
-        )
-        .await
-        {
-            Err(error) if error.is_retryable() => drop(guard),
-            _ => break,
+    let mut is_routed = backing == Backing::Payment;
+    while is_routed && matches!(outcome, Outcome::Released(Evidence::Certified)) {
+        let _guard = node.payments.book_lock.lock().await;
+        let operations = vec![Operation::UnroutePayment {
+            payment_hash,
+            route,
+        }];
+        is_routed = submit_book_step(node, operations)
+            .await
+            .is_err_and(|error| error.is_retryable());
+        if is_routed {
+            tokio::time::sleep(RETRY_DELAY).await;
         }
-        tokio::time::sleep(RETRY_DELAY).await;
     }
     channel.drop_ticket(route.ticket);
     Ok(outcome)

@@ -142,6 +142,14 @@ impl ChannelHandle {
         mem::take(&mut self.shared.lock().mailbox)
     }
 
+    /// Announces a new connection, and discards what the closed ones have left unprocessed.
+    pub fn receive_connection(&self, connection: &Arc<Connection>) {
+        self.shared.lock().mailbox.retain(|input| {
+            !matches!(input, Input::Connected(earlier) | Input::Message(earlier, _) if earlier.id < connection.id)
+        });
+        self.send_input(Input::Connected(connection.clone()));
+    }
+
     /// Queues a peer's message. A valid preimage goes upstream at once, whatever this channel is doing.
     pub fn receive_message(&self, node: &Node, connection: &Arc<Connection>, message: Message) {
         if let Message::UpdateFulfillHtlc(fulfill) = &message

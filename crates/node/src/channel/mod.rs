@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use bitcoin::Txid;
 use lnquorum_client::{Action, ClientError};
-use lnquorum_protocol::{Channel, Evidence, SlotState};
+use lnquorum_protocol::{Channel, Evidence, Phase, SlotState};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -230,6 +230,9 @@ impl ChannelTask {
         self.report_stored_outcomes();
         self.needs_resume = false;
         self.mark_rebuilt();
+        if !self.is_awaiting_funding() {
+            self.note.funding_plan = None;
+        }
         if let Some(plan) = self
             .note
             .funding_plan
@@ -238,9 +241,7 @@ impl ChannelTask {
         {
             self.node.onchain.get_wallet().restore_funding(plan);
         }
-        if self.note.is_shutting_down
-            || self.get_channel().phase == lnquorum_protocol::Phase::Shutdown
-        {
+        if self.note.is_shutting_down || self.get_channel().phase == Phase::Shutdown {
             self.begin_shutdown();
         }
         if resumed.is_closing {

@@ -98,6 +98,11 @@ impl ChannelTask {
         let guard = InFlightGuard(&self.node.in_flight_step_count);
         let step = self.node.client.submit(request).await?;
         drop(guard);
+        tracing::trace!(
+            slot = self.handle.slot,
+            sequence = step.state.sequence,
+            "certified a step"
+        );
         for (previous, _) in &step.effects.history {
             self.node.publish_event(Event::RemoteRevocationStored {
                 channel_id: self.handle.id,

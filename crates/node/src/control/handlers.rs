@@ -15,7 +15,7 @@ use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request};
 use crate::channel::{ChannelHandle, Input};
 use crate::node::Node;
 use crate::onchain::OnChainError;
-use crate::{opening, payments};
+use crate::{opening, payments, reservations};
 
 pub(super) async fn handle_request(
     node: &Arc<Node>,
@@ -36,7 +36,7 @@ pub(super) async fn handle_request(
                 ..summary
             }))
         }
-        Request::ReserveSlot => encode_answer(opening::reserve_slot(node).await?.slot),
+        Request::ReserveSlot => encode_answer(reservations::reserve_slot(node).await?.slot),
         Request::OpenChannel(request) => encode_answer(opening::open_channel(node, request).await?),
         Request::CloseChannel { channel_id, force } => {
             let handle = find_channel(node, channel_id)?;

@@ -14,7 +14,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, FramedWrite};
 
 pub(crate) use self::connection::Connection;
-use crate::channel::Input;
 use crate::node::Node;
 use crate::{monitor, opening};
 
@@ -65,7 +64,7 @@ async fn serve_peer(node: &Arc<Node>, stream: TcpStream) {
     };
     node.registry.insert_connection(connection.clone());
     for handle in node.registry.list_peer_channels(&connection.peer_id) {
-        handle.send_input(Input::Connected(connection.clone()));
+        handle.receive_connection(&connection);
     }
     let read_messages = async {
         loop {

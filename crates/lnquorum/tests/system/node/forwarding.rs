@@ -6,10 +6,12 @@ use lnquorum_sim::peers::{ChannelAction, Forward, HtlcChange, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 
+type ForwardEdit = fn(&mut Forward);
+
 #[tokio::test]
 async fn invalid_forwards_are_failed_back_and_block_no_other() {
     let fixture = Fixture::start().await;
-    let changes: [(fn(&mut Forward), HtlcChange); 7] = [
+    let changes: [(ForwardEdit, HtlcChange); 7] = [
         (|_| {}, HtlcChange::Fulfilled),
         (
             |forward| forward.resolution = Resolution::Fail,

@@ -20,6 +20,7 @@ use tokio_util::codec::Framed;
 use super::fixture::{FUNDING_SAT, Fixture, TIMEOUT};
 use super::proxy::Sender;
 
+type RequestEdit = fn(&mut OpenChannel);
 type Connection = Framed<TcpStream, MessageCodec>;
 
 async fn connect_peer(fixture: &Fixture) -> Connection {
@@ -101,7 +102,7 @@ async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
     };
     let fixture = Fixture::start_with(|_| {}, limit_reservations).await;
     let mut connection = connect_peer(&fixture).await;
-    let cases: [(fn(&mut OpenChannel), &str); 9] = [
+    let cases: [(RequestEdit, &str); 9] = [
         (
             |open| open.channel_type = Some(Features::from_bits([12, 22])),
             "error: unsupported channel_type",

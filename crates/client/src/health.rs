@@ -181,6 +181,21 @@ impl Client {
         Ranking::new(candidates.collect())
     }
 
+    /// Tells whether `voter` is connected, caught up and not silent.
+    pub(crate) fn is_responding(&self, voter: VoterIndex) -> bool {
+        self.lock_link(voter).get_voter_state(Instant::now()) == VoterState::Ready
+    }
+
+    /// Tells whether a device is distrusted, or has ever been in a dispute.
+    pub(crate) fn has_suspect_device(&self) -> bool {
+        let now = Instant::now();
+        self.list_devices().iter().any(|device| {
+            let faults = &self.lock_link(device).faults;
+            faults.disputed_by != DeviceSet::EMPTY
+                || faults.distrusted_until.is_some_and(|until| now < until)
+        })
+    }
+
     /// Records that `voter` sent something that no honest voter sends.
     pub(crate) fn report_fault(&self, voter: VoterIndex, reason: impl Display) {
         let mut link = self.lock_link(voter);

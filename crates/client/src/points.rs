@@ -26,6 +26,10 @@ const BUSY_POINT_COUNT: u64 = 6;
 /// How often a fetch checks whether the devices that it waits for have been marked slow.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// While some device is known to lie, a fetch waits this long for slow devices too: one of them
+/// may be the only honest member of a group.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The points that were fetched ahead for one slot.
 #[derive(Default)]
 pub(crate) struct PointQueue {
@@ -223,7 +227,7 @@ impl Client {
             reports: Vec::new(),
         };
         let mut awaited = self.list_devices();
-        let deadline = self.compute_deadline();
+        let (started_at, deadline) = (Instant::now(), self.compute_deadline());
         loop {
             // Any K devices cover every group.
             let received = if collector.reports.len() < signer_count {
@@ -232,7 +236,10 @@ impl Client {
                         .require_response(deadline, "term points of K devices")
                         .await?,
                 )
-            } else if self.is_awaiting_responsive_device(&exchange, awaited) {
+            } else if self.is_awaiting_responsive_device(&exchange, awaited)
+                || (started_at.elapsed() < SUSPICION_TIMEOUT
+                    && self.is_awaiting_cross_check(&exchange, awaited, &collector))
+            {
                 exchange.receive(Instant::now() + SLOW_CHECK_INTERVAL).await
             } else {
                 let disputes = collector.list_disputes(cluster);
@@ -276,6 +283,19 @@ impl Client {
         awaited
             .iter()
             .any(|device| responsive.contains(device) && !exchange.has_failed(device))
+    }
+
+    /// Tells whether there is evidence of a liar, and one of `awaited` may still report.
+    fn is_awaiting_cross_check(
+        &self,
+        exchange: &Exchange,
+        awaited: DeviceSet,
+        collector: &TermCollector,
+    ) -> bool {
+        awaited
+            .iter()
+            .any(|device| !exchange.has_failed(device) && self.is_responding(device))
+            && (self.has_suspect_device() || !collector.list_disputes(self.cluster()).is_empty())
     }
 
     /// The caller holds the slot's point lock.

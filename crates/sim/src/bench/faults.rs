@@ -1,5 +1,8 @@
 //! The timeline of a workload's faults, and their combined effect on each process.
 
+use std::collections::BTreeSet;
+
+use lnquorum_admin::audit::Colluders;
 use lnquorum_protocol::VoterIndex;
 
 use crate::workload::{FaultKind, LieBehavior, Workload};
@@ -103,6 +106,26 @@ pub fn list_outages(
         }
     }
     outages
+}
+
+/// Returns the colluders to audit with. A device that lies is one of the K-1 compromised ones: its
+/// disputed terms drop out of the secrets, which K-1 other devices could then rebuild.
+pub fn select_colluders(workload: &Workload) -> Colluders {
+    let liars: BTreeSet<u8> = (workload.faults.iter())
+        .filter(|fault| matches!(fault.kind, FaultKind::Lie { .. }))
+        .flat_map(|fault| fault.kind.get_voters())
+        .flat_map(|voters| voters.devices.iter().copied())
+        .collect();
+    if liars.is_empty() {
+        return Colluders::All;
+    }
+    let others = (0..workload.device_count).filter(|device| !liars.contains(device));
+    let colluders = liars.iter().copied().chain(others);
+    Colluders::Devices(
+        colluders
+            .take(usize::from(workload.threshold) - 1)
+            .collect(),
+    )
 }
 
 #[cfg(test)]

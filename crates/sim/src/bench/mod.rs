@@ -19,7 +19,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lnquorum_admin::audit::{Colluders, audit_directories};
+use lnquorum_admin::audit::audit_directories;
 use lnquorum_client::Client;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -270,10 +270,14 @@ pub async fn run_benchmark(
     report.add_usage(&usage_before, &usage_after, workload.device_count);
     report.add_findings(check_history(&evidence));
     if matches!(options.target, TargetOptions::Local { .. }) {
-        progress(
-            "Auditing every device's outputs, with the keys of every possible set of colluders.",
+        progress("Auditing every device's outputs.");
+        report.add_audit(
+            audit_directories(
+                std::slice::from_ref(directory),
+                faults::select_colluders(workload),
+            )
+            .await?,
         );
-        report.add_audit(audit_directories(std::slice::from_ref(directory), Colluders::All).await?);
     }
     Ok(report)
 }

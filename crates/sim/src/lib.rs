@@ -12,4 +12,5 @@ pub mod mutation;
 pub mod peers;
 pub mod preload;
 pub mod script;
+pub mod simulation;
 pub mod workload;

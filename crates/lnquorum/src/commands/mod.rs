@@ -24,6 +24,8 @@ mod sim_ledger;
 mod sim_peers;
 #[cfg(feature = "sim")]
 mod sim_voter;
+#[cfg(feature = "sim")]
+mod simulate;
 mod status;
 mod voter;
 mod wallet;
@@ -43,6 +45,9 @@ pub enum Command {
     /// Run a workload file, measure it and check its history.
     #[cfg(feature = "sim")]
     Bench(bench::Args),
+    /// Run seeds of the deterministic simulation of faults and attacks.
+    #[cfg(feature = "sim")]
+    Simulate(simulate::Args),
     /// Set up a cluster on real hosts, and back up or restore keys.
     Setup(setup::Args),
     /// Run one device or witness.
@@ -95,6 +100,8 @@ impl Command {
             Self::Demo(args) => demo::run(args),
             #[cfg(feature = "sim")]
             Self::Bench(args) => bench::run(args),
+            #[cfg(feature = "sim")]
+            Self::Simulate(args) => simulate::run(args),
             Self::Setup(args) => setup::run(args),
             Self::Voter(args) => voter::run(args),
             Self::Node(args) => node::run(args),

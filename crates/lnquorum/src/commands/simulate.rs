@@ -1,0 +1,54 @@
+//! `lnquorum simulate`: runs seeds of the deterministic simulation.
+
+use std::num::NonZeroUsize;
+use std::time::Instant;
+
+use anyhow::ensure;
+use lnquorum_sim::simulation::run_seeds;
+
+/// Runs the voter and client state machines under seeded faults and attacks, and checks the promises.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1000)]
+    seed_count: u64,
+    /// The number of seeds that run at a time. The default is the number of cores.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Prints the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let thread_count = args
+        .threads
+        .map_or_else(std::thread::available_parallelism, Ok)?;
+    let started_at = Instant::now();
+    let seeds = args.first_seed..args.first_seed.saturating_add(args.seed_count);
+    let report = run_seeds(seeds, thread_count.get());
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        for (event, count) in &report.event_counts {
+            println!("{count:>12}  {event}");
+        }
+        for (seed, violation) in &report.violations {
+            println!("seed {seed}: {violation}");
+        }
+        let (seed_count, elapsed_s) = (report.seed_count, started_at.elapsed().as_secs_f64());
+        println!(
+            "{seed_count} seeds in {elapsed_s:.1} s, {} with a violation",
+            report.violation_count
+        );
+    }
+    ensure!(
+        report.violation_count == 0,
+        "{} seeds violate a property; replay one with --first-seed SEED --seed-count 1 and LNQUORUM_LOG=debug",
+        report.violation_count
+    );
+    Ok(())
+}

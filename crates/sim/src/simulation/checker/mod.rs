@@ -1,0 +1,260 @@
+//! The checkers. They read no voter's memory: only its responses, and its disk as they leave.
+
+mod balance;
+mod outputs;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lnquorum_crypto::{Digest, Point};
+use lnquorum_protocol::{
+    CommitmentId, Operation, Request, Response, SignedStep, Slot, SlotState, StepHeader, StepVote,
+    StoredRecord, Transition, VoterIndex,
+};
+
+pub(super) use self::balance::BalanceChecker;
+use self::outputs::CapturedOutput;
+use super::plan::{Mode, Plan};
+use super::{Property, Violation};
+use crate::script::{ClusterKeys, Colluder, Disk};
+
+pub(super) struct Checker {
+    keys: ClusterKeys,
+    liars: Vec<Arc<Colluder>>,
+    /// Whether the liars' votes exist for every step, without crossing the wire.
+    are_liars_colluding: bool,
+    unreliable_voters: Vec<VoterIndex>,
+    /// The votes on each step, by the digest that they sign.
+    ballots: BTreeMap<Digest, BTreeMap<VoterIndex, StepVote>>,
+    /// The step that each voter voted for at each slot and sequence number.
+    locks: BTreeMap<(VoterIndex, Slot, u64), StepHeader>,
+    slots: BTreeMap<Slot, SlotHistory>,
+}
+
+/// What has crossed the wire for one slot.
+#[derive(Default)]
+struct SlotHistory {
+    /// Every step that has a quorum of votes, whether or not anybody has seen them, with its state.
+    certified: Vec<(StepHeader, Arc<SlotState>)>,
+    /// The peer's points by commitment number, from those steps.
+    peer_points: Vec<Point>,
+    /// The commitment that each base nonce pair has signed.
+    base_sessions: [Option<CommitmentId>; 2],
+    outputs: BTreeMap<VoterIndex, Vec<CapturedOutput>>,
+}
+
+impl Checker {
+    pub fn new(plan: &Plan, keys: &ClusterKeys) -> Result<Self, Violation> {
+        let liars = plan
+            .liars
+            .iter()
+            .map(|&voter| keys.create_colluder(voter).map(Arc::new));
+        Ok(Self {
+            keys: keys.clone(),
+            liars: liars.collect::<Result<_, _>>()?,
+            are_liars_colluding: plan.mode == Mode::Hostile,
+            unreliable_voters: plan.unreliable_voters.clone(),
+            ballots: BTreeMap::new(),
+            locks: BTreeMap::new(),
+            slots: BTreeMap::new(),
+        })
+    }
+
+    pub fn list_liars(&self) -> Vec<Arc<Colluder>> {
+        self.liars.clone()
+    }
+
+    pub fn find_liar(&self, voter: VoterIndex) -> Option<&Colluder> {
+        self.liars
+            .iter()
+            .map(Arc::as_ref)
+            .find(|liar| liar.index == voter)
+    }
+
+    fn list_colluders(&self) -> &[Arc<Colluder>] {
+        if self.are_liars_colluding {
+            &self.liars
+        } else {
+            &[]
+        }
+    }
+
+    /// Returns the latest state of `slot` that has a quorum of votes.
+    pub fn get_state(&self, slot: Slot) -> Result<Arc<SlotState>, Violation> {
+        let latest = self
+            .slots
+            .get(&slot)
+            .and_then(|history| history.certified.last());
+        let (_, state) = latest.ok_or_else(|| {
+            Property::P3.build_violation(format_args!("slot {slot} has no certified step"))
+        })?;
+        Ok(state.clone())
+    }
+
+    pub fn check_response(
+        &mut self,
+        voter: VoterIndex,
+        request: &Request,
+        response: &Response,
+        disk: &Disk,
+    ) -> Result<(), Violation> {
+        self.capture_output(voter, request, response)?;
+        match (request, response) {
+            (Request::Propose { step, .. }, Response::StepVote(vote)) => {
+                check_durability(voter, step, disk)?;
+                self.count_vote(voter, step, vote)
+            }
+            (Request::VoteClose(request), Response::CloseVote(_)) => {
+                let CommitmentId { slot, number, .. } = request.commitment;
+                let is_durable = matches!(read_votes(slot, disk), Some(votes) if votes.sign_watermark.is_some_and(|watermark| watermark <= number));
+                Property::P3.require(
+                    is_durable,
+                    format_args!("voter {voter} voted to close slot {slot} before its sync"),
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks a step that the client reports as done: a quorum with K devices has voted for it.
+    pub fn check_done(&self, state: &SlotState) -> Result<(), Violation> {
+        let (slot, sequence) = (state.slot, state.sequence);
+        let certified = self
+            .slots
+            .get(&slot)
+            .and_then(|history| history.certified.get(sequence as usize));
+        let threshold = self.keys.cluster.threshold();
+        let device_count = certified
+            .filter(|(_, certified)| **certified == *state)
+            .map_or(0, |(header, _)| {
+                let ballot = &self.ballots[&self.keys.cluster.hash_statement(header)];
+                ballot.range(..threshold.n()).count()
+            });
+        Property::P3.require(
+            device_count >= threshold.k().into(),
+            format_args!(
+                "step {sequence} of slot {slot} is done without a quorum that has K devices"
+            ),
+        )
+    }
+
+    fn count_vote(
+        &mut self,
+        voter: VoterIndex,
+        signed: &SignedStep,
+        vote: &StepVote,
+    ) -> Result<(), Violation> {
+        let header = signed.step.header;
+        let StepHeader { slot, sequence, .. } = header;
+        let locked = *self.locks.entry((voter, slot, sequence)).or_insert(header);
+        Property::Agreement.require(
+            locked == header || self.unreliable_voters.contains(&voter),
+            format_args!("voter {voter} voted for two steps {sequence} of slot {slot}"),
+        )?;
+        let colluder_count = self.list_colluders().len();
+        let ballot = self
+            .ballots
+            .entry(self.keys.cluster.hash_statement(&header))
+            .or_default();
+        if ballot.insert(voter, vote.clone()).is_none()
+            && ballot.len() + colluder_count == self.keys.cluster.quorums().update
+        {
+            self.record_certificate(signed)?;
+        }
+        Ok(())
+    }
+
+    fn record_certificate(&mut self, signed: &SignedStep) -> Result<(), Violation> {
+        let (header, operations) = (signed.step.header, &signed.step.operations);
+        let StepHeader { slot, sequence, .. } = header;
+        let history = self.slots.entry(slot).or_default();
+        Property::Agreement.require(
+            sequence == history.certified.len() as u64,
+            format_args!(
+                "step {sequence} of slot {slot} is certified after {} steps",
+                history.certified.len()
+            ),
+        )?;
+        for operation in operations {
+            match operation {
+                Operation::Open(opening) => history.peer_points.push(opening.remote_point),
+                Operation::Ready { remote_point } => history.peer_points.push(*remote_point),
+                Operation::StoreRemoteSecret {
+                    number,
+                    secret,
+                    next_point,
+                    ..
+                } => {
+                    Property::P5.require(
+                        Point::from_secret(&secret.0).ok().as_ref()
+                            == history.peer_points.get(*number as usize),
+                        format_args!("a wrong peer secret {number} of slot {slot} is certified"),
+                    )?;
+                    history.peer_points.push(*next_point);
+                }
+                _ => {}
+            }
+        }
+        // The header's digest authenticates the state, so this computation need not be trusted.
+        let cluster = &self.keys.cluster;
+        let parent = history
+            .certified
+            .last()
+            .map(|(parent, state)| (&**state, parent.state));
+        let transition = Transition::compute(
+            cluster,
+            &cluster.manifest().settings,
+            slot,
+            parent,
+            operations,
+        )?;
+        Property::Agreement.require(
+            transition.header == header,
+            format_args!("step {sequence} of slot {slot} has another parent"),
+        )?;
+        history.certified.push((header, transition.state));
+        Ok(())
+    }
+}
+
+fn read_record(probe: StoredRecord, disk: &Disk) -> Option<StoredRecord> {
+    StoredRecord::decode(disk.records.get(&probe.encode().0)?).ok()
+}
+
+fn read_votes(slot: Slot, disk: &Disk) -> Option<lnquorum_protocol::VoteRecord> {
+    match read_record(StoredRecord::Votes(slot, Default::default()), disk)? {
+        StoredRecord::Votes(_, votes) => Some(votes),
+        _ => None,
+    }
+}
+
+/// A vote leaves only once its step, or a state that supersedes it, and the peer's secret are on disk.
+fn check_durability(voter: VoterIndex, signed: &SignedStep, disk: &Disk) -> Result<(), Violation> {
+    let header = signed.step.header;
+    let StepHeader { slot, sequence, .. } = header;
+    // Parsing the points of a record would cost more than the vote, so the bytes are searched.
+    let encoded_header = borsh::to_vec(&header).unwrap_or_default();
+    let has_step = |value: &Vec<u8>| {
+        value
+            .windows(encoded_header.len())
+            .any(|window| window[0] == encoded_header[0] && window == encoded_header)
+    };
+    let has_later_state = |value: &Vec<u8>| matches!(StoredRecord::decode(value), Ok(StoredRecord::Certified(certified)) if certified.state.slot == slot && certified.state.sequence >= sequence);
+    Property::P3.require(
+        disk.records.values().rev().any(has_step) || disk.records.values().any(has_later_state),
+        format_args!("voter {voter} voted for step {sequence} of slot {slot} before its sync"),
+    )?;
+    for operation in &signed.step.operations {
+        if let Operation::StoreRemoteSecret { number, secret, .. } = operation {
+            Property::P5.require(
+                disk.history
+                    .get(&(slot, *number))
+                    .is_some_and(|entry| entry.secret == secret.0),
+                format_args!(
+                    "voter {voter} voted before peer secret {number} of slot {slot} was durable"
+                ),
+            )?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! The choices of a run that are made before it starts.
+
+use lnquorum_protocol::VoterIndex;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+/// K, N and the witness count. The default deployment is drawn most often.
+const SHAPES: [(u8, u8, u8); 10] = [
+    (2, 3, 1),
+    (2, 3, 1),
+    (2, 3, 0),
+    (2, 4, 0),
+    (3, 5, 2),
+    (3, 5, 2),
+    (3, 5, 2),
+    (3, 5, 0),
+    (3, 5, 0),
+    (3, 7, 0),
+];
+
+/// Who misbehaves in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The node is the real client. K-1 voters are slow, crashed or lying, and are never healed.
+    Minority,
+    /// The node is the real client. Every process crashes and every link fails, until the healing.
+    Chaos,
+    /// The node, the peers and up to K-1 voters collude, and control the network.
+    Hostile,
+}
+
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub seed: u64,
+    pub mode: Mode,
+    pub shape: (u8, u8, u8),
+    /// Voters that lie or, with a hostile node, hand over their keys.
+    pub liars: Vec<VoterIndex>,
+    /// Voters whose disks may be rolled back or wiped. With the liars they are at most K-1.
+    pub unreliable_voters: Vec<VoterIndex>,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let shape = *SHAPES.choose(&mut rng).expect("SHAPES is not empty");
+        let (k, n, witness_count) = shape;
+        let mut voters: Vec<_> = (0..n + witness_count).collect();
+        voters.shuffle(&mut rng);
+        let (liars, unreliable_voters) =
+            (voters.iter().take(usize::from(k - 1))).partition(|_| rng.random_bool(0.65));
+        let mode = match rng.random_range(0..10) {
+            0 | 1 if has_spare_voters(shape) => Mode::Minority,
+            0..5 => Mode::Chaos,
+            _ => Mode::Hostile,
+        };
+        Self {
+            seed,
+            mode,
+            shape,
+            liars,
+            unreliable_voters,
+        }
+    }
+
+    pub fn list_voters(&self) -> std::ops::Range<VoterIndex> {
+        0..self.shape.1 + self.shape.2
+    }
+
+    pub fn is_faulty(&self, voter: VoterIndex) -> bool {
+        self.liars.contains(&voter) || self.unreliable_voters.contains(&voter)
+    }
+
+    /// Tells whether updates survive K-1 faulty voters.
+    pub fn has_spare_voters(&self) -> bool {
+        has_spare_voters(self.shape)
+    }
+}
+
+fn has_spare_voters((k, n, witness_count): (u8, u8, u8)) -> bool {
+    n + witness_count >= 3 * k - 2
+}

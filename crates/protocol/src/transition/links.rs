@@ -97,11 +97,12 @@ fn check_release(
         per_commitment_point,
     } = evidence
     else {
-        return require_evidence(
+        require_evidence(
             Rule::FailBack,
             channel.tickets.released.contains(&route.ticket),
             route.slot,
-        );
+        )?;
+        return check_unclaimed(facts, channel, &payment_hash);
     };
     // A commitment also lacks an HTLC that was fulfilled earlier. An update quorum voted for that
     // fulfilment, so an honest voter of this step's quorum has it, certified or pending.
@@ -127,6 +128,35 @@ fn check_release(
     };
     let is_paid = is_paid_on_ledger(facts, Rule::FailBack, channel, &htlc, &per_commitment_point)?;
     Ok(Rule::FailBack.require(!is_paid, "no fulfilled forward", "a preimage on the ledger")?)
+}
+
+/// Steps go on after a channel's commitment has confirmed. So a peer can claim an HTLC on it, wait
+/// out the contest delay, and then fail that HTLC and revoke the commitment at no cost.
+///
+/// This is the one check before a vote that can turn false. It does so only when the preimage is
+/// on the ledger, and the incoming HTLC of a split vote can then be claimed there too.
+fn check_unclaimed(
+    facts: &Facts,
+    channel: &Channel,
+    payment_hash: &[u8; 32],
+) -> Result<(), Refusal> {
+    facts.ledger.get_height().ok_or(Missing::Ledger)?;
+    let Some(closing) = facts
+        .ledger
+        .get_spend(&channel.parameters().funding_outpoint)
+    else {
+        return Ok(());
+    };
+    let txid = closing.transaction.compute_txid();
+    let is_paid = (0..closing.transaction.output.len() as u32)
+        .filter_map(|vout| facts.ledger.get_spend(&OutPoint { txid, vout }))
+        .any(|spend| has_preimage(&spend.transaction, payment_hash));
+    Ok(Rule::FailBack.require(!is_paid, "no fulfilled forward", "a preimage on the ledger")?)
+}
+
+fn has_preimage(transaction: &Transaction, payment_hash: &[u8; 32]) -> bool {
+    let mut inputs = transaction.input.iter();
+    inputs.any(|input| extract_preimage(&input.witness, payment_hash).is_some())
 }
 
 fn check_settlement(facts: &Facts, source: Source, evidence: Evidence) -> Result<(), Refusal> {
@@ -199,10 +229,7 @@ fn is_paid_on_ledger(
         .filter(|(_, output)| scripts.contains(&output.script_pubkey))
     {
         let spend = get_final_spend(&OutPoint { txid, vout })?;
-        is_paid |= spend
-            .input
-            .iter()
-            .any(|input| extract_preimage(&input.witness, &htlc.payment_hash).is_some());
+        is_paid |= has_preimage(&spend, &htlc.payment_hash);
     }
     Ok(is_paid)
 }

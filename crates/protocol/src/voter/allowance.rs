@@ -94,7 +94,8 @@ impl Voter {
         for live in &transition.effects.finished_htlcs {
             let charges = &mut records.allowance.charges;
             let is_credited = match (live.link, live.is_fulfilled()) {
-                (Link::Offered { .. }, false) => {
+                // Once a commitment has confirmed, the peer may have claimed the HTLC on it.
+                (Link::Offered { .. }, false) if is_funded => {
                     charges
                         .extract_if(.., |charge| charge.is_for(transition.header.slot, live))
                         .count()

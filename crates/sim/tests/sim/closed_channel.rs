@@ -1,0 +1,132 @@
+//! A hostile node and peer carry on with a channel whose commitment has confirmed.
+
+use lnquorum_channel::{Claim, compute_payment_hash};
+use lnquorum_protocol::{
+    Act, Backing, Evidence, Limits, Operation, PAYMENT_SLOT, Payment, Route, Rule, Update,
+};
+use lnquorum_sim::script::{
+    ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add, build_preimage,
+};
+
+use crate::life_cycle::{forward_payment, open_channel};
+
+const AMOUNT_MSAT: u64 = 1_000_000;
+const EXPIRY: u32 = 1000;
+
+fn start_cluster() -> (InProcessCluster, Coordinator, [ScriptedChannel; 2]) {
+    let limits = Limits {
+        daily_spending_limit_sat: AMOUNT_MSAT / 1000,
+        ..Limits::default()
+    };
+    let cluster = InProcessCluster::start(ClusterKeys::generate((2, 3, 1), limits, 1).unwrap());
+    let mut node = cluster.connect_node();
+    let channels = [1, 2].map(|slot| open_channel(&cluster, &mut node, slot));
+    (cluster, node, channels)
+}
+
+/// The peer claims our only HTLC on its commitment, and waits until no penalty is possible. Then
+/// it fails that HTLC off the ledger, and revokes the commitment.
+fn claim_then_fail_htlc(
+    cluster: &InProcessCluster,
+    node: &mut Coordinator,
+    channel: &mut ScriptedChannel,
+) {
+    let signed = channel.peer.commitments.last().unwrap().clone();
+    let claim = Claim::HtlcSuccess {
+        preimage: build_preimage(0),
+        cltv_expiry: signed.content.htlcs[0].cltv_expiry,
+        remote_signature: signed.signatures.htlc_signatures[0],
+    };
+    let (state, point) = (
+        node.get_state(channel.slot).unwrap(),
+        signed.content.per_commitment_point,
+    );
+    let claim = channel
+        .peer
+        .build_claim(&state, &signed.transaction, &claim, point, None)
+        .unwrap();
+    for transaction in [signed.transaction, claim] {
+        cluster.ledger.mine_transactions(&[transaction]).unwrap();
+    }
+    cluster.ledger.mine(144);
+    channel
+        .receive_updates(node, vec![Update::Fail { htlc_id: 0 }])
+        .unwrap();
+}
+
+#[test]
+fn forward_that_was_claimed_on_the_ledger_cannot_be_failed_back() {
+    let (cluster, mut node, [mut incoming, mut outgoing]) = start_cluster();
+    forward_payment(&mut node, &mut incoming, &mut outgoing, 0);
+    claim_then_fail_htlc(&cluster, &mut node, &mut outgoing);
+    let unroute = Operation::UnrouteHtlc {
+        htlc_id: 0,
+        evidence: Evidence::Certified,
+    };
+    let error = node
+        .submit(incoming.slot, vec![unroute])
+        .map(drop)
+        .unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::FailBack));
+}
+
+#[test]
+fn payment_that_was_claimed_on_the_ledger_keeps_its_approval_used() {
+    let (cluster, mut node, [mut channel, _]) = start_cluster();
+    let payment_hash = compute_payment_hash(&build_preimage(0));
+    let payment = Payment {
+        payment_hash,
+        amount_msat: AMOUNT_MSAT,
+        fee_limit_msat: 0,
+    };
+    let approval = Box::new(
+        cluster
+            .keys
+            .approve_act(Act::Pay(payment), ClusterKeys::NOW_S + 60),
+    );
+    let route = Route {
+        slot: channel.slot,
+        ticket: 0,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: EXPIRY,
+    };
+    node.reserve_slot(PAYMENT_SLOT).unwrap();
+    let operations = vec![
+        Operation::AddPayment(approval),
+        Operation::RoutePayment {
+            payment_hash,
+            route,
+        },
+    ];
+    node.submit(PAYMENT_SLOT, operations).unwrap();
+    channel
+        .send_updates(
+            &mut node,
+            vec![build_add(0, AMOUNT_MSAT, EXPIRY, (0, Backing::Payment))],
+        )
+        .unwrap();
+    claim_then_fail_htlc(&cluster, &mut node, &mut channel);
+    let error = node
+        .submit(
+            PAYMENT_SLOT,
+            vec![Operation::UnroutePayment {
+                payment_hash,
+                route,
+            }],
+        )
+        .map(drop)
+        .unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::FailBack));
+}
+
+#[test]
+fn payment_that_was_claimed_on_the_ledger_stays_charged_to_the_daily_limit() {
+    let (cluster, mut node, [mut first, mut second]) = start_cluster();
+    let build_payment = |id| vec![build_add(id, AMOUNT_MSAT, EXPIRY, (0, Backing::Allowance))];
+    first.send_updates(&mut node, build_payment(0)).unwrap();
+    claim_then_fail_htlc(&cluster, &mut node, &mut first);
+    let error = second
+        .send_updates(&mut node, build_payment(1))
+        .unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::DailyLimit));
+}

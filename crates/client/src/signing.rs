@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use lnquorum_channel::Side;
 use lnquorum_crypto::{
     AggregateNonce, CryptoError, DeviceSet, JobSignature, KeyLabel, ShareCombiner, SignatureShare,
     SignerResponse, SigningJob,
 };
-use lnquorum_protocol::{Refusal, Request, Response, SigningPlan, Subject, VoterIndex};
+use lnquorum_protocol::{Backing, Refusal, Request, Response, SigningPlan, Subject, VoterIndex};
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -137,7 +138,9 @@ impl Client {
             let wake_time = deadline.min(Instant::now() + wait);
             match timeout_at(wake_time, sessions.next()).await {
                 Ok(Some(Ok(signatures))) => return Ok(signatures),
-                Ok(Some(Err(error))) => self.handle_session_error(error, &mut failures)?,
+                Ok(Some(Err(error))) => {
+                    self.handle_session_error(&subject, error, &mut failures)?
+                }
                 Ok(None) => sleep_until(wake_time).await,
                 Err(_) => {}
             }
@@ -292,7 +295,23 @@ impl Client {
             .await
     }
 
-    fn handle_session_error(&self, error: SessionError, failures: &mut Failures) -> Result<()> {
+    /// Tells whether the sign checks of `subject` cover the offered HTLC `htlc_id`.
+    fn is_sign_checked(&self, subject: &Subject, htlc_id: u64) -> bool {
+        let state = subject.slot().and_then(|slot| self.get_state(slot));
+        let channel = state.as_ref().and_then(|state| state.channel.as_ref());
+        let live = channel.and_then(|channel| channel.find_htlc(Side::Local, htlc_id));
+        matches!(subject, Subject::RemoteCommitment { .. })
+            && live.is_some_and(|live| {
+                live.is_newly_offered() && !matches!(live.get_backing(), Some((_, Backing::Probe)))
+            })
+    }
+
+    fn handle_session_error(
+        &self,
+        subject: &Subject,
+        error: SessionError,
+        failures: &mut Failures,
+    ) -> Result<()> {
         let (device, response) = match error {
             SessionError::Device(device, response) => (device, response.map(|response| *response)),
             SessionError::Shares(error) => {
@@ -316,6 +335,12 @@ impl Client {
             Some(Response::Refused(Refusal::UnknownNonce)) => {
                 self.lock_link(device).nonces.clear();
                 self.refill_nonces(device);
+                false
+            }
+            // No replacement can drop this HTLC, so the device lies or has another state.
+            Some(Response::Refused(Refusal::SignCheck { htlc_id, .. }))
+                if !self.is_sign_checked(subject, htlc_id) =>
+            {
                 false
             }
             Some(response) => {

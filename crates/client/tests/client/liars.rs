@@ -143,6 +143,26 @@ async fn false_refusals_of_two_devices_are_not_believed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sign_check_on_an_htlc_that_cannot_be_dropped_is_not_believed() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    cluster.set_hook(0, |request, response| match request {
+        Request::Sign { .. } => Some(Response::Refused(Refusal::SignCheck {
+            htlc_id: 0,
+            violation: Rule::ExpiryMargin.build_violation("a margin", "none"),
+        })),
+        _ => Some(response),
+    });
+    for voter in [1, 2] {
+        cluster.set_hook(voter, |request, response| {
+            (!matches!(request, Request::Sign { .. })).then_some(response)
+        });
+    }
+    let signing = (channel.client).sign_remote_commitment(channel.slot, derive_peer_nonce(5));
+    let error = signing.await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn false_verdicts_of_two_devices_are_outvoted() {
     let (cluster, _, channel) = start_with_channel(2).await;
     for voter in [0, 1] {

@@ -15,7 +15,6 @@ mod watchtower;
 mod world;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -134,7 +133,7 @@ pub fn run_seed(seed: u64) -> SeedOutcome {
 }
 
 /// Runs `seeds` on `thread_count` threads.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize) -> SimulationReport {
+pub fn run_seeds(seeds: impl Iterator<Item = u64> + Send, thread_count: usize) -> SimulationReport {
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(SimulationReport::default()));
     let take_seed = || seeds.lock().next();
     std::thread::scope(|scope| {

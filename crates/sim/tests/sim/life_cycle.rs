@@ -25,7 +25,7 @@ pub fn open_channel(
 }
 
 /// Commits payment `id` on both channels, as HTLC `id` and ticket `id`.
-fn forward_payment(
+pub fn forward_payment(
     node: &mut Coordinator,
     incoming: &mut ScriptedChannel,
     outgoing: &mut ScriptedChannel,

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod closed_channel;
 mod life_cycle;
 mod mutations;
+mod simulation;
 mod theft;

@@ -6,6 +6,7 @@ use lnquorum_protocol::{LocalCommitment, Request, Slot, Update};
 
 use super::{ActionResult, Adversary, CHANNEL_SLOTS, get_other_slot, require_item};
 use crate::script::{Ballot, ScriptError};
+use crate::simulation::Property;
 
 /// A transaction, its content, and the signatures on the peer's HTLC transactions if it is the peer's.
 type SignedCommitment = (Transaction, CommitmentContent, Option<Vec<[u8; 64]>>);
@@ -110,6 +111,12 @@ impl Adversary {
     /// Confirms an unrevoked commitment. The peer claims some of our HTLCs on it, may wait out the
     /// contest delay, and may then fail them off the ledger as if the channel were open.
     pub(super) fn confirm_commitment(&mut self, slot: Slot) -> ActionResult {
+        let has_offer = |slot| self.draw_htlc(slot, Side::Local).is_ok();
+        let slot = if has_offer(slot) || self.is_deviating() {
+            slot
+        } else {
+            get_other_slot(slot)
+        };
         require_item((!self.confirmed_points.contains_key(&slot)).then_some(()))?;
         let (transaction, content, htlc_signatures) = self.draw_signed_commitment(slot)?;
         let (state, point) = (self.node.get_state(slot)?, content.per_commitment_point);
@@ -149,9 +156,13 @@ impl Adversary {
             }
         }
         let ledger = &self.world.ledger;
-        ledger
-            .mine_transactions(&transactions)
-            .map_err(ScriptError::from_reason)?;
+        // An HTLC output cannot be spent in the block that creates it.
+        for block in [&transactions[..1], &transactions[1..]] {
+            let result = ledger.mine_transactions(block).map(drop);
+            self.world.record_result(
+                result.map_err(|rejection| Property::Execution.build_violation(rejection)),
+            );
+        }
         let is_swept = self.world.draw_bool(0.5);
         let contest_delay = state
             .get_channel()?
@@ -170,7 +181,7 @@ impl Adversary {
         self.confirmed_points.insert(slot, point);
         self.balance.record_close(slot, content, &claimed, is_swept);
         self.check_balance();
-        if let Some(htlc) = claimed.first().filter(|_| self.world.draw_bool(0.5)) {
+        if let Some(htlc) = claimed.first().filter(|_| self.world.draw_bool(0.7)) {
             self.receive_updates(slot, vec![Update::Fail { htlc_id: htlc.id }])?;
         }
         self.fail_back(get_other_slot(slot))

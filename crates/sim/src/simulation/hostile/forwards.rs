@@ -14,7 +14,7 @@ const OUTGOING_EXPIRY: u32 = 1900;
 
 impl Adversary {
     /// Returns a random HTLC of `offerer` that has no removal.
-    fn draw_htlc(&self, slot: Slot, offerer: Side) -> Result<LiveHtlc, ScriptError> {
+    pub(super) fn draw_htlc(&self, slot: Slot, offerer: Side) -> Result<LiveHtlc, ScriptError> {
         let state = self.node.get_state(slot)?;
         let htlcs = state.get_channel()?.htlcs.iter();
         let htlcs: Vec<_> = htlcs
@@ -129,7 +129,17 @@ impl Adversary {
                 self.submit(route.slot, vec![Operation::CancelTicket(route.ticket)])
                     .ok();
             }
-            let evidence = self.draw_evidence(route.slot);
+            let state = self.node.get_state(route.slot)?;
+            let is_released = state
+                .get_channel()?
+                .tickets
+                .released
+                .contains(&route.ticket);
+            let evidence = if is_released && !self.is_deviating() {
+                Evidence::Certified
+            } else {
+                self.draw_evidence(route.slot)
+            };
             self.submit(slot, vec![Operation::UnrouteHtlc { htlc_id, evidence }])
                 .ok();
         }

@@ -3,10 +3,9 @@
 use std::path::Path;
 
 use bitcoin::Address;
-use bitcoin::secp256k1::{Secp256k1, XOnlyPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, SharedKey, Signature, hash_tagged};
-use lnquorum_protocol::Manifest;
+use lnquorum_protocol::{Cluster, Manifest};
 
 use crate::file::Record;
 use crate::{RosterFile, SetupError};
@@ -42,18 +41,12 @@ impl ManifestFile {
 
     /// Returns the wallet's BIP 86 address.
     pub fn compute_deposit_address(&self) -> Result<Address, SetupError> {
-        let internal_key = XOnlyPublicKey::from_slice(&self.wallet_key.public_key().to_x_only());
-        match (internal_key, self.roster.to_roster().get_network()) {
-            (Ok(key), Some(network)) => Ok(Address::p2tr(
-                &Secp256k1::verification_only(),
-                key,
-                None,
-                network,
-            )),
-            _ => Err(SetupError::InvalidRoster(
-                "the wallet key has no address".into(),
-            )),
-        }
+        let cluster = Cluster::new(self.to_manifest()?)
+            .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
+        let network = cluster.manifest().roster.get_network();
+        network
+            .and_then(|network| Address::from_script(cluster.wallet_script(), network).ok())
+            .ok_or_else(|| SetupError::InvalidRoster("the wallet has no address".into()))
     }
 
     /// Returns the digest that each voter signs.

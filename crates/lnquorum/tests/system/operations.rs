@@ -288,6 +288,24 @@ async fn lost_disk_and_lost_device_are_rebuilt_from_the_others() {
 }
 
 #[tokio::test]
+async fn dead_node_is_restored_from_a_backup_of_its_keys() {
+    let mut operator = Operator::start().await;
+    operator
+        .run("setup backup --dir node --output node.backup")
+        .await;
+    operator.scenario.cluster.kill(Process::Node);
+    fs::remove_dir_all(operator.scenario.cluster.get_directory(Process::Node)).unwrap();
+    operator
+        .run("setup restore --dir node --backup node.backup")
+        .await;
+    operator.scenario.start_node().await;
+    operator.wait_until_healthy(7).await;
+    operator.wait_until_usable().await;
+    operator.send_forwards(1).await;
+    operator.wait_for_forwards().await;
+}
+
+#[tokio::test]
 async fn compromised_node_is_replaced_by_one_with_a_new_key() {
     let mut operator = Operator::start().await;
     let cluster = &operator.scenario.cluster;

@@ -1,12 +1,13 @@
 //! Collecting the votes on a step.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::{
-    Certificate, CertifiedState, Cluster, Refusal, Request, Response, SignedStep, Slot, SlotState,
-    Vote, VoterIndex,
+    Certificate, CertifiedState, Cluster, OutputRequest, Refusal, Request, Response, SignedStep,
+    Slot, SlotState, Vote, VoterIndex,
 };
 use tokio::time::Instant;
 
@@ -15,6 +16,7 @@ use crate::error::{ClientError, Result};
 use crate::exchange::{Exchange, Refusals};
 use crate::link::Waiter;
 use crate::slots::SlotEntry;
+use crate::vote_lock::LockedOutputs;
 
 /// How often a step without responses checks whether its slot has moved on or is closing.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,24 +58,24 @@ impl VoteCollector {
 
 impl Client {
     /// Proposes `step` until it is certified, then stores `state` and queues the certificate for
-    /// all voters. It gives up only if the step can never be certified.
+    /// all voters. It gives up only if the step can never be certified. Returns the exchange,
+    /// on which later votes arrive, and what came with the quorum for `outputs`.
     pub(crate) async fn certify_step(
         &self,
         entry: &SlotEntry,
         step: Arc<SignedStep>,
         state: &Arc<SlotState>,
-    ) -> Result<()> {
+        mut outputs: BTreeMap<VoterIndex, OutputRequest>,
+    ) -> Result<(Exchange, LockedOutputs)> {
         let (header, cluster) = (step.step.header, self.cluster());
-        let mut exchange = Exchange::start(
-            self,
-            self.list_voters(),
-            Request::Propose {
-                step,
-                outputs: None,
-            },
-        );
-        let mut votes =
-            VoteCollector::new(cluster.hash_statement(&header), cluster.quorums().update);
+        let build_request = |voter| Request::Propose {
+            step: step.clone(),
+            outputs: outputs.remove(&voter),
+        };
+        let mut exchange = Exchange::start_each(self, self.list_voters(), build_request);
+        let digest = cluster.hash_statement(&header);
+        let mut votes = VoteCollector::new(digest, cluster.quorums().update);
+        let mut locked = LockedOutputs::new(digest);
         let mut refusals = Refusals::default();
         let mut is_blocked_by_close = false;
         while !votes.has_quorum() {
@@ -84,6 +86,7 @@ impl Client {
                 Some((voter, Response::StepVote(response))) => {
                     refusals.remove(voter);
                     if votes.add_vote(cluster, voter, &response.vote) {
+                        locked.add_vote(voter, *response);
                         continue;
                     }
                     self.report_fault(voter, "invalid vote on a step");
@@ -103,7 +106,7 @@ impl Client {
                     let certified = certified.clone();
                     drop(data);
                     self.announce_certificate(&certified, &exchange);
-                    return Ok(());
+                    return Ok((exchange, locked));
                 }
                 Some(certified) if certified.state.sequence >= header.sequence => {
                     return Err(ClientError::Superseded);
@@ -131,7 +134,7 @@ impl Client {
         });
         self.install_state(certified.clone());
         self.announce_certificate(&certified, &exchange);
-        Ok(())
+        Ok((exchange, locked))
     }
 
     /// Follows up on the claims in a refusal, none of which is believed without its proof.

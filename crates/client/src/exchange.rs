@@ -23,8 +23,8 @@ pub(crate) fn compute_backoff(retry_count: u32) -> Duration {
 /// A request in flight to several voters. "Not yet" and link failures are retried inside.
 pub(crate) struct Exchange {
     client: Client,
-    /// What a retry sends.
-    request: Request,
+    /// The request of each voter, by index.
+    requests: Vec<Request>,
     sender: mpsc::UnboundedSender<(VoterIndex, Option<Response>)>,
     /// Holds at most one response a voter.
     receiver: mpsc::UnboundedReceiver<(VoterIndex, Option<Response>)>,
@@ -36,31 +36,27 @@ pub(crate) struct Exchange {
 impl Exchange {
     /// Sends `request` to `voters`.
     pub fn start(client: &Client, voters: DeviceSet, request: Request) -> Self {
-        let exchange = Self::new(client, request);
-        voters
-            .iter()
-            .for_each(|voter| exchange.send(voter, exchange.request.clone()));
-        exchange
+        Self::start_each(client, voters, |_| request.clone())
     }
 
-    /// Sends nothing yet.
-    pub fn new(client: &Client, request: Request) -> Self {
+    /// Sends each of `voters` its own request.
+    pub fn start_each(
+        client: &Client,
+        voters: DeviceSet,
+        build_request: impl FnMut(VoterIndex) -> Request,
+    ) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        Self {
+        let exchange = Self {
             client: client.clone_for_task(),
-            request,
+            requests: client.list_voters().iter().map(build_request).collect(),
             sender,
             receiver,
             retry_counts: Default::default(),
             retry_times: BTreeMap::new(),
             last_missing: None,
-        }
-    }
-
-    /// Sends `request` to a `voter` that has none in flight.
-    pub fn send(&self, voter: VoterIndex, request: Request) {
-        self.client
-            .send(voter, request, Waiter::Exchange(voter, self.sender.clone()));
+        };
+        voters.iter().for_each(|voter| exchange.send(voter));
+        exchange
     }
 
     /// Asks `voter` again after a backoff, because its response was of no use.
@@ -97,8 +93,7 @@ impl Exchange {
                 .extract_if(.., |_, time| *time <= now)
                 .map(|(voter, _)| voter)
                 .collect();
-            due.iter()
-                .for_each(|voter| self.send(voter, self.request.clone()));
+            due.iter().for_each(|voter| self.send(voter));
             let wake_time = self
                 .retry_times
                 .values()
@@ -113,6 +108,14 @@ impl Exchange {
                 Ok(None) | Err(_) => {}
             }
         }
+    }
+
+    /// Returns the next response as it is, or `None` for a failed request.
+    pub async fn receive_without_retry(&mut self) -> (VoterIndex, Option<Response>) {
+        self.receiver
+            .recv()
+            .await
+            .expect("the exchange holds a sender")
     }
 
     /// Like [`Self::receive`], with an error at `deadline` that names what is `expected`.
@@ -130,12 +133,18 @@ impl Exchange {
         })
     }
 
+    fn send(&self, voter: VoterIndex) {
+        let request = self.requests[usize::from(voter)].clone();
+        self.client
+            .send(voter, request, Waiter::Exchange(voter, self.sender.clone()));
+    }
+
     fn handle_missing(&mut self, voter: VoterIndex, missing: Missing) {
         self.last_missing = Some(missing);
         let retry_count = &mut self.retry_counts[usize::from(voter)];
         if self.client.supply_missing(voter, missing) && *retry_count == 0 {
             *retry_count = 1;
-            self.send(voter, self.request.clone());
+            self.send(voter);
         } else {
             self.schedule_retry(voter);
         }

@@ -144,8 +144,10 @@ impl Client {
             client.with_facts(&client.get_settings(), |facts| request.prepare(facts))
         };
         let prepared = self.compute(usize::MAX, prepare).await?;
-        let signatures =
-            list_schnorr_signatures(self.sign_jobs(subject, prepared.jobs.clone()).await?);
+        let signatures = list_schnorr_signatures(
+            self.sign_jobs(subject, Arc::new(prepared.jobs.clone()), None)
+                .await?,
+        );
         let signatures: Vec<_> = signatures.iter().map(|signature| signature.0).collect();
         Ok(prepared.attach_signatures(&signatures))
     }

@@ -31,7 +31,7 @@ pub struct Health {
     pub is_available: bool,
     /// The voters, by index.
     pub voters: Vec<VoterHealth>,
-    /// Pairs of devices that signed different points for one term. One of each pair is faulty.
+    /// Pairs of voters that disagree on a term point or a vote mask. One of each pair is faulty.
     pub disputes: Vec<(VoterIndex, VoterIndex)>,
     /// Key slots that can be reserved without all N devices.
     pub free_slot_count: u64,
@@ -218,15 +218,15 @@ impl Client {
         }
     }
 
-    /// Records that two devices signed different points for one term.
-    pub(crate) fn report_dispute(&self, first: VoterIndex, second: VoterIndex) {
+    /// Records that two voters disagree on `subject`.
+    pub(crate) fn report_dispute(&self, first: VoterIndex, second: VoterIndex, subject: &str) {
         if self
             .lock_link(first.min(second))
             .faults
             .disputed_by
             .insert(first.max(second))
         {
-            tracing::warn!(first, second, "two devices signed different term points");
+            tracing::warn!(first, second, "two voters disagree on {subject}");
         }
     }
 

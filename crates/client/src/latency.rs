@@ -23,8 +23,9 @@ impl LatencyEstimator {
         self.outstanding.insert(id, now);
     }
 
-    pub fn finish_request(&mut self, id: u64) {
-        self.outstanding.remove(&id);
+    /// Returns whether the request was timed.
+    pub fn finish_request(&mut self, id: u64) -> bool {
+        self.outstanding.remove(&id).is_some()
     }
 
     pub fn add_sample(&mut self, sample: Duration) {

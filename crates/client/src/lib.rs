@@ -36,6 +36,7 @@ mod step;
 mod store_log;
 mod supervisor;
 mod tls;
+mod vote_lock;
 
 pub use client::Client;
 pub use error::{Action, ClientError};

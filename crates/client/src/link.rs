@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{Request, Response, Slot, VoterIndex, VoterStatus};
+use lnquorum_protocol::{OutputRequest, Request, Response, Slot, VoterIndex, VoterStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
@@ -182,8 +182,16 @@ impl LinkState {
 
     pub fn send(&mut self, request: Request, waiter: Waiter) {
         let is_timed = match &request {
+            Request::Propose {
+                outputs:
+                    Some(OutputRequest {
+                        signing: Some((_, plan)),
+                        ..
+                    }),
+                ..
+            }
+            | Request::Sign { plan, .. } => plan.nonce_ids.len() < LARGE_JOB_COUNT,
             Request::Propose { .. } | Request::GetStatus | Request::GetTermPoints { .. } => true,
-            Request::Sign { plan, .. } => plan.nonce_ids.len() < LARGE_JOB_COUNT,
             _ => false,
         };
         let id = self.next_request_id;
@@ -208,8 +216,8 @@ impl LinkState {
             return;
         };
         self.silent_since = (!self.calls.is_empty()).then_some(now);
-        self.latency.finish_request(id);
-        if matches!(response, Response::StepVote(_) | Response::Status(_)) {
+        let is_timed = self.latency.finish_request(id);
+        if is_timed && matches!(response, Response::StepVote(_) | Response::Status(_)) {
             self.latency.add_sample(now - call.sent_at);
         }
         self.wake(call.waiter, Some(response));

@@ -101,7 +101,7 @@ impl Client {
                 self.sign_with_closing_nonce(subject, job, nonce.session)
                     .await?
             }
-            None => self.sign_jobs(subject, vec![job]).await?,
+            None => self.sign_jobs(subject, Arc::new(vec![job]), None).await?,
         };
         let [
             JobSignature::Musig {
@@ -145,6 +145,7 @@ impl Client {
             Ok(signatures) => return Ok(signatures),
             Err(SessionError::Shares(error)) => self.report_invalid_shares(error)?,
             Err(SessionError::Device(device, _)) => DeviceSet::from_iter([device]),
+            Err(SessionError::Locked) => DeviceSet::EMPTY,
         };
         self.avoid_signers(failed);
         Err(ClientError::Unavailable(format!(

@@ -66,16 +66,21 @@ impl NoncePool {
 impl Client {
     /// Takes `count` nonces of `device` from its pool, or else fetches them.
     pub(crate) async fn acquire_nonces(&self, device: VoterIndex, count: usize) -> Option<Nonces> {
-        let pooled = self.lock_link(device).nonces.take_nonces(count);
-        if pooled.is_some() {
-            self.refill_nonces(device);
-            return pooled;
+        if let Some(nonces) = self.take_pooled_nonces(device, count) {
+            return Some(nonces);
         }
         let chunk_counts = (0..count)
             .step_by(CHUNK_NONCE_COUNT)
             .map(|first| CHUNK_NONCE_COUNT.min(count - first));
         let chunks = join_all(chunk_counts.map(|count| self.fetch_nonces(device, count))).await;
         Some(chunks.into_iter().collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// Takes `count` nonces of `device` if its pool has them.
+    pub(crate) fn take_pooled_nonces(&self, device: VoterIndex, count: usize) -> Option<Nonces> {
+        let nonces = self.lock_link(device).nonces.take_nonces(count);
+        self.refill_nonces(device);
+        nonces
     }
 
     /// Refills the node's pool for `voter` in the background.

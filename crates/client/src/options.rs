@@ -27,6 +27,9 @@ pub struct ClientOptions {
     pub start_time_s: u64,
     /// Whether large computations run on the blocking pool. Deterministic simulations clear it.
     pub offload_computation: bool,
+    /// Whether outputs are requested with the votes, which saves one round for each. If not, only
+    /// the fallback is used. See `journal/vote-locked-outputs.md`.
+    pub vote_locked_outputs: bool,
     /// How long a request to a voter, and a call that logs nothing, may take.
     pub request_timeout: Duration,
     /// Unused key slots to keep. A refill needs all N devices.
@@ -47,6 +50,7 @@ impl ClientOptions {
             rng_seed: rand::random(),
             start_time_s: unix_time.as_secs(),
             offload_computation: true,
+            vote_locked_outputs: true,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: 1024,
             nonce_pool_size: 2304,

@@ -8,7 +8,7 @@ use std::task::{Context, Poll};
 use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{
     CryptoError, Digest, JobSignature, PartialSignature, Point, PublicNonce, SchnorrSignature,
-    Terms, hash_tagged,
+    SigningJob, Terms, hash_tagged,
 };
 use lnquorum_protocol::{
     Operation, Refusal, Request, Response, SignatureProof, Slot, SlotState, Subject, VoterIndex,
@@ -20,6 +20,7 @@ use crate::Client;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::exchange::{Exchange, Refusals};
+use crate::signing::RunningSession;
 use crate::slots::SlotEntry;
 
 /// An output that is being collected, whether or not this future is polled.
@@ -46,6 +47,16 @@ pub struct CommitmentSignatures {
     pub nonce: PublicNonce,
     /// Our signatures on the HTLC transactions, in output order.
     pub htlc_signatures: Vec<SchnorrSignature>,
+}
+
+/// The jobs for one commitment of the peer.
+pub(crate) struct CommitmentJobs {
+    pub jobs: Arc<Vec<SigningJob>>,
+    pub peer_nonce: PublicNonce,
+    slot: Slot,
+    sequence: u64,
+    number: u64,
+    content_digest: Digest,
 }
 
 impl<T> Future for PendingOutput<T> {
@@ -79,8 +90,10 @@ impl Client {
         peer_nonce: PublicNonce,
     ) -> Result<CommitmentSignatures> {
         self.check_availability()?;
-        self.sign_commitment(self.require_state(slot)?, peer_nonce)
-            .await
+        let jobs = self
+            .build_commitment_jobs(self.require_state(slot)?, peer_nonce)
+            .await?;
+        self.sign_commitment(&jobs, None).await
     }
 
     /// Returns the secret of the last commitment that the certified state revokes.
@@ -176,26 +189,49 @@ impl Client {
         Ok(secret)
     }
 
-    /// Signs the peer's newest commitment in `state`, and keeps the signature as proof.
-    pub(crate) async fn sign_commitment(
+    /// Builds the jobs for the peer's newest commitment in `state`.
+    pub(crate) async fn build_commitment_jobs(
         &self,
         state: Arc<SlotState>,
         peer_nonce: PublicNonce,
-    ) -> Result<CommitmentSignatures> {
+    ) -> Result<CommitmentJobs> {
         let content = get_newest_remote_commitment(&state)?;
-        let (slot, number) = (state.slot, content.number);
+        self.compute(content.htlcs.len() / 4, move |_| {
+            Ok(CommitmentJobs {
+                jobs: Arc::new(state.build_remote_commitment_jobs(content.number, peer_nonce)?),
+                peer_nonce,
+                slot: state.slot,
+                sequence: state.sequence,
+                number: content.number,
+                content_digest: hash_content(&content),
+            })
+        })
+        .await
+    }
+
+    /// Signs a commitment of a certified state, and keeps the signature as proof.
+    pub(crate) async fn sign_commitment(
+        &self,
+        jobs: &CommitmentJobs,
+        first: Option<RunningSession<'_>>,
+    ) -> Result<CommitmentSignatures> {
+        let &CommitmentJobs {
+            slot,
+            sequence,
+            number,
+            peer_nonce,
+            ..
+        } = jobs;
         let subject = Subject::RemoteCommitment {
             slot,
-            sequence: state.sequence,
+            sequence,
             number,
             peer_nonce,
         };
-        let jobs = self
-            .compute(content.htlcs.len() / 4, move |_| {
-                state.build_remote_commitment_jobs(number, peer_nonce)
-            })
-            .await?;
-        let mut signatures = self.sign_jobs(subject, jobs).await?.into_iter();
+        let mut signatures = self
+            .sign_jobs(subject, jobs.jobs.clone(), first)
+            .await?
+            .into_iter();
         let Some(JobSignature::Musig {
             signature: partial_signature,
             nonce,
@@ -208,7 +244,7 @@ impl Client {
             nonce,
             peer_nonce,
         });
-        self.require_entry(slot)?.data.lock().proof = Some((hash_content(&content), proof));
+        self.require_entry(slot)?.data.lock().proof = Some((jobs.content_digest, proof));
         self.schedule_checkpoint(slot);
         Ok(CommitmentSignatures {
             number,
@@ -252,11 +288,11 @@ impl Client {
                         .map(|(_, proof)| proof)
                 };
                 if find_proof().is_none() {
-                    self.sign_commitment(
-                        parent.clone(),
-                        build_placeholder_proof(*next_point).peer_nonce,
-                    )
-                    .await?;
+                    let peer_nonce = build_placeholder_proof(*next_point).peer_nonce;
+                    let jobs = self
+                        .build_commitment_jobs(parent.clone(), peer_nonce)
+                        .await?;
+                    self.sign_commitment(&jobs, None).await?;
                 }
                 *proof = find_proof();
             }
@@ -286,7 +322,7 @@ pub(crate) fn list_schnorr_signatures(
     signatures.into_iter().filter_map(select).collect()
 }
 
-fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> {
+pub(crate) fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> {
     let content = state.channel.as_ref().and_then(|channel| {
         channel.get_remote_commitment(channel.next_remote_number.checked_sub(1)?)
     });

@@ -249,9 +249,9 @@ impl Client {
                     collector.remove_unsigned_reports(cluster)
                 };
                 if unsigned.is_empty() {
-                    disputes
-                        .into_iter()
-                        .for_each(|(first, second)| self.report_dispute(first, second));
+                    disputes.into_iter().for_each(|(first, second)| {
+                        self.report_dispute(first, second, "a term point")
+                    });
                     return self
                         .compute(4 * usize::from(count), move |client| {
                             collector.build_proposals(client.cluster())

@@ -41,8 +41,17 @@ pub(crate) struct Session {
 pub(crate) enum SessionError {
     /// The device sent this instead of shares; `None` if its link failed.
     Device(VoterIndex, Option<Box<Response>>),
+    /// The shares that were requested with the votes are missing or do not open.
+    Locked,
     /// The shares do not combine.
     Shares(CryptoError),
+}
+
+/// A session that has already sent its plans.
+pub(crate) struct RunningSession<'a> {
+    pub result: BoxFuture<'a, SessionResult>,
+    pub awaited: Arc<AwaitedSigners>,
+    pub late_at: Instant,
 }
 
 /// The signers that a session is waiting for.
@@ -61,10 +70,10 @@ struct Failures {
     last_refusal: Option<Refusal>,
 }
 
-type SessionResult = Result<Vec<JobSignature>, SessionError>;
+pub(crate) type SessionResult = Result<Vec<JobSignature>, SessionError>;
 
 impl AwaitedSigners {
-    fn set(&self, devices: DeviceSet) {
+    pub fn set(&self, devices: DeviceSet) {
         self.0.store(devices.0, Ordering::Relaxed);
     }
 
@@ -99,13 +108,15 @@ impl Session {
 }
 
 impl Client {
-    /// Signs the `jobs` of `subject`, and returns verified signatures.
+    /// Signs the `jobs` of `subject`, beginning with the session `first` if there is one, and
+    /// returns verified signatures.
     pub(crate) async fn sign_jobs(
         &self,
         subject: Subject,
-        jobs: Vec<SigningJob>,
+        jobs: Arc<Vec<SigningJob>>,
+        mut first: Option<RunningSession<'_>>,
     ) -> Result<Vec<JobSignature>> {
-        let (subject, jobs) = (Arc::new(subject), Arc::new(jobs));
+        let subject = Arc::new(subject);
         let deadline = self.compute_deadline();
         let mut sessions: FuturesUnordered<BoxFuture<SessionResult>> = FuturesUnordered::new();
         let mut awaited_sets: Vec<Arc<AwaitedSigners>> = Vec::new();
@@ -117,10 +128,14 @@ impl Client {
             let excluded =
                 DeviceSet(late | failures.deferred.0 | failures.refusals.list_voters().0);
             // A session that only combines its shares needs no second one.
-            let selected = self
-                .select_signers(excluded, jobs.len())
-                .filter(|_| sessions.is_empty() || late != 0);
-            let wait = if let Some((signers, hedge_timeout)) = selected {
+            let needs_session = sessions.is_empty() || late != 0;
+            let wait = if let Some(session) = first.take() {
+                awaited_sets.push(session.awaited);
+                sessions.push(session.result);
+                session.late_at.saturating_duration_since(Instant::now())
+            } else if needs_session
+                && let Some((signers, hedge_timeout)) = self.select_signers(excluded, jobs.len())
+            {
                 let awaited = Arc::new(AwaitedSigners::default());
                 awaited_sets.push(awaited.clone());
                 sessions.push(Box::pin(
@@ -314,6 +329,7 @@ impl Client {
     ) -> Result<()> {
         let (device, response) = match error {
             SessionError::Device(device, response) => (device, response.map(|response| *response)),
+            SessionError::Locked => return Ok(()),
             SessionError::Shares(error) => {
                 for device in self.report_invalid_shares(error)?.iter() {
                     failures

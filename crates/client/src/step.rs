@@ -1,7 +1,9 @@
 //! Submitting steps, and finishing those that a restart left pending.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join;
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
     CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, Settings,
@@ -10,7 +12,7 @@ use lnquorum_protocol::{
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::outputs::build_placeholder_proof;
+use crate::outputs::{build_placeholder_proof, get_newest_remote_commitment};
 use crate::slots::SlotEntry;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
 
@@ -182,29 +184,45 @@ impl Client {
             ))
         });
         let (step, Transition { state, effects, .. }) = checked.await?;
-        if peer_nonce.is_some()
-            && state
-                .channel
-                .as_ref()
-                .is_none_or(|channel| channel.next_remote_number == 0)
-        {
-            return Err(ClientError::from_invalid(
-                "peer_nonce is set, but the peer has no commitment to sign",
-            ));
+        if peer_nonce.is_some() {
+            get_newest_remote_commitment(&state)?;
         }
         self.check_availability()?;
-        let step = self.log_step(step, note).await?;
-        self.certify_step(entry, step, &state).await?;
+        let is_locking = self.shared.options.vote_locked_outputs;
+        // The jobs are built during the log's sync. If that fails, the step still goes on.
+        let (step, signing) = join(self.log_step(step, note), async {
+            let jobs = self.build_commitment_jobs(state.clone(), peer_nonce?).await;
+            let planned = match &jobs {
+                Ok(jobs) if is_locking => self.plan_session(jobs).await,
+                _ => None,
+            };
+            Some((jobs, planned))
+        })
+        .await;
+        let outputs = self.build_output_requests(
+            is_locking && effects.revoked_number.is_some(),
+            signing
+                .as_ref()
+                .and_then(|(jobs, planned)| jobs.as_ref().ok().zip(planned.as_ref())),
+        );
+        let (proposal, locked) = self.certify_step(entry, step?, &state, outputs).await?;
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();
             self.prefetch_points(slot);
-            let state = state.clone();
-            self.spawn_output(async move |client| client.collect_secret(&state).await)
+            let (opened, state) = (self.open_secret(&state, &locked), state.clone());
+            self.spawn_output(async move |client| match opened? {
+                Some(secret) => Ok(secret),
+                None => client.collect_secret(&state).await,
+            })
         });
-        let signatures = peer_nonce.map(|peer_nonce| {
-            let state = state.clone();
-            self.spawn_output(async move |client| client.sign_commitment(state, peer_nonce).await)
+        let signatures = signing.map(|(jobs, planned)| {
+            self.spawn_output(async move |client| {
+                let jobs = jobs?;
+                let first = planned
+                    .map(|planned| client.continue_session(&jobs, planned, proposal, locked));
+                client.sign_commitment(&jobs, first).await
+            })
         });
         Ok(CertifiedStep {
             state,
@@ -263,10 +281,15 @@ impl Client {
             let signature = self.sign_request(&header);
             let _permit = self.shared.step_permits.acquire().await;
             match self
-                .certify_step(entry, Arc::new(SignedStep { step, signature }), &state)
+                .certify_step(
+                    entry,
+                    Arc::new(SignedStep { step, signature }),
+                    &state,
+                    BTreeMap::new(),
+                )
                 .await
             {
-                Ok(()) | Err(ClientError::Superseded) => has_changed = true,
+                Ok(_) | Err(ClientError::Superseded) => has_changed = true,
                 Err(error) => return Err(error),
             }
         }

@@ -8,3 +8,4 @@ mod faults;
 mod liars;
 mod recovery;
 mod updates;
+mod vote_lock;

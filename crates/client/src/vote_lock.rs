@@ -1,0 +1,234 @@
+//! Vote-locked outputs: terms and shares that arrive with the votes, and open at the quorum.
+//!
+//! Any failure here costs one round: the outputs are then requested under the certificate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lnquorum_crypto::{CryptoError, DeviceSet, Digest, LockedOutput, VoteMasks};
+use lnquorum_protocol::{OutputRequest, Response, SlotState, StepOutputs, StepVote, VoterIndex};
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::error::Result;
+use crate::exchange::Exchange;
+use crate::outputs::{CommitmentJobs, RevocationSecret};
+use crate::signing::{AwaitedSigners, RunningSession, Session, SessionError, SessionResult};
+
+/// The masks and the locked outputs that came with the votes on one step.
+pub(crate) struct LockedOutputs {
+    digest: Digest,
+    masks: BTreeMap<VoterIndex, VoteMasks>,
+    outputs: BTreeMap<VoterIndex, LockedOutput>,
+}
+
+/// A signing session whose plans are sent with the proposal.
+pub(crate) struct PlannedSession {
+    session: Session,
+    late_at: Instant,
+}
+
+impl LockedOutputs {
+    /// `digest` is what the votes sign.
+    pub fn new(digest: Digest) -> Self {
+        Self {
+            digest,
+            masks: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_vote(&mut self, voter: VoterIndex, vote: StepVote) {
+        self.masks.insert(voter, vote.masks);
+        self.outputs
+            .extend(vote.outputs.map(|output| (voter, output)));
+    }
+}
+
+impl Client {
+    /// Chooses the signers of `jobs`, and takes their nonces if all of them are pooled.
+    pub(crate) async fn plan_session(&self, jobs: &CommitmentJobs) -> Option<PlannedSession> {
+        let job_count = jobs.jobs.len();
+        let (signers, hedge_timeout) = self.select_signers(DeviceSet::EMPTY, job_count)?;
+        let nonces = signers
+            .iter()
+            .map(|device| self.take_pooled_nonces(device, job_count));
+        let nonces = nonces.collect::<Option<Vec<_>>>()?;
+        let session = self
+            .compute(job_count / 4, move |_| Session::new(signers, nonces))
+            .await;
+        Some(PlannedSession {
+            session,
+            late_at: Instant::now() + hedge_timeout,
+        })
+    }
+
+    /// Returns what each device is asked to lock: terms from all, and shares from the signers.
+    pub(crate) fn build_output_requests(
+        &self,
+        terms: bool,
+        signing: Option<(&CommitmentJobs, &PlannedSession)>,
+    ) -> BTreeMap<VoterIndex, OutputRequest> {
+        let devices = self.list_devices().iter().filter(|_| terms);
+        let mut requests: BTreeMap<_, _> = devices
+            .map(|device| {
+                (
+                    device,
+                    OutputRequest {
+                        terms,
+                        signing: None,
+                    },
+                )
+            })
+            .collect();
+        if let Some((jobs, planned)) = signing {
+            for (device, plan) in planned.session.iter_plans() {
+                requests.insert(
+                    device,
+                    OutputRequest {
+                        terms,
+                        signing: Some((jobs.peer_nonce, plan)),
+                    },
+                );
+            }
+        }
+        requests
+    }
+
+    /// Returns the secret that `state` revokes. A quorum has K devices, so their terms suffice
+    /// unless one lies.
+    pub(crate) fn open_secret(
+        &self,
+        state: &SlotState,
+        locked: &LockedOutputs,
+    ) -> Result<Option<RevocationSecret>> {
+        let mut terms = Vec::new();
+        for &device in locked
+            .outputs
+            .keys()
+            .filter(|voter| self.cluster().is_device(**voter))
+        {
+            let opened = self
+                .open_outputs(locked, device)
+                .and_then(|outputs| outputs.terms);
+            terms.extend(opened.map(|device_terms| (device, device_terms)));
+            if let Some(secret) = self.assemble_secret(state, &mut terms)? {
+                return Ok(Some(secret));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the session that waits for the signers whose votes were not in the quorum.
+    pub(crate) fn continue_session<'a>(
+        &'a self,
+        jobs: &'a CommitmentJobs,
+        planned: PlannedSession,
+        proposal: Exchange,
+        locked: LockedOutputs,
+    ) -> RunningSession<'a> {
+        let awaited = Arc::new(AwaitedSigners::default());
+        let result = Box::pin({
+            let awaited = awaited.clone();
+            async move {
+                self.collect_locked_shares(jobs, planned.session, proposal, locked, &awaited)
+                    .await
+            }
+        });
+        RunningSession {
+            result,
+            awaited,
+            late_at: planned.late_at,
+        }
+    }
+
+    async fn collect_locked_shares(
+        &self,
+        jobs: &CommitmentJobs,
+        session: Session,
+        mut proposal: Exchange,
+        mut locked: LockedOutputs,
+        awaited: &AwaitedSigners,
+    ) -> SessionResult {
+        let result = self
+            .await_signer_votes(session.signers, &mut proposal, &mut locked, awaited)
+            .await;
+        awaited.set(DeviceSet::EMPTY);
+        result?;
+        let open_shares = |device| match self
+            .open_outputs(&locked, device)
+            .and_then(|outputs| outputs.shares)
+        {
+            Some(Ok(shares)) => Ok(shares),
+            Some(Err(refusal)) => Err(SessionError::Device(
+                device,
+                Some(Box::new(Response::Refused(refusal))),
+            )),
+            None => Err(SessionError::Locked),
+        };
+        let shares = session
+            .signers
+            .iter()
+            .map(open_shares)
+            .collect::<Result<_, _>>()?;
+        self.combine_shares(&jobs.jobs, session, shares).await
+    }
+
+    async fn await_signer_votes(
+        &self,
+        signers: DeviceSet,
+        proposal: &mut Exchange,
+        locked: &mut LockedOutputs,
+        awaited: &AwaitedSigners,
+    ) -> Result<(), SessionError> {
+        let mut missing = signers.difference(locked.masks.keys().copied().collect());
+        if missing
+            .iter()
+            .any(|device| proposal.is_awaiting_retry(device))
+        {
+            return Err(SessionError::Locked);
+        }
+        while !missing.is_empty() {
+            awaited.set(missing);
+            match proposal.receive_without_retry().await {
+                (voter, Some(Response::StepVote(vote))) => {
+                    missing.remove(voter);
+                    locked.add_vote(voter, *vote);
+                }
+                (voter, _) if missing.contains(voter) => return Err(SessionError::Locked),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Decrypts the outputs of `device`, and records what is wrong with them or with the masks.
+    fn open_outputs(&self, locked: &LockedOutputs, device: VoterIndex) -> Option<StepOutputs> {
+        let masks = locked.masks.iter().map(|(voter, masks)| (*voter, masks));
+        let quorum = self.cluster().quorums().update as u8;
+        let (payload, mismatched_voters) =
+            match locked
+                .outputs
+                .get(&device)?
+                .open(&locked.digest, device, quorum, masks)
+            {
+                Ok(opened) => (Some(opened.payload), opened.mismatched_voters),
+                Err(CryptoError::MissingMasks { mismatched_voters }) => (None, mismatched_voters),
+                Err(error) => {
+                    self.report_fault(device, error);
+                    return None;
+                }
+            };
+        for voter in mismatched_voters {
+            if voter == device {
+                self.report_fault(device, "a mask that does not match its own locked output");
+            } else {
+                self.report_dispute(device, voter, "a vote mask");
+            }
+        }
+        let outputs = borsh::from_slice(&payload?);
+        outputs
+            .inspect_err(|_| self.report_fault(device, "a locked output that does not decode"))
+            .ok()
+    }
+}

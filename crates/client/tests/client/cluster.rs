@@ -140,7 +140,7 @@ impl TestCluster {
                 watchtower_keys: vec![watchtower_key.public_identity()],
                 suspended: false,
                 limits: Limits {
-                    daily_spending_limit_sat: 1_000_000,
+                    daily_spending_limit_sat: 10_000_000,
                     ..Limits::default()
                 },
             },

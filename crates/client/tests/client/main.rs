@@ -6,6 +6,7 @@ mod closing;
 mod cluster;
 mod faults;
 mod liars;
+mod measurements;
 mod recovery;
 mod updates;
 mod vote_lock;

@@ -46,16 +46,22 @@ impl ChannelTask {
         let connection = session.connection.clone();
         // Without its outputs the step cannot be followed on this connection, but reestablish recovers it.
         let send_outputs = async {
+            // One write: a peer that saw the revocation alone would sign without our updates,
+            // and could sign them only two rounds later.
+            let mut messages = Vec::new();
             if let Some(pending) = step.secret {
                 let secret = self.obtain_secret(Some(pending)).await?;
-                connection.send_message(self.build_revocation_message(&secret)?);
+                messages.push(self.build_revocation_message(&secret)?.into());
             }
             if let Some(pending) = step.signatures {
                 let signatures = self.obtain_signatures(Some(pending)).await?;
-                connection.send_messages(self.build_commitment_messages(signatures));
+                messages.extend(self.build_commitment_messages(signatures));
                 if let Some(session) = &mut self.session {
                     session.last_exchange_at = Instant::now();
                 }
+            }
+            if !messages.is_empty() {
+                connection.send_messages(messages);
             }
             Ok(true)
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lnquorum_crypto::{DeviceSet, TermEntry, TermList};
 use lnquorum_protocol::{
-    Attested, Cluster, CommitmentPoint, Operation, PointProposal, Request, Response, Slot,
+    Attested, Cluster, CommitmentPoint, Operation, Phase, PointProposal, Request, Response, Slot,
     TermStatement, VoterIndex,
 };
 use tokio::time::Instant;
@@ -20,8 +20,12 @@ use crate::slots::SlotEntry;
 /// A channel is busy while its revocations are closer together than this.
 const BUSY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A busy channel fetches this many points whenever it has fewer left. An idle one keeps one.
+/// A step on a busy channel fetches this many points if fewer are left.
 const BUSY_POINT_COUNT: u64 = 6;
+
+/// A step on another channel tops its points up to this many. An HTLC takes two updates, which
+/// can both finish before the slowest device has reported, so two must be left afterward.
+const ACTIVE_POINT_COUNT: u64 = 3;
 
 /// How often a fetch checks whether the devices that it waits for have been marked slow.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -61,12 +65,16 @@ impl PointQueue {
     fn plan_fetch(&mut self, next_number: u64) -> Option<Range<u64>> {
         self.proposals
             .retain(|proposal| proposal.point.number >= next_number);
-        let depth = if self.is_busy { BUSY_POINT_COUNT } else { 1 };
         let first = self
             .proposals
             .back()
             .map_or(next_number, |last| last.point.number + 1);
-        (first < next_number + depth).then_some(first..first + depth)
+        let (min_count, end) = if self.is_busy {
+            (BUSY_POINT_COUNT, first + BUSY_POINT_COUNT)
+        } else {
+            (ACTIVE_POINT_COUNT, next_number + ACTIVE_POINT_COUNT)
+        };
+        (first < next_number + min_count).then_some(first..end)
     }
 }
 
@@ -191,7 +199,7 @@ impl Client {
         find_operation().ok_or(ClientError::Superseded)
     }
 
-    /// Fetches the next points of an open channel in the background, if they are running out.
+    /// Fetches the next points of a ready channel in the background, if they are running out.
     pub(crate) fn prefetch_points(&self, slot: Slot) {
         if let Some(entry) = self.shared.slots.find_entry(slot)
             && plan_fetch(&entry).is_some()
@@ -300,7 +308,7 @@ impl Client {
 
     /// The caller holds the slot's point lock.
     async fn refill_points(&self, entry: &SlotEntry) -> Result<()> {
-        while let Some((slot, numbers)) = plan_fetch(entry) {
+        if let Some((slot, numbers)) = plan_fetch(entry) {
             let proposals = self.fetch_points(slot, numbers).await?;
             entry.data.lock().points.extend(proposals);
         }
@@ -311,7 +319,10 @@ impl Client {
 fn plan_fetch(entry: &SlotEntry) -> Option<(Slot, Range<u64>)> {
     let mut data = entry.data.lock();
     let state = &data.certified.as_ref()?.state;
-    state.channel.as_ref()?;
+    state
+        .channel
+        .as_ref()
+        .filter(|channel| channel.phase == Phase::Ready)?;
     let (slot, next_number) = (state.slot, state.revoked_count + 2);
     Some((slot, data.points.plan_fetch(next_number)?))
 }

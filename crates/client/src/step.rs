@@ -209,7 +209,6 @@ impl Client {
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();
-            self.prefetch_points(slot);
             let (opened, state) = (self.open_secret(&state, &locked), state.clone());
             self.spawn_output(async move |client| match opened? {
                 Some(secret) => Ok(secret),

@@ -146,10 +146,7 @@ impl RpcClient {
         struct EncodedScript {
             hex: ScriptBuf,
         }
-        let params: Vec<_> = outpoints
-            .iter()
-            .map(|outpoint| json!([outpoint.txid, outpoint.vout, false]))
-            .collect();
+        let build_params = |outpoint: &OutPoint| json!([outpoint.txid, outpoint.vout, false]);
         let convert = |entry: Entry| UnspentOutput {
             output: TxOut {
                 value: entry.value,
@@ -158,9 +155,19 @@ impl RpcClient {
             depth: entry.confirmations,
             tip_hash: entry.bestblock,
         };
-        let results = self
-            .call_batch::<Option<Entry>>("gettxout", &params)
-            .await?;
+        let results: Vec<Result<Option<Entry>, _>> = match outpoints {
+            [outpoint] => vec![
+                self.call_coalesced("gettxout", build_params(outpoint))
+                    .await,
+            ],
+            _ => {
+                self.call_batch(
+                    "gettxout",
+                    &Vec::from_iter(outpoints.iter().map(build_params)),
+                )
+                .await?
+            }
+        };
         results
             .into_iter()
             .map(|result| Ok(result?.map(convert)))
@@ -226,7 +233,7 @@ impl RpcClient {
             .map(|outpoint| json!({"txid": outpoint.txid, "vout": outpoint.vout}))
             .collect();
         let entries: Vec<Entry> = self
-            .call("gettxspendingprevout", json!([outpoints]))
+            .call_coalesced("gettxspendingprevout", json!([outpoints]))
             .await?;
         Ok(entries
             .into_iter()
@@ -236,7 +243,7 @@ impl RpcClient {
 
     /// Returns the mempool entry of `txid` (`getmempoolentry`).
     pub async fn get_mempool_entry(&self, txid: Txid) -> Result<MempoolEntry, RpcError> {
-        self.call("getmempoolentry", json!([txid])).await
+        self.call_coalesced("getmempoolentry", json!([txid])).await
     }
 
     /// Returns the mempool or confirmed transaction `txid` (`getrawtransaction`).
@@ -250,7 +257,10 @@ impl RpcClient {
     pub async fn send_transaction(&self, transaction: &Transaction) -> Result<(), RpcError> {
         // The 0 disables bitcoind's maximum feerate; the devices enforce the fee caps.
         let params = json!([serialize_hex(transaction), 0]);
-        match self.call::<Txid>("sendrawtransaction", params).await {
+        match self
+            .call_coalesced::<Txid>("sendrawtransaction", params)
+            .await
+        {
             Err(error) if error.get_code() != Some(error_code::ALREADY_CONFIRMED) => Err(error),
             _ => Ok(()),
         }
@@ -265,7 +275,9 @@ impl RpcClient {
             results: HashMap<String, Value>,
         }
         let encoded: Vec<_> = transactions.iter().map(serialize_hex).collect();
-        let outcome: Outcome = self.call("submitpackage", json!([encoded, 0])).await?;
+        let outcome: Outcome = self
+            .call_coalesced("submitpackage", json!([encoded, 0]))
+            .await?;
         if outcome.package_msg == "success" {
             return Ok(());
         }
@@ -294,8 +306,11 @@ impl RpcClient {
             mempoolminfee: Amount,
         }
         let (estimate, mempool) = tokio::try_join!(
-            self.call::<Estimate>("estimatesmartfee", json!([block_count.clamp(1, 1008)])),
-            self.call::<Mempool>("getmempoolinfo", json!([])),
+            self.call_coalesced::<Estimate>(
+                "estimatesmartfee",
+                json!([block_count.clamp(1, 1008)])
+            ),
+            self.call_coalesced::<Mempool>("getmempoolinfo", json!([])),
         )?;
         let per_kvb = estimate
             .feerate

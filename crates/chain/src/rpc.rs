@@ -1,6 +1,6 @@
 //! JSON-RPC over HTTP with bitcoind's authentication methods.
 
-use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::VecDeque, fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use base64::Engine;
 use bytes::Bytes;
@@ -10,12 +10,14 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const MAX_BATCH_CALL_COUNT: usize = 1000;
+const MAX_COALESCED_CALL_COUNT: usize = 32;
 /// Below bitcoind's smallest default `rpcworkqueue`, 16.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 12;
 /// Below bitcoind's default `rpcservertimeout`, 30 s.
@@ -115,10 +117,18 @@ pub struct RpcClient {
     uri: Uri,
     config: Arc<RpcConfig>,
     request_permits: Arc<Semaphore>,
+    queued_calls: Arc<Mutex<VecDeque<QueuedCall>>>,
     timeout: Duration,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug)]
+struct QueuedCall {
+    method: &'static str,
+    params: Value,
+    reply: oneshot::Sender<Result<Response, RpcError>>,
+}
+
+#[derive(Debug, Deserialize)]
 struct Response {
     #[serde(default)]
     id: Option<usize>,
@@ -127,7 +137,7 @@ struct Response {
     error: Option<ResponseError>,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, Deserialize)]
 struct ResponseError {
     code: i64,
     message: String,
@@ -161,6 +171,7 @@ impl RpcClient {
             uri,
             config: Arc::new(config.clone()),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
+            queued_calls: Arc::default(),
             timeout: REQUEST_TIMEOUT,
         })
     }
@@ -180,7 +191,29 @@ impl RpcClient {
         params: Value,
     ) -> Result<T, RpcError> {
         let request = json!({"id": 0, "method": method, "params": params});
+        let _permit = self.request_permits.acquire().await;
         self.post::<Response>(&request).await?.into_result()
+    }
+
+    /// Like [`Self::call`], for a quick call with a small result. Calls that wait for a connection
+    /// share one batch request, so thousands of concurrent ones take few round trips.
+    pub(crate) async fn call_coalesced<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, RpcError> {
+        let (reply, response) = oneshot::channel();
+        self.queued_calls.lock().push_back(QueuedCall {
+            method,
+            params,
+            reply,
+        });
+        // A task of its own, because the request may carry the calls of others.
+        tokio::spawn(self.clone().send_queued_calls());
+        response
+            .await
+            .map_err(|_| RpcError::Unreachable("the runtime is shutting down".into()))??
+            .into_result()
     }
 
     /// Calls `method` once for each element of `params`, in batch requests, and returns the
@@ -192,26 +225,65 @@ impl RpcClient {
     ) -> Result<Vec<Result<T, RpcError>>, RpcError> {
         let mut results = Vec::with_capacity(params.len());
         for chunk in params.chunks(MAX_BATCH_CALL_COUNT) {
-            let calls = (chunk.iter().enumerate())
-                .map(|(id, params)| json!({"id": id, "method": method, "params": params}));
-            let mut responses: Vec<Response> = self.post(&calls.collect()).await?;
-            responses.sort_by_key(|response| response.id);
-            if !responses
-                .iter()
-                .map(|response| response.id)
-                .eq((0..chunk.len()).map(Some))
-            {
-                return Err(RpcError::from_malformed(
-                    "batch response ids differ from request ids",
-                ));
-            }
+            let _permit = self.request_permits.acquire().await;
+            let responses = self
+                .post_batch(chunk.iter().map(|params| (method, params)).collect())
+                .await?;
             results.extend(responses.into_iter().map(Response::into_result));
         }
         Ok(results)
     }
 
-    async fn post<T: DeserializeOwned>(&self, body: &Value) -> Result<T, RpcError> {
+    async fn send_queued_calls(self) {
         let _permit = self.request_permits.acquire().await;
+        let calls: Vec<_> = {
+            let mut queue = self.queued_calls.lock();
+            let call_count = queue.len().min(MAX_COALESCED_CALL_COUNT);
+            queue.drain(..call_count).collect()
+        };
+        if calls.is_empty() {
+            return;
+        }
+        let result = self
+            .post_batch(
+                calls
+                    .iter()
+                    .map(|call| (call.method, &call.params))
+                    .collect(),
+            )
+            .await;
+        let responses: Vec<_> = match result {
+            Ok(responses) => responses.into_iter().map(Ok).collect(),
+            Err(error) => calls.iter().map(|_| Err(error.clone())).collect(),
+        };
+        for (call, response) in calls.into_iter().zip(responses) {
+            // The caller may have stopped waiting.
+            let _ = call.reply.send(response);
+        }
+    }
+
+    /// Returns one response for each of `calls`, in order.
+    async fn post_batch(&self, calls: Vec<(&str, &Value)>) -> Result<Vec<Response>, RpcError> {
+        let requests = calls
+            .iter()
+            .enumerate()
+            .map(|(id, (method, params))| json!({"id": id, "method": method, "params": params}));
+        let mut responses: Vec<Response> = self.post(&Value::from_iter(requests)).await?;
+        responses.sort_by_key(|response| response.id);
+        if !responses
+            .iter()
+            .map(|response| response.id)
+            .eq((0..calls.len()).map(Some))
+        {
+            return Err(RpcError::from_malformed(
+                "batch response ids differ from request ids",
+            ));
+        }
+        Ok(responses)
+    }
+
+    /// The caller holds a request permit.
+    async fn post<T: DeserializeOwned>(&self, body: &Value) -> Result<T, RpcError> {
         let mut request = Request::post(&self.uri).header(header::CONTENT_TYPE, "application/json");
         if let Some(credentials) = self.read_credentials().await? {
             let encoded = base64::engine::general_purpose::STANDARD.encode(credentials.trim_end());

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_chain::RpcClient;
+use lnquorum_chain::{RpcClient, error_code};
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_protocol::spend::{
     ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
@@ -97,7 +97,7 @@ impl Broadcaster<'_> {
     }
 
     /// Brings a spend of `batch` into the mempool at a sufficient feerate. Returns the batch's value
-    /// if that would cost more than it gains, else 0.
+    /// if that would cost more than it gains, or more than the devices allow; else 0.
     pub async fn claim_batch(&self, batch: Batch, key: CommitmentKey) -> Result<u64, OnChainError> {
         let Some(target) = self
             .compute_fee_target(batch.incumbent, batch.deadline)
@@ -112,28 +112,52 @@ impl Broadcaster<'_> {
             inputs: batch.inputs,
         };
         let terms = claims.compute_terms(self.state, self.limits)?;
-        if batch.incumbent.is_none()
-            && compute_fee_sat(target.get_feerate(), terms.weight) + DUST_LIMIT_SAT > value_sat
-        {
+        let estimated_fee_sat = compute_fee_sat(target.get_feerate(), terms.weight);
+        if batch.incumbent.is_none() && estimated_fee_sat + DUST_LIMIT_SAT > value_sat {
             return Ok(value_sat);
         }
-        if matches!(batch.class, ClaimClass::SecondLevel(_)) {
-            self.broadcast_with_wallet_inputs(claims, target, batch.incumbent, None)
-                .await?;
-        } else if let Some(fee_sat) = target
-            .compute_claim_fee_sat(&terms, 0)
-            .filter(|fee_sat| fee_sat + DUST_LIMIT_SAT <= value_sat)
-        {
-            let request = SpendRequest {
-                purpose: Purpose::Claims(Box::new(claims)),
-                wallet_inputs: Vec::new(),
-                fee_sat,
-            };
-            let transaction = self.backend.sign_spend(request).await?;
-            self.rpc.send_transaction(&transaction).await?;
-            self.log_broadcast(&transaction, fee_sat, batch.class);
+        let (result, wallet_weight) = match batch.class {
+            ClaimClass::SecondLevel(_) => (
+                self.broadcast_with_wallet_inputs(claims, target, batch.incumbent, None)
+                    .await,
+                WALLET_INPUT_WEIGHT,
+            ),
+            _ => match target
+                .compute_claim_fee_sat(&terms, 0)
+                .filter(|fee_sat| fee_sat + DUST_LIMIT_SAT <= value_sat)
+            {
+                Some(fee_sat) => (self.broadcast_sweep(claims, fee_sat, batch.class).await, 0),
+                None => return Ok(0),
+            },
+        };
+        let is_capped = batch.incumbent.is_none()
+            && compute_fee_sat(target.get_feerate(), terms.weight + wallet_weight)
+                > terms.max_fee_sat;
+        match result {
+            Err(OnChainError::Ledger(error))
+                if is_capped && error.get_code() == Some(error_code::REJECTED) =>
+            {
+                Ok(value_sat)
+            }
+            result => result.map(|()| 0),
         }
-        Ok(0)
+    }
+
+    async fn broadcast_sweep(
+        &self,
+        claims: ChannelClaims,
+        fee_sat: u64,
+        class: ClaimClass,
+    ) -> Result<(), OnChainError> {
+        let request = SpendRequest {
+            purpose: Purpose::Claims(Box::new(claims)),
+            wallet_inputs: Vec::new(),
+            fee_sat,
+        };
+        let transaction = self.backend.sign_spend(request).await?;
+        self.rpc.send_transaction(&transaction).await?;
+        self.log_broadcast(&transaction, fee_sat, class);
+        Ok(())
     }
 
     /// Brings our commitment into the mempool, with an anchor spend if its own fee is too low.

@@ -215,3 +215,33 @@ async fn two_lying_devices_cannot_block_a_close_without_witnesses() {
 async fn two_silent_devices_cannot_block_a_close_without_witnesses() {
     close_with_lying_devices(0, [LieBehavior::Silent; 2]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_whose_fee_exceeds_the_cap_is_abandoned_until_fees_fall() {
+    let scenario = Scenario::start(|_| {}).await;
+    scenario.force_close(scenario.first).await;
+    let closing = scenario.confirm_closing(scenario.first).await;
+    // At 60 sat/vB the HTLC-timeout transaction costs more than half of the HTLC.
+    scenario
+        .ledger
+        .set_min_feerate(FeeRate::from_sat_per_kwu(15_000))
+        .await
+        .unwrap();
+    scenario.mine_to_offset(OFFERED_UNPAID.expiry_offset).await;
+    let is_abandoned =
+        |status: &serde_json::Value| status["abandoned_sat"] == OFFERED_UNPAID.outgoing_sat;
+    scenario
+        .wait_for_channel(scenario.first, |summary| {
+            summary.resolution.as_ref().is_some_and(is_abandoned)
+        })
+        .await;
+    scenario
+        .ledger
+        .set_min_feerate(FeeRate::from_sat_per_kwu(250))
+        .await
+        .unwrap();
+    scenario.mine(1).await;
+    scenario
+        .wait_for_claim(&closing, OFFERED_UNPAID.outgoing_sat)
+        .await;
+}

@@ -108,11 +108,20 @@ pub fn list_outages(
     outages
 }
 
-/// Returns the colluders to audit with. A device that lies is one of the K-1 compromised ones: its
-/// disputed terms drop out of the secrets, which K-1 other devices could then rebuild.
+/// Returns the colluders to audit with. A device that lies about points is one of the K-1
+/// compromised ones: its disputed terms drop out of the secrets, which K-1 other devices could
+/// then rebuild.
 pub fn select_colluders(workload: &Workload) -> Colluders {
     let liars: BTreeSet<u8> = (workload.faults.iter())
-        .filter(|fault| matches!(fault.kind, FaultKind::Lie { .. }))
+        .filter(|fault| {
+            matches!(
+                fault.kind,
+                FaultKind::Lie {
+                    behavior: LieBehavior::WrongPoint | LieBehavior::Equivocate,
+                    ..
+                }
+            )
+        })
         .flat_map(|fault| fault.kind.get_voters())
         .flat_map(|voters| voters.devices.iter().copied())
         .collect();

@@ -34,7 +34,9 @@ copied with a memory snapshot.
 ## Measurements
 
 The peak workload for 15 s, on 32 cores with a load average of 85 to 225 from other jobs. CPU times
-there are inflated and vary by 25% between runs; latencies are meaningless.
+there vary by 25% between runs, and latencies are meaningless. The guess that contention inflated the
+CPU times was wrong: the `baseline` commit took 4.3 ms per update and 71 MiB on an idle machine. Both
+miss the budget.
 
 | Allocator | Busiest device, us per update | Peak RSS, MiB |
 |---|---|---|

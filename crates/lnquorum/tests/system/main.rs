@@ -10,5 +10,6 @@ mod local_cluster;
 mod node;
 mod onchain;
 mod operations;
+mod scripted;
 mod setup;
 mod voter_process;

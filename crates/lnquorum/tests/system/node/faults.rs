@@ -14,7 +14,7 @@ use lnquorum_sim::peers::{ChannelAction, HtlcChange, Resolution};
 use super::fixture::{Fixture, wait_until};
 use super::proxy::Sender;
 
-const PARTITIONED: LinkConditions = LinkConditions {
+pub const PARTITIONED: LinkConditions = LinkConditions {
     round_trip: Duration::ZERO,
     jitter: Duration::ZERO,
     is_partitioned: true,

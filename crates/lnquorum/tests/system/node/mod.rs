@@ -1,5 +1,6 @@
 //! The reference node on a running cluster, with simulated peers.
 
+mod backups;
 mod faults;
 mod fixture;
 mod forwarding;

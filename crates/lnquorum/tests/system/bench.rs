@@ -2,12 +2,15 @@
 
 use std::process::{Command, Output};
 
+use lnquorum_sim::cluster::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const HEADER: &str = "seed = 7\nchannel_count = 12\npeer_count = 5\nduration_s = 3\n";
-const TWO_OF_THREE: &str = "threshold = 2\ndevice_count = 3\n";
-const THREE_OF_FIVE: &str = "threshold = 3\ndevice_count = 5\n";
+use crate::command::EXECUTABLE;
+
+const HEADER: &str = "channel_count = 12\npeer_count = 5\nduration_s = 3\n";
+const TWO_OF_THREE: &str = "seed = 7\nthreshold = 2\ndevice_count = 3\n";
+const THREE_OF_FIVE: &str = "seed = 7\nthreshold = 3\ndevice_count = 5\n";
 const TRAFFIC: &str = "traffic.updates_per_s = 40\ntraffic.zipf_exponent = 1.0\n\
     traffic.pending_htlcs = 3\ntraffic.failed_forward_fraction = 0.2\n";
 
@@ -15,7 +18,7 @@ fn run_bench(settings: &str, arguments: &[&str]) -> (Output, TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("workload.toml");
     std::fs::write(&path, format!("{HEADER}{settings}\n{TRAFFIC}")).unwrap();
-    let output = Command::new(crate::command::EXECUTABLE)
+    let output = Command::new(EXECUTABLE)
         .args(["bench", "--json", "--workload"])
         .arg(path)
         .arg("--dir")
@@ -110,8 +113,38 @@ fn preloaded_states_are_punished_and_copied_to_a_wiped_voter() {
 
 #[test]
 fn invalid_workload_is_reported_before_anything_starts() {
-    let (output, directory) = run_bench("threshold = 4\ndevice_count = 3", &[]);
+    let (output, directory) = run_bench("seed = 7\nthreshold = 4\ndevice_count = 3", &[]);
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("threshold is 4"));
     assert!(!directory.path().join("run").exists());
+}
+
+#[test]
+fn erasing_every_disk_is_reported_as_lost_updates() {
+    let faults = "faults = [{ at_s = 3, duration_s = 0, kind = 'wipe', devices = [0, 1, 2], witnesses = [0] }]";
+    let (output, _directory) = run_bench(&format!("{TWO_OF_THREE}{faults}"), &[]);
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success());
+    assert!(
+        report["lost_update_count"].as_u64().unwrap() > 0,
+        "{report}"
+    );
+}
+
+#[test]
+fn deployed_cluster_can_be_loaded_twice() {
+    let directory = tempfile::tempdir().unwrap();
+    let _cluster = LocalCluster::launch(ClusterOptions::new(EXECUTABLE, directory.path())).unwrap();
+    let [node, operator] =
+        ["node", "operator"].map(|name| directory.path().join(name).display().to_string());
+    for (seed, kind) in [(1, "force_close"), (2, "peer_breach")] {
+        let settings =
+            format!("{THREE_OF_FIVE}faults = [{{ at_s = 1, kind = '{kind}', channel_count = 1 }}]");
+        let settings = settings.replace("seed = 7", &format!("seed = {seed}"));
+        let report = run_passing_bench(
+            &settings,
+            &["--node-dir", &node, "--operator-dir", &operator],
+        );
+        assert!(report["device_peak_rss_mib"].is_null());
+    }
 }

@@ -41,6 +41,8 @@ pub struct LoadGenerator {
 struct ChannelLoad {
     id: ChannelId,
     liquidity_htlc_count: u64,
+    /// HTLCs that the peer will have gained, net, once all started forwards have ended.
+    peer_surplus_count: i64,
     incoming: Direction,
     outgoing: Direction,
     held_payment_ids: Vec<u64>,
@@ -62,14 +64,8 @@ impl Direction {
 }
 
 impl ChannelLoad {
-    /// Positive if the peer has more than the node, counting pending HTLCs as fulfilled.
     fn get_imbalance(&self) -> f64 {
-        let get_projected = |own: Direction, other: Direction| {
-            own.affordable_count + i64::from(other.used_slot_count)
-        };
-        let difference = get_projected(self.incoming, self.outgoing)
-            - get_projected(self.outgoing, self.incoming);
-        difference as f64 / self.liquidity_htlc_count as f64
+        self.peer_surplus_count as f64 / self.liquidity_htlc_count as f64
     }
 }
 
@@ -84,6 +80,7 @@ impl LoadGenerator {
             ChannelLoad {
                 id: ChannelId::ALL,
                 liquidity_htlc_count: plan.liquidity_htlc_count,
+                peer_surplus_count: 0,
                 incoming: direction,
                 outgoing: direction,
                 held_payment_ids: Vec::new(),
@@ -160,6 +157,7 @@ impl LoadGenerator {
         };
         let payment_id =
             self.record_forward(Some(scheduled_at), channels, self.htlc_msat, resolution);
+        self.shift_surplus(payment_id, 1);
         self.admit_forward(payment_id);
         self.free_slots(first);
         self.free_slots(second);
@@ -309,6 +307,15 @@ impl LoadGenerator {
         payment_id
     }
 
+    /// Counts the forward as fulfilled if `sign` is 1, and takes that back if it is -1.
+    fn shift_surplus(&mut self, payment_id: u64, sign: i64) {
+        let forward = &self.history.forwards[payment_id as usize];
+        if forward.scheduled_at.is_some() && forward.resolution == Resolution::Fulfill {
+            self.channels[forward.incoming_channel as usize].peer_surplus_count -= sign;
+            self.channels[forward.outgoing_channel as usize].peer_surplus_count += sign;
+        }
+    }
+
     /// Offers the HTLC if both channels have capacity, else queues it on one that has none.
     fn admit_forward(&mut self, payment_id: u64) {
         let forward = &self.history.forwards[payment_id as usize];
@@ -377,6 +384,9 @@ impl LoadGenerator {
         };
         self.channels[peer_paid].incoming.affordable_count += 1;
         self.channels[node_paid].outgoing.affordable_count += 1;
+        if !is_moved {
+            self.shift_surplus(payment_id, -1);
+        }
         for channel in [incoming, outgoing] {
             for waiting_id in std::mem::take(&mut self.channels[channel].waiting_payment_ids) {
                 self.admit_forward(waiting_id);
@@ -402,4 +412,100 @@ fn is_settled(forward: &ForwardRecord, channels: &[ChannelHistory]) -> bool {
                 || (stage == OUTGOING_ADD && is_closed(forward.incoming_channel))
                 || (stage == OUTGOING_REMOVAL && forward.resolution == Resolution::Hold)
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::{plan_channels, plan_held_forwards};
+
+    fn build_generator(traffic: &str) -> (LoadGenerator, Vec<ChannelPlan>) {
+        let workload = Workload::parse_toml(&format!(
+            "seed = 1\nchannel_count = 8\nduration_s = 1\nthreshold = 2\ndevice_count = 3\n\
+             [traffic]\nupdates_per_s = 0\nzipf_exponent = 1\npending_htlcs = 0\n{traffic}"
+        ))
+        .unwrap();
+        let plans = plan_channels(&workload, 0);
+        (LoadGenerator::new(&workload, &plans), plans)
+    }
+
+    fn report_change(generator: &mut LoadGenerator, payment_id: u64, change: HtlcChange) {
+        for offerer in [Side::Local, Side::Remote] {
+            let event = ChannelEvent::HtlcCommitted {
+                payment_id,
+                offerer,
+                change,
+                revoked_number: 0,
+            };
+            generator.handle_event(&event, Timestamp::default());
+        }
+    }
+
+    /// Carries out the commands as a faultless node would, and returns how many there were.
+    fn run_commands(generator: &mut LoadGenerator) -> usize {
+        let commands = generator.take_commands();
+        for command in &commands {
+            let Command::Channel { action, .. } = command else {
+                panic!("{command:?}")
+            };
+            let (payment_id, resolution) = match action {
+                ChannelAction::AddHtlc(payment) => {
+                    report_change(generator, payment.payment_id, HtlcChange::Added);
+                    (
+                        payment.payment_id,
+                        payment.forward.as_ref().unwrap().resolution,
+                    )
+                }
+                ChannelAction::ResolveHtlc {
+                    payment_id,
+                    resolution,
+                } => (*payment_id, *resolution),
+                _ => panic!("{action:?}"),
+            };
+            match resolution {
+                Resolution::Fulfill => report_change(generator, payment_id, HtlcChange::Fulfilled),
+                Resolution::Fail => report_change(generator, payment_id, HtlcChange::Failed),
+                Resolution::Hold => {}
+            }
+        }
+        commands.len()
+    }
+
+    #[test]
+    fn forwards_keep_balances_within_the_liquidity() {
+        let (mut generator, plans) = build_generator("failed_forward_fraction = 0.3");
+        for _ in 0..20_000 {
+            generator.start_forward(Timestamp::default());
+            assert_eq!(run_commands(&mut generator), 1);
+        }
+        for (change_msat, plan) in generator
+            .history
+            .compute_balance_changes_msat()
+            .iter()
+            .zip(plans)
+        {
+            assert!(change_msat.unsigned_abs() < plan.liquidity_htlc_count * generator.htlc_msat);
+        }
+    }
+
+    #[test]
+    fn burst_beyond_the_liquidity_waits_and_then_drains() {
+        let (mut generator, _) = build_generator("");
+        (0..500).for_each(|_| generator.start_forward(Timestamp::default()));
+        assert!(run_commands(&mut generator) < 500);
+        while run_commands(&mut generator) > 0 {}
+        assert_eq!(generator.get_active_count(), 0);
+    }
+
+    #[test]
+    fn full_channel_releases_only_the_slots_that_it_needs() {
+        let (mut generator, plans) = build_generator("busiest_pending_htlcs = 966");
+        plan_held_forwards(&plans)
+            .into_iter()
+            .for_each(|channels| generator.start_held_forward(channels));
+        run_commands(&mut generator);
+        generator.free_slots(0);
+        assert_eq!(run_commands(&mut generator), MIN_FREE_SLOT_COUNT as usize);
+        assert_eq!(generator.get_active_count(), 0);
+    }
 }

@@ -22,6 +22,7 @@ pub use colluder::Colluder;
 pub use coordinator::{Ballot, Coordinator, PreparedStep};
 pub use counterparty::{ChannelTerms, CommitmentSignatures, Counterparty, PeerCommitment};
 pub use in_process::{ClusterKeys, Disk, InProcessCluster, InProcessLinks, VoterHost};
+pub use outputs::LockedStepResult;
 pub use tls::TlsLinks;
 
 /// One coordinator key's connections to the voters.

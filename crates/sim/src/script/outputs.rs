@@ -20,6 +20,9 @@ use lnquorum_protocol::{
 use super::coordinator::KnownStates;
 use super::{Ballot, CommitmentSignatures, Coordinator, PreparedStep, ScriptError};
 
+/// The votes on a step, and the secret and the signatures that they unlock.
+pub type LockedStepResult = (Ballot, Option<[u8; 32]>, Option<CommitmentSignatures>);
+
 /// K devices and their nonces for one batch of jobs.
 struct SigningRound {
     signers: BTreeMap<VoterIndex, Signer>,
@@ -176,7 +179,7 @@ impl Coordinator {
         &mut self,
         step: &PreparedStep,
         peer_nonce: Option<PublicNonce>,
-    ) -> Result<(Ballot, Option<[u8; 32]>, Option<CommitmentSignatures>), ScriptError> {
+    ) -> Result<LockedStepResult, ScriptError> {
         let state = step.state.clone()?;
         let number = state.get_channel()?.next_remote_number.saturating_sub(1);
         let jobs = peer_nonce

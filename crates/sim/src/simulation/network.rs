@@ -51,6 +51,7 @@ impl World {
         log: Option<Arc<dyn StepLog>>,
         process: &CancellationToken,
     ) -> Result<Client, Violation> {
+        let has_log = log.is_some();
         let rng_seed = self.get_rng().random();
         let options = ClientOptions {
             log,
@@ -58,10 +59,15 @@ impl World {
             rng_seed,
             start_time_s: ClusterKeys::NOW_S,
             offload_computation: false,
+            vote_locked_outputs: self.draw_bool(0.7),
             request_timeout: REQUEST_TIMEOUT,
             slot_pool_size: 1,
-            // A pool costs more than the rest of a short run, so most runs fetch nonces on demand.
-            nonce_pool_size: if self.draw_bool(0.15) { 64 } else { 0 },
+            // Filling the pools is a tenth of a run's cost, so some runs fetch nonces on demand.
+            nonce_pool_size: if has_log && self.draw_bool(0.6) {
+                64
+            } else {
+                0
+            },
             ..ClientOptions::new(self.keys.cluster.clone(), identity.clone())
         };
         let client = Client::start(options).await;

@@ -156,6 +156,7 @@ pub async fn run_benchmark(
         plans: &plans,
         ledger: &target.ledger,
         wallet_script,
+        window_size: setup::compute_window_size(),
     };
     let initial_balances_sat = setup.open_channels().await?;
     let node_balance_sat = initial_balances_sat.iter().sum();

@@ -14,8 +14,9 @@ use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::peers::{ChannelAction, Command, FEERATE_PER_KW, PeerSeed};
 use crate::workload::Workload;
 
-/// Openings, or updates, that are outstanding at a time.
-const WINDOW_SIZE: usize = 2048;
+/// Openings, or updates, that are outstanding at a time for each core. Longer queues would only
+/// bring the voters' response times near the client's timeouts.
+const WINDOW_SIZE_PER_CORE: usize = 64;
 /// The node funds this many channels; peers fund the others and push the node's balance.
 const MAX_NODE_FUNDED_COUNT: u32 = 4;
 const MAX_ATTEMPT_COUNT: usize = 5;
@@ -31,6 +32,12 @@ pub struct Setup<'a> {
     pub plans: &'a [ChannelPlan],
     pub ledger: &'a LedgerClient,
     pub wallet_script: &'a ScriptBuf,
+    pub window_size: usize,
+}
+
+/// Returns the [`Setup::window_size`] for this machine.
+pub fn compute_window_size() -> usize {
+    WINDOW_SIZE_PER_CORE * std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Setup<'_> {
@@ -98,7 +105,7 @@ impl Setup<'_> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let first_index = self.session.generator.get_history().forwards.len();
             for pair in channels {
-                self.wait_for_forwards(WINDOW_SIZE).await?;
+                self.wait_for_forwards(self.window_size).await?;
                 start_forward(&mut self.session.generator, pair);
             }
             self.wait_for_forwards(0).await?;
@@ -223,7 +230,7 @@ impl Setup<'_> {
                 last_reason = reason;
                 unsent.push(channel);
             }
-            while remaining_count.saturating_sub(unsent.len()) < WINDOW_SIZE
+            while remaining_count.saturating_sub(unsent.len()) < self.window_size
                 && let Some(channel) = unsent.pop()
             {
                 let command = Command::OpenChannel {
@@ -267,7 +274,7 @@ impl Setup<'_> {
             let mut sent_count = self.session.committed_fee_count;
             for channel in channels {
                 if !self
-                    .wait_for_fee_updates(sent_count.saturating_sub(WINDOW_SIZE))
+                    .wait_for_fee_updates(sent_count.saturating_sub(self.window_size))
                     .await?
                 {
                     break;

@@ -45,5 +45,7 @@ end-to-end test erases every voter's disk and expects lost updates.
   the two other members to be marked slow. The voters refused those steps for good. The client now waits
   up to 2 s for slow devices once it has any evidence of a liar, and no later run stalled. A first lie
   while both other members are slow or down still costs the channel, as the design accepts.
+- **Dividing updates by `duration_s`** reported 1,727 updates/s for an overloaded run whose backlog
+  took half a minute to drain. Rates now run to the last completion.
 - **Latencies of seconds on the development machine were its load**, not the product: `peak.toml` had a
   median of 390 to 1,090 ms beside compilers, and 125 ms on an idle machine at nearly the same commit.

@@ -250,16 +250,24 @@ pub async fn run_benchmark(
     )?;
 
     let update_count = work.update_count - work_before.update_count;
+    // Rates cover the drain too, or an overloaded cluster would seem to keep up.
+    let last_completion = arrivals
+        .iter()
+        .filter_map(|arrival| Some(arrival.start + arrival.get_latency()?))
+        .max();
+    let elapsed_s = last_completion
+        .map_or(0.0, |time| time.duration_since(start).as_secs_f64())
+        .max(workload.duration_s);
     let mut report = Report {
         channel_count: workload.channel_count,
         witness_count,
         node_balance_sat,
         setup_s,
         update_count,
-        updates_per_s: update_count as f64 / workload.duration_s,
+        updates_per_s: update_count as f64 / elapsed_s,
         htlc_signatures_per_s: (work.htlc_signature_count - work_before.htlc_signature_count)
             as f64
-            / workload.duration_s,
+            / elapsed_s,
         released_held_forward_count: session.generator.get_released_count(),
         reconnect_ms: evidence::measure_reconnection(&session, &reconnect_times)
             .map(to_milliseconds),

@@ -1,0 +1,102 @@
+//! A short, deterministic life of one channel, which gives the fuzzer its seeds and its state.
+
+use std::sync::{Arc, Mutex};
+
+use lnquorum_protocol::{
+    Backing, Limits, Operation, Request, Response, Route, SlotState, Source, Transition, Update,
+    VoterIndex,
+};
+use lnquorum_sim::script::{
+    ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel, VoterLinks, build_add,
+    build_preimage,
+};
+
+const SLOT: u32 = 1;
+
+pub struct Recording {
+    pub cluster: InProcessCluster,
+    /// What device 0 was asked, and what it answered.
+    pub exchanges: Vec<(Request, Response)>,
+    /// The parent and the operations of each step.
+    pub steps: Vec<(Option<Arc<SlotState>>, Vec<Operation>)>,
+}
+
+struct RecordingLinks(Box<dyn VoterLinks>, Arc<Mutex<Vec<(Request, Response)>>>);
+
+impl VoterLinks for RecordingLinks {
+    fn call(&mut self, voter: VoterIndex, request: Request) -> Option<Response> {
+        let response = self.0.call(voter, request.clone())?;
+        if voter == 0 {
+            self.1.lock().unwrap().push((request, response.clone()));
+        }
+        Some(response)
+    }
+}
+
+pub fn record_channel() -> Recording {
+    let cluster =
+        InProcessCluster::start(ClusterKeys::generate((2, 3, 1), Limits::default(), 1).unwrap());
+    let exchanges = Arc::default();
+    let node = &mut cluster.connect_node();
+    node.links = Box::new(RecordingLinks(
+        cluster.connect_node().links,
+        Arc::clone(&exchanges),
+    ));
+    let mut channel = ScriptedChannel::open(node, SLOT, ChannelTerms::default(), |output| {
+        cluster.ledger.fund(&[output]).unwrap()[0]
+    })
+    .unwrap();
+    cluster.ledger.mine(3);
+    for id in 0..2 {
+        channel
+            .receive_updates(node, vec![build_add(id, 5_000_000, 400, ())])
+            .unwrap();
+        let route = Route {
+            slot: SLOT,
+            ticket: id,
+            amount_msat: 5_000_000,
+            cltv_expiry: 300,
+        };
+        node.submit(SLOT, vec![Operation::RouteHtlc { htlc_id: id, route }])
+            .unwrap();
+        let backing = Backing::Forward(Source {
+            slot: SLOT,
+            htlc_id: id,
+        });
+        channel
+            .send_updates(node, vec![build_add(id, 5_000_000, 300, (id, backing))])
+            .unwrap();
+    }
+    let updates = vec![
+        Update::Fulfill {
+            htlc_id: 0,
+            preimage: build_preimage(0),
+        },
+        Update::Fail { htlc_id: 1 },
+        Update::Fee {
+            feerate_per_kw: 900,
+        },
+    ];
+    channel.receive_updates(node, updates).unwrap();
+
+    let exchanges = exchanges.lock().unwrap().clone();
+    let (mut steps, mut parent) = (Vec::new(), None::<Arc<SlotState>>);
+    for (request, _) in &exchanges {
+        if let Request::Propose { step, .. } = request {
+            let operations = step.step.operations.clone();
+            let transition = Transition::compute(
+                &node.cluster,
+                &node.settings,
+                SLOT,
+                parent.as_deref().map(|state| (state, [0; 32])),
+                &operations,
+            );
+            steps.push((parent.replace(transition.unwrap().state), operations));
+        }
+    }
+    Recording {
+        cluster,
+        exchanges,
+        steps,
+    }
+}

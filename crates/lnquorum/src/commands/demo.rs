@@ -63,7 +63,7 @@ fn print_result(report: &Report) {
         report.update_count, report.updates_per_s
     );
     println!(
-        "  Half of the HTLC changes were final within {}, and 99% within {}. {} were refused.",
+        "  Half of the HTLC changes were final within {}, and 99% within {}. Refused: {}.",
         format_time(report.latency_ms.p50),
         format_time(report.latency_ms.p99),
         report.refused_count

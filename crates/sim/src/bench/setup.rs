@@ -271,8 +271,7 @@ impl Setup<'_> {
             if channels.is_empty() {
                 return Ok(());
             }
-            let mut sent_count = self.session.committed_fee_count;
-            for channel in channels {
+            for (sent_count, channel) in (self.session.committed_fee_count..).zip(channels) {
                 if !self
                     .wait_for_fee_updates(sent_count.saturating_sub(self.window_size))
                     .await?
@@ -283,7 +282,6 @@ impl Setup<'_> {
                     feerate_per_kw: FEERATE_PER_KW + 1,
                 };
                 self.session.send_action(channel, action).await?;
-                sent_count += 1;
             }
         }
         Err(BenchError::Setup(

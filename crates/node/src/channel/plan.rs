@@ -204,11 +204,17 @@ impl ChannelTask {
     /// otherwise need a step of its own.
     fn get_merge_deadline(&self) -> Option<Instant> {
         let (channel, session) = (self.get_channel(), self.session.as_ref()?);
-        let is_message_owed = match (session.queue.len(), session.queue.front()?) {
-            (1, QueuedMessage::Revocation { .. }) => channel
-                .list_updates()
-                .any(|(sender, stage)| sender == Side::Local && stage <= Stage::Acknowledged),
-            (1, QueuedMessage::Commitment { .. }) => channel.is_awaiting_revocation(),
+        // Signing now would cross the peer's commitment, which delays the updates of both sides.
+        let has_unsigned_updates = !session.unsigned.updates.is_empty();
+        let is_message_owed = match (session.queue.len(), session.queue.front()) {
+            (0, _) => has_unsigned_updates,
+            (1, Some(QueuedMessage::Revocation { .. })) => {
+                has_unsigned_updates
+                    || channel.list_updates().any(|(sender, stage)| {
+                        sender == Side::Local && stage <= Stage::Acknowledged
+                    })
+            }
+            (1, Some(QueuedMessage::Commitment { .. })) => channel.is_awaiting_revocation(),
             _ => false,
         };
         let deadline =

@@ -37,7 +37,8 @@ pub(super) struct Session {
     pub queue: VecDeque<QueuedMessage>,
     /// The peer's updates after its last `commitment_signed`.
     pub unsigned: UpdateBatch,
-    /// When we last sent a commitment or received a revocation, each of which has a prompt sequel.
+    /// When we last sent a commitment or a revocation, or received a revocation. Each has a prompt
+    /// sequel.
     pub last_exchange_at: Instant,
     pub negotiation: Negotiation,
     /// The id of the peer's next HTLC, once it has added one on this connection.

@@ -56,12 +56,12 @@ impl ChannelTask {
             if let Some(pending) = step.signatures {
                 let signatures = self.obtain_signatures(Some(pending)).await?;
                 messages.extend(self.build_commitment_messages(signatures));
-                if let Some(session) = &mut self.session {
-                    session.last_exchange_at = Instant::now();
-                }
             }
             if !messages.is_empty() {
                 connection.send_messages(messages);
+                if let Some(session) = &mut self.session {
+                    session.last_exchange_at = Instant::now();
+                }
             }
             Ok(true)
         };

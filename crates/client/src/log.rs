@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::TryStreamExt;
 use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::{
     Attested, CertifiedState, CoordinatorSignature, SignatureProof, SignedStep, Slot,
@@ -42,8 +44,8 @@ pub struct LogError(pub String);
 
 /// A durable key-value store.
 pub trait StepLog: Send + Sync {
-    /// Returns all values, in key order.
-    fn load(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, LogError>>;
+    /// Yields all values in key order, in chunks, so that decoding overlaps with reading.
+    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>>;
 
     /// Applies `writes` in order and atomically, and returns once they are durable.
     fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>>;
@@ -61,8 +63,13 @@ impl MemoryLog {
 }
 
 impl StepLog for MemoryLog {
-    fn load(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, LogError>> {
-        Box::pin(async { Ok(self.0.lock().values().cloned().collect()) })
+    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>> {
+        Box::pin(stream::iter([Ok(self
+            .0
+            .lock()
+            .values()
+            .cloned()
+            .collect())]))
     }
 
     fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {
@@ -143,11 +150,16 @@ fn encode_write(kind: RecordKind, slot: Slot, record: Option<&Record>) -> LogWri
 
 impl Client {
     pub(crate) async fn load_log(&self, log: &dyn StepLog) -> Result<()> {
-        let values = log.load().await?;
-        self.compute(values.len(), |client| {
-            let records = values
-                .into_par_iter()
-                .map(|value| borsh::from_slice(&value));
+        let mut chunks = log.load();
+        while let Some(values) = chunks.try_next().await? {
+            self.load_values(values).await?;
+        }
+        Ok(())
+    }
+
+    async fn load_values(&self, values: Vec<Vec<u8>>) -> Result<()> {
+        self.compute(values.len(), move |client| {
+            let records = values.par_iter().map(|value| borsh::from_slice(value));
             let records: Result<Vec<Record>, _> = records.collect();
             let records =
                 records.map_err(|error| LogError(format!("a record does not decode: {error}")))?;

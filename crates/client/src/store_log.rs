@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 
 use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
 use lnquorum_storage::{Batch, StorageError, Store, Table};
+use tokio::sync::mpsc;
 
 use crate::{LogError, LogWrite, StepLog};
 
 const TABLE: Table = Table(0);
+const CHUNK_VALUE_COUNT: usize = 2048;
 
 /// A [`StepLog`] in a [`Store`].
 pub struct StoreLog(Store);
@@ -20,16 +23,26 @@ impl StoreLog {
 }
 
 impl StepLog for StoreLog {
-    fn load(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, LogError>> {
+    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>> {
         let store = self.0.clone();
-        Box::pin(run_blocking(move || {
-            let mut values = Vec::new();
-            store.scan(TABLE, |_, value| {
-                values.push(value.to_vec());
+        let (sender, mut receiver) = mpsc::channel(2);
+        tokio::task::spawn_blocking(move || {
+            let mut chunk = Vec::new();
+            let result = store.scan(TABLE, |_, value| {
+                chunk.push(value.to_vec());
+                if chunk.len() == CHUNK_VALUE_COUNT {
+                    sender.blocking_send(Ok(std::mem::take(&mut chunk))).ok();
+                }
                 Ok::<_, StorageError>(())
-            })?;
-            Ok(values)
-        }))
+            });
+            // The directory must be unlocked once the reader has dropped the log.
+            drop(store);
+            let last = result
+                .map(|()| chunk)
+                .map_err(|error| LogError(error.to_string()));
+            sender.blocking_send(last).ok();
+        });
+        Box::pin(stream::poll_fn(move |context| receiver.poll_recv(context)))
     }
 
     fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {

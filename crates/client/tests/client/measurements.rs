@@ -1,14 +1,17 @@
-//! Update latency in simulated time, without CPU or disk costs:
+//! Update latency in simulated time, without CPU or disk costs, and the time to load the log:
 //! `cargo test -p lnquorum-client measure_ -- --ignored --nocapture`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
+use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use lnquorum_client::ClientOptions;
+use lnquorum_client::{Client, ClientOptions, StepLog, StoreLog};
+use lnquorum_protocol::{CertifiedState, Step};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::channel::TestChannel;
+use crate::channel::{TestChannel, start_with_channel};
 use crate::cluster::{TestCluster, measure};
 
 /// The time to a durable vote of five devices and two witnesses.
@@ -63,4 +66,57 @@ async fn measure_latency_while_the_fastest_device_turns_slow() {
             .iter()
             .all(|channel| channel.get_state().revoked_count == u64::from(PERIOD_COUNT))
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "prints measurements, and writes 2 GB"]
+async fn measure_loading_a_log_of_100_000_channels() {
+    const SLOT_COUNT: u32 = 100_000;
+    let (cluster, memory_log, channel) = start_with_channel(2).await;
+    channel.run_update().await;
+    channel.run_update().await;
+    channel.client.shut_down().await;
+    let values = memory_log.load().try_concat().await.unwrap();
+    // The first record is the checkpoint and the second the last step, each after a variant byte.
+    let (mut checkpoint_rest, mut step_rest) = (&values[0][1..], &values[1][1..]);
+    let mut certified = CertifiedState::deserialize(&mut checkpoint_rest).unwrap();
+    let mut step = Step::deserialize(&mut step_rest).unwrap();
+
+    let directory = tempfile::tempdir().unwrap();
+    let log = StoreLog::open(directory.path().to_owned()).await.unwrap();
+    for first_slot in (0..SLOT_COUNT).step_by(1000) {
+        let mut writes = Vec::new();
+        for slot in first_slot..first_slot + 1000 {
+            (Arc::make_mut(&mut certified.state).slot, step.header.slot) = (slot, slot);
+            let [a, b, c, d] = slot.to_be_bytes();
+            writes.push((
+                [0, a, b, c, d],
+                Some(
+                    [
+                        &[0],
+                        &borsh::to_vec(&certified).unwrap()[..],
+                        checkpoint_rest,
+                    ]
+                    .concat(),
+                ),
+            ));
+            writes.push((
+                [1, a, b, c, d],
+                Some([&[1], &borsh::to_vec(&step).unwrap()[..], step_rest].concat()),
+            ));
+        }
+        log.commit(writes).await.unwrap();
+    }
+    let options = ClientOptions {
+        log: Some(Arc::new(log)),
+        offload_computation: true,
+        ..cluster.build_options(&cluster.node_key, None)
+    };
+    let (client, duration) = measure(Client::start(options)).await;
+    println!(
+        "{} + {} bytes a channel, loaded in {duration:?}",
+        values[0].len(),
+        values[1].len()
+    );
+    assert_eq!(client.unwrap().list_states().len(), SLOT_COUNT as usize);
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use lnquorum_client::{ClientError, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{Act, Operation, Response, Settings};
@@ -204,5 +205,5 @@ async fn store_log_keeps_the_last_value_of_each_key_in_key_order() {
         .unwrap();
     drop(log);
     let log = StoreLog::open(directory.path().to_owned()).await.unwrap();
-    assert_eq!(log.load().await.unwrap(), [[1], [2]]);
+    assert_eq!(log.load().try_concat().await.unwrap(), [[1], [2]]);
 }

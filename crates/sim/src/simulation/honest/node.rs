@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use lnquorum_channel::Side;
 use lnquorum_client::{
     Action, Client, ClientError, LogError, LogWrite, MemoryLog, StepLog, StepRequest,
@@ -61,7 +62,7 @@ struct SlowLog {
 }
 
 impl StepLog for SlowLog {
-    fn load(&self) -> BoxFuture<'_, Result<Vec<Vec<u8>>, LogError>> {
+    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>> {
         self.log.load()
     }
 

@@ -68,3 +68,7 @@ back onto exactly such a ticket would leave that one incoming HTLC to expire on 
   resolver now also reports the close at depth.
 - Intermittent "invalid partial signature on commitment 1" looked like a merging bug. The simulated
   peer had sent `channel_ready`, with the nonce of commitment 0, before it got `funding_signed`.
+
+## Later measurements
+
+`vote-locked-outputs.md` has two more rules, for one write a step and against crossing commitments.

@@ -41,7 +41,7 @@ fn quorum_of_k_lets_the_peer_steal() {
 #[ignore = "builds a patched copy of the source"]
 fn simulation_catches_each_broken_quorum_rule() {
     for (mutation, expected_message) in [
-        ("quorum_of_k", "violation of"),
+        ("quorum_of_k", "violation of P1"),
         ("vote_before_sync", "before its sync"),
         (
             "merged_hold_and_revoke",

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_crypto::Digest;
+use lnquorum_crypto::{DeviceSet, Digest};
 use lnquorum_protocol::{
     Certificate, CertifiedState, Cluster, OutputRequest, Refusal, Request, Response, SignedStep,
     Slot, SlotState, Vote, VoterIndex,
@@ -16,6 +16,7 @@ use crate::error::{ClientError, Result};
 use crate::exchange::{Exchange, Refusals};
 use crate::link::Waiter;
 use crate::slots::SlotEntry;
+use crate::standby::Standby;
 use crate::vote_lock::LockedOutputs;
 
 /// How often a step without responses checks whether its slot has moved on or is closing.
@@ -66,21 +67,26 @@ impl Client {
         step: Arc<SignedStep>,
         state: &Arc<SlotState>,
         mut outputs: BTreeMap<VoterIndex, OutputRequest>,
+        mut standby: Option<Standby>,
     ) -> Result<(Exchange, LockedOutputs)> {
         let (header, cluster) = (step.step.header, self.cluster());
         let build_request = |voter| Request::Propose {
             step: step.clone(),
             outputs: outputs.remove(&voter),
         };
-        let mut exchange = Exchange::start_each(self, self.list_voters(), build_request);
+        let asked = self
+            .list_voters()
+            .difference(standby.map_or(DeviceSet::EMPTY, |standby| standby.devices));
+        let mut exchange = Exchange::start_each(self, asked, build_request);
         let digest = cluster.hash_statement(&header);
         let mut votes = VoteCollector::new(digest, cluster.quorums().update);
         let mut locked = LockedOutputs::new(digest);
         let mut refusals = Refusals::default();
         let mut is_blocked_by_close = false;
         while !votes.has_quorum() {
+            let check_at = Instant::now() + PROGRESS_CHECK_INTERVAL;
             match exchange
-                .receive(Instant::now() + PROGRESS_CHECK_INTERVAL)
+                .receive(standby.map_or(check_at, |standby| standby.late_at.min(check_at)))
                 .await
             {
                 Some((voter, Response::StepVote(response))) => {
@@ -100,12 +106,21 @@ impl Client {
                 }
                 None => {}
             }
+            let has_failure = asked.iter().any(|voter| exchange.has_failed(voter));
+            if let Some(standby) =
+                standby.take_if(|standby| has_failure || standby.late_at <= Instant::now())
+            {
+                standby
+                    .devices
+                    .iter()
+                    .for_each(|device| exchange.send(device));
+            }
             let data = entry.data.lock();
             match &data.certified {
                 Some(certified) if certified.certificate.header == header => {
                     let certified = certified.clone();
                     drop(data);
-                    self.announce_certificate(&certified, &exchange);
+                    self.announce_certificate(&certified, &step, &exchange, standby);
                     return Ok((exchange, locked));
                 }
                 Some(certified) if certified.state.sequence >= header.sequence => {
@@ -133,7 +148,7 @@ impl Client {
             state: state.clone(),
         });
         self.install_state(certified.clone());
-        self.announce_certificate(&certified, &exchange);
+        self.announce_certificate(&certified, &step, &exchange, standby);
         Ok((exchange, locked))
     }
 
@@ -162,13 +177,28 @@ impl Client {
         }
     }
 
-    /// Queues the certificate for each voter that has the step; the others get the whole state.
-    fn announce_certificate(&self, certified: &CertifiedState, proposal: &Exchange) {
+    /// Queues the certificate for each voter that has the step or stands by; the others get the whole state.
+    fn announce_certificate(
+        &self,
+        certified: &CertifiedState,
+        step: &Arc<SignedStep>,
+        proposal: &Exchange,
+        standby: Option<Standby>,
+    ) {
         let slot = certified.state.slot;
         let certificate = Arc::new(certified.certificate.clone());
         for voter in self.list_voters().iter() {
             if proposal.is_awaiting_retry(voter) {
                 self.lock_link(voter).lagging_slots.insert(slot);
+            } else if standby.is_some_and(|standby| standby.devices.contains(voter)) {
+                self.send(
+                    voter,
+                    Request::Apply {
+                        step: step.clone(),
+                        certificate: certificate.clone(),
+                    },
+                    Waiter::Delivery(slot),
+                );
             } else {
                 self.send(
                     voter,

@@ -23,6 +23,7 @@ use crate::link::Link;
 use crate::log::LogQueue;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
+use crate::standby::StepRate;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
 const MAX_ACTIVE_STEP_COUNT: usize = 4096;
@@ -49,6 +50,7 @@ pub(crate) struct Shared {
     pub log: Option<LogQueue>,
     pub claims: mpsc::Sender<QueuedClaim>,
     pub step_permits: Semaphore,
+    pub step_rate: Mutex<StepRate>,
     pub signer_rotation: AtomicUsize,
     pub availability: watch::Sender<bool>,
     /// Cancelled once the log and the reports of a quorum are merged.
@@ -81,6 +83,7 @@ impl Client {
                 log: log.is_some().then_some(log_queue),
                 claims,
                 step_permits: Semaphore::new(MAX_ACTIVE_STEP_COUNT),
+                step_rate: Mutex::default(),
                 signer_rotation: AtomicUsize::new(0),
                 availability: watch::Sender::new(false),
                 recovered: CancellationToken::new(),

@@ -133,7 +133,8 @@ impl Exchange {
         })
     }
 
-    fn send(&self, voter: VoterIndex) {
+    /// Sends its request to a voter that the exchange did not start with.
+    pub fn send(&self, voter: VoterIndex) {
         let request = self.requests[usize::from(voter)].clone();
         self.client
             .send(voter, request, Waiter::Exchange(voter, self.sender.clone()));

@@ -32,6 +32,7 @@ mod records;
 mod signing;
 mod slot_pool;
 mod slots;
+mod standby;
 mod step;
 mod store_log;
 mod supervisor;

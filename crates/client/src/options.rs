@@ -30,6 +30,9 @@ pub struct ClientOptions {
     /// Whether outputs are requested with the votes, which saves one round for each. If not, only
     /// the fallback is used. See `journal/vote-locked-outputs.md`.
     pub vote_locked_outputs: bool,
+    /// The step rate from which only one quorum validates each step, which saves device CPU time
+    /// and costs a timeout when a voter stalls. See `journal/standby-devices.md`.
+    pub standby_steps_per_s: f64,
     /// How long a request to a voter, and a call that logs nothing, may take.
     pub request_timeout: Duration,
     /// Unused key slots to keep. A refill needs all N devices.
@@ -51,6 +54,7 @@ impl ClientOptions {
             start_time_s: unix_time.as_secs(),
             offload_computation: true,
             vote_locked_outputs: true,
+            standby_steps_per_s: 2500.0,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: 1024,
             nonce_pool_size: 2304,

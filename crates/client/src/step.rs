@@ -205,7 +205,15 @@ impl Client {
                 .as_ref()
                 .and_then(|(jobs, planned)| jobs.as_ref().ok().zip(planned.as_ref())),
         );
-        let (proposal, locked) = self.certify_step(entry, step?, &state, outputs).await?;
+        let planned = signing.as_ref().and_then(|(_, planned)| planned.as_ref());
+        let htlc_count = state
+            .channel
+            .as_ref()
+            .map_or(0, |channel| channel.htlcs.len());
+        let standby = self.plan_standby(planned.map(|planned| planned.signers()), htlc_count);
+        let (proposal, locked) = self
+            .certify_step(entry, step?, &state, outputs, standby)
+            .await?;
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();
@@ -285,6 +293,7 @@ impl Client {
                     Arc::new(SignedStep { step, signature }),
                     &state,
                     BTreeMap::new(),
+                    None,
                 )
                 .await
             {

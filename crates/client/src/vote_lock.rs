@@ -28,6 +28,12 @@ pub(crate) struct PlannedSession {
     late_at: Instant,
 }
 
+impl PlannedSession {
+    pub fn signers(&self) -> DeviceSet {
+        self.session.signers
+    }
+}
+
 impl LockedOutputs {
     /// `digest` is what the votes sign.
     pub fn new(digest: Digest) -> Self {

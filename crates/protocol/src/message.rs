@@ -128,6 +128,13 @@ pub enum Request {
     /// Asks for whole records from a slot on. Only the voter's own key may, because the output
     /// log has terms that left the device locked.
     GetOwnRecords(Slot),
+    /// Records a certified step that the voter was not asked to vote on, with the peer's secret in it.
+    Apply {
+        /// The step.
+        step: Arc<SignedStep>,
+        /// Its certificate.
+        certificate: Arc<Certificate>,
+    },
 }
 
 impl Request {
@@ -135,7 +142,9 @@ impl Request {
     pub fn slot(&self) -> Option<Slot> {
         match self {
             Self::Propose { step, .. } => Some(step.step.header.slot),
-            Self::Commit(certificate) => Some(certificate.header.slot),
+            Self::Commit(certificate) | Self::Apply { certificate, .. } => {
+                Some(certificate.header.slot)
+            }
             Self::Adopt(certified) => Some(certified.state.slot),
             Self::GetTerms { slot, .. }
             | Self::GetClosingNonce { slot, .. }
@@ -153,7 +162,7 @@ impl Request {
 pub enum Response {
     /// The request was not served.
     Refused(Refusal),
-    /// To `Commit`, `Adopt`, `DeliverReport` and `SubmitApproval`: it is durable, or was known.
+    /// To `Commit`, `Apply`, `Adopt`, `DeliverReport` and `SubmitApproval`: it is durable, or was known.
     Recorded,
     /// To `Propose`.
     StepVote(Box<StepVote>),

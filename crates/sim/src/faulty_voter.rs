@@ -96,7 +96,9 @@ impl FaultyVoter {
                 voter,
                 &request.commitment,
             ))),
-            Request::Commit(_) | Request::Adopt(_) => Some(Response::Recorded),
+            Request::Commit(_) | Request::Apply { .. } | Request::Adopt(_) => {
+                Some(Response::Recorded)
+            }
             _ => None,
         }
     }
@@ -149,6 +151,7 @@ impl Interceptor for FaultyVoter {
             Request::Propose { .. }
                 | Request::VoteClose(_)
                 | Request::Commit(_)
+                | Request::Apply { .. }
                 | Request::Adopt(_)
         );
         if is_write && *self.behavior.read() == Some(LieBehavior::FalseAck) {

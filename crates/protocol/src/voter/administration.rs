@@ -38,6 +38,7 @@ impl Role {
                 Self::Console
             }
             Request::Commit(_)
+            | Request::Apply { .. }
             | Request::Adopt(_)
             | Request::GetNonces { .. }
             | Request::VoteClose(_)

@@ -191,7 +191,10 @@ impl Voter {
         self.authorize_request(&context.sender, &request)?;
         let response = match request {
             Request::Propose { step, outputs } => return self.vote_on_step(step, outputs, context),
-            Request::Commit(certificate) => self.commit_step(&certificate, context)?,
+            Request::Commit(certificate) => self.commit_step(&certificate, None, context)?,
+            Request::Apply { step, certificate } => {
+                self.commit_step(&certificate, Some(&step), context)?
+            }
             Request::Adopt(certified) => self.adopt_state(certified)?,
             Request::GetTerms { slot, number } => {
                 Response::Terms(self.release_certified_terms(slot, number)?)

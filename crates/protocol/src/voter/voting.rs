@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lnquorum_crypto::Terms;
 
 use super::records::{RecordKey, Records, encode_value};
-use super::slot_record::Output;
+use super::slot_record::{Output, SlotRecord};
 use super::{Context, Reply, Voter};
 use crate::{
     Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule,
@@ -162,37 +162,44 @@ impl Voter {
         Ok(StepOutputs { terms, shares })
     }
 
+    /// Records a certified step: `supplied`, or else the pending one. An honest device has run the
+    /// step's remaining checks, because it is certified.
     pub(super) fn commit_step(
         &self,
         certificate: &Certificate,
+        supplied: Option<&Arc<SignedStep>>,
         context: &Context,
     ) -> Result<Response, Refusal> {
         let header = &certificate.header;
-        let (parent, validated, pending) = {
-            let records = self.records.lock();
-            let record = records
-                .slots
-                .get(&header.slot)
-                .ok_or(Missing::State(header.slot))?;
+        let (parent, validated, signed) = {
+            let (records, unknown) = (self.records.lock(), SlotRecord::default());
+            let record = records.slots.get(&header.slot).unwrap_or(&unknown);
             if header.sequence < record.count_steps() {
                 return Ok(Response::Recorded);
             }
-            let pending = record
+            let signed = record
                 .votes
                 .pending
                 .iter()
-                .find(|signed| signed.step.header == *header)
+                .chain(supplied)
+                .find(|signed| signed.step.header == *header);
+            let signed = signed
+                .filter(|_| header.sequence == record.count_steps())
                 .ok_or(Missing::State(header.slot))?;
             (
                 record.certified.clone(),
                 record.validated.clone(),
-                pending.clone(),
+                signed.clone(),
             )
         };
         certificate.verify(&self.cluster)?;
         let transition = match validated.filter(|transition| transition.header == *header) {
             Some(transition) => transition,
-            None => Arc::new(self.compute_transition(&pending.step, parent.as_deref())?),
+            None => {
+                let transition = self.compute_transition(&signed.step, parent.as_deref())?;
+                self.records.lock().append_history(&transition);
+                Arc::new(transition)
+            }
         };
         let certified = Arc::new(CertifiedState {
             certificate: certificate.clone(),
@@ -268,6 +275,12 @@ impl Records {
         {
             votes.pending.push(signed);
         }
+        self.append_history(transition);
+    }
+
+    /// Stores the peer's secret in `transition`, if it has one. Storing it again changes nothing.
+    fn append_history(&mut self, transition: &Transition) {
+        let slot = transition.header.slot;
         self.new_history.extend(
             transition
                 .effects

@@ -60,6 +60,7 @@ impl World {
             start_time_s: ClusterKeys::NOW_S,
             offload_computation: false,
             vote_locked_outputs: self.draw_bool(0.7),
+            standby_steps_per_s: if rng_seed[0] < 100 { 0.0 } else { f64::MAX },
             request_timeout: REQUEST_TIMEOUT,
             slot_pool_size: 1,
             // Filling the pools is a tenth of a run's cost, so some runs fetch nonces on demand.

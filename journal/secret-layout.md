@@ -56,4 +56,6 @@ otherwise voters could drop it in turn, each relying on the next.
   12 MB, stayed in the record database. A clean stop now vacuums a mostly free file: 33.2.
 - A lookup in an incomplete page took up to three reads, through a table that also held the HTLC
   records. Those pages now have their own table, whose root is read at the start: two reads.
-- Runs with 1.7 and 1.5 billion secrets were stopped when other jobs filled the shared disk.
+- Runs with 1.7 and 1.5 billion secrets were stopped when other jobs filled the shared disk. The
+  full 2 billion then ran on an idle machine: 32.77 bytes a secret, one read, a lookup p99 of
+  0.17 ms, a restart in 6 ms and 90 MiB.

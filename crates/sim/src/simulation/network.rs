@@ -193,19 +193,16 @@ impl World {
     /// Takes the replies, takes the writes, syncs and releases, as the daemon does.
     async fn commit_groups(self: Rc<Self>, voter: VoterIndex) {
         while !self.get_machine(voter).queued_replies.is_empty() {
-            let (queued, has_writes, faults) = {
+            let (queued, has_writes) = {
                 let mut machine = self.get_machine(voter);
                 let writes = machine.host.core.take_writes();
                 let has_writes = !writes.records.is_empty();
                 machine.syncing_writes = Some(writes);
-                (
-                    mem::take(&mut machine.queued_replies),
-                    has_writes,
-                    machine.link_faults,
-                )
+                (mem::take(&mut machine.queued_replies), has_writes)
             };
             if has_writes {
                 self.sleep_between(1..=2).await;
+                let faults = self.get_machine(voter).link_faults;
                 if self.draw_bool(faults.sync_crash_probability) {
                     return self.crash_voter(voter);
                 }

@@ -91,7 +91,7 @@ type SlotRecords = BTreeMap<Slot, Vec<(VoterIndex, OwnRecord)>>;
 
 /// Reads one page of slots from all voters at once, so that a slot's records are of similar age.
 async fn read_next_slots(
-    readers: &mut [(VoterIndex, OwnRecordReader)],
+    readers: &mut Vec<(VoterIndex, OwnRecordReader)>,
 ) -> Result<Option<SlotRecords>, AdminError> {
     let Some(first_slot) = readers
         .iter()
@@ -101,16 +101,18 @@ async fn read_next_slots(
         return Ok(None);
     };
     let last_slot = first_slot.saturating_add(OWN_RECORD_SLOT_COUNT - 1);
-    let pages = try_join_all(
-        readers
-            .iter_mut()
-            .map(|(_, reader)| reader.take_records(last_slot)),
-    )
-    .await?;
+    // One task for each voter, so that their records are decoded in parallel.
+    let tasks = readers.drain(..).map(|(voter, mut reader)| {
+        tokio::spawn(async move { (voter, reader.take_records(last_slot).await, reader) })
+    });
+    let results = try_join_all(Vec::from_iter(tasks))
+        .await
+        .map_err(|error| AdminError::Refused(error.to_string()))?;
     let mut slots = SlotRecords::new();
-    for ((voter, _), page) in readers.iter().zip(pages) {
-        for record in page {
-            slots.entry(record.slot).or_default().push((*voter, record));
+    for (voter, page, reader) in results {
+        readers.push((voter, reader));
+        for record in page? {
+            slots.entry(record.slot).or_default().push((voter, record));
         }
     }
     Ok(Some(slots))

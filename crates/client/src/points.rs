@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_crypto::{DeviceSet, TermEntry, TermList};
+use lnquorum_crypto::{DeviceSet, TermList};
 use lnquorum_protocol::{
     Attested, Cluster, CommitmentPoint, Operation, Phase, PointProposal, Request, Response, Slot,
     TermStatement, VoterIndex,
@@ -161,7 +161,7 @@ impl TermCollector {
                 .map(|attested| (attested.vote.voter, &attested.statement.points));
             let terms = TermList::from_reports(cluster.threshold(), reports)?;
             let point = terms.compute_point(self.slot, number)?;
-            let is_disputed = terms.entries().contains(&TermEntry::Disputed);
+            let is_disputed = terms.iter_disputed_groups().next().is_some();
             Ok(PointProposal {
                 point: Arc::new(CommitmentPoint {
                     number,

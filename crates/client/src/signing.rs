@@ -283,7 +283,7 @@ impl Client {
                 let state = self
                     .get_state(slot)
                     .ok_or(CryptoError::KeyMismatch("the job's slot is not reserved"))?;
-                combiner.combine_shares(job, state.keys.get_key(kind), responses)
+                combiner.combine_shares(job, &state.keys.get_key(kind), responses)
             }
         }
     }

@@ -158,11 +158,12 @@ fn measure_terms(devices: &[GroupKeys]) -> Result<f64> {
         .iter()
         .map(|keys| keys.derive_terms(SLOT, NUMBER))
         .collect();
+    let own_digest = reports[0].compute_digest();
     let device_us = measure("device: term points", || {
         device.compute_term_points(SLOT, NUMBER)
     }) + measure("device: check the list, compute the point", || {
         assert_eq!(
-            list.check_and_compute_point(device, &reports[0], SLOT, NUMBER),
+            list.check_and_compute_point(device, Some(own_digest), SLOT, NUMBER),
             Ok(point)
         )
     }) + measure("device: derive terms", || device.derive_terms(SLOT, NUMBER));
@@ -263,13 +264,17 @@ fn measure_signing(devices: &[GroupKeys]) -> Result<(f64, f64, f64)> {
         "commitment",
         devices,
         &commitment_job,
-        slot_keys.get_key(KeyKind::Funding),
+        &slot_keys.get_key(KeyKind::Funding),
     )?
     else {
         return Err("expected a partial signature".into());
     };
-    let (first_htlc_us, htlc_us, JobSignature::Bip340(htlc_signature)) =
-        measure_job("HTLC", devices, &htlc_job, slot_keys.get_key(KeyKind::Htlc))?
+    let (first_htlc_us, htlc_us, JobSignature::Bip340(htlc_signature)) = measure_job(
+        "HTLC",
+        devices,
+        &htlc_job,
+        &slot_keys.get_key(KeyKind::Htlc),
+    )?
     else {
         return Err("expected a BIP 340 signature".into());
     };

@@ -99,6 +99,24 @@ impl Point {
     }
 }
 
+/// The 33-byte encoding of a point that every channel state holds but few steps read. It takes half
+/// the memory of a [`Point`] and serializes as a copy. Deserializing does not validate it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CompressedPoint([u8; 33]);
+
+impl CompressedPoint {
+    /// Costs a square root.
+    pub fn decompress(&self) -> Result<Point, CryptoError> {
+        Point::from_compressed(&self.0)
+    }
+}
+
+impl From<&Point> for CompressedPoint {
+    fn from(point: &Point) -> Self {
+        Self(point.to_compressed())
+    }
+}
+
 /// Returns the sum of `points`, or `None` for infinity.
 pub(crate) fn sum_points<'a>(points: impl IntoIterator<Item = &'a Point>) -> Option<Point> {
     let keys: Vec<&PublicKey> = points.into_iter().map(|point| &point.0).collect();

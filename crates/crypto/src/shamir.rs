@@ -1,20 +1,26 @@
 //! Shamir sharings, of scalars and of their points. Index `i` has the x coordinate `i + 1`.
 
+use std::io;
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use k256::{ProjectivePoint, Scalar};
 
 use crate::error::check_length;
+use crate::point::CompressedPoint;
 use crate::{CryptoError, DeviceSet, Point, Threshold};
 
 /// The public side of a shared secret: K points, which determine every device's share point.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SharedKey {
-    threshold: Threshold,
-    public_key: Point,
-    /// The share points of devices 0 to K-2.
-    share_points: Vec<Point>,
+    pub(crate) threshold: Threshold,
+    pub(crate) public_key: Point,
+    /// The share points of devices 0 to K-2. A manifest has them uncompressed.
+    #[borsh(
+        serialize_with = "serialize_uncompressed",
+        deserialize_with = "deserialize_uncompressed"
+    )]
+    pub(crate) share_points: Vec<CompressedPoint>,
 }
 
 impl SharedKey {
@@ -42,7 +48,7 @@ impl SharedKey {
         Ok(Self {
             threshold,
             public_key: Point::from_projective(&differences.extrapolate_next())?,
-            share_points: share_points[..k - 1].to_vec(),
+            share_points: share_points[..k - 1].iter().map(Into::into).collect(),
         })
     }
 
@@ -60,19 +66,31 @@ impl SharedKey {
     pub fn compute_share_point(&self, device: u8) -> Result<Point, CryptoError> {
         self.threshold.collect_devices([device])?;
         if let Some(point) = self.share_points.get(usize::from(device)) {
-            return Ok(*point);
+            return point.decompress();
         }
-        let known: Vec<_> = [&self.public_key]
-            .into_iter()
-            .chain(&self.share_points)
-            .map(|point| point.to_projective())
-            .collect();
+        let mut known = vec![self.public_key.to_projective()];
+        for point in &self.share_points {
+            known.push(point.decompress()?.to_projective());
+        }
         let mut differences = DifferenceTable::new(&known);
         for _ in self.share_points.len()..device.into() {
             differences.extrapolate_next();
         }
         Point::from_projective(&differences.extrapolate_next())
     }
+}
+
+fn serialize_uncompressed(
+    points: &[CompressedPoint],
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    let points: Result<Vec<_>, _> = points.iter().map(CompressedPoint::decompress).collect();
+    points.map_err(io::Error::other)?.serialize(writer)
+}
+
+fn deserialize_uncompressed(reader: &mut impl io::Read) -> io::Result<Vec<CompressedPoint>> {
+    let points = Vec::<Point>::deserialize_reader(reader)?;
+    Ok(points.iter().map(Into::into).collect())
 }
 
 /// The backward differences of a polynomial at its latest x coordinate, highest order first.

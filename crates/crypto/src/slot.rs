@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 use zeroize::Zeroizing;
 
-use crate::point::derive_point;
+use crate::point::{CompressedPoint, derive_point};
 use crate::{CryptoError, GroupKeys, Point, PublicNonce, SharedKey, Threshold};
 
 const KEY_COUNT: usize = 5;
@@ -42,7 +42,11 @@ pub struct SlotSharePoints(pub [Point; SECRET_COUNT]);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SlotKeys {
     slot: u32,
-    sharings: Box<[SharedKey; SECRET_COUNT]>,
+    threshold: Threshold,
+    /// In the order of [`SlotSharePoints`].
+    public_keys: [Point; SECRET_COUNT],
+    /// K-1 points for each public key. They are read only to find an invalid signature share.
+    share_points: Box<[CompressedPoint]>,
 }
 
 /// A slot's public keys without the share points: all that is needed to validate and to sign.
@@ -122,9 +126,12 @@ impl SlotKeys {
             .collect::<Result<Vec<_>, _>>()?;
         Ok(Self {
             slot,
-            sharings: sharings
-                .try_into()
-                .expect("there is one sharing per secret"),
+            threshold,
+            public_keys: std::array::from_fn(|index| sharings[index].public_key),
+            share_points: sharings
+                .into_iter()
+                .flat_map(|sharing| sharing.share_points)
+                .collect(),
         })
     }
 
@@ -134,27 +141,44 @@ impl SlotKeys {
     }
 
     /// Returns the sharing of one signing key.
-    pub fn get_key(&self, kind: KeyKind) -> &SharedKey {
-        &self.sharings[kind as usize]
+    pub fn get_key(&self, kind: KeyKind) -> SharedKey {
+        self.get_sharing(kind as usize)
+    }
+
+    /// Returns the public key of `kind`.
+    pub fn get_public_key(&self, kind: KeyKind) -> Point {
+        self.public_keys[kind as usize]
     }
 
     /// Returns the public keys and base nonces.
     pub fn to_public_keys(&self) -> SlotPublicKeys {
         SlotPublicKeys {
             slot: self.slot,
-            funding_key: self.get_key(KeyKind::Funding).public_key(),
-            revocation_basepoint: self.get_key(KeyKind::Revocation).public_key(),
-            payment_basepoint: self.get_key(KeyKind::Payment).public_key(),
-            delayed_payment_basepoint: self.get_key(KeyKind::DelayedPayment).public_key(),
-            htlc_basepoint: self.get_key(KeyKind::Htlc).public_key(),
+            funding_key: self.get_public_key(KeyKind::Funding),
+            revocation_basepoint: self.get_public_key(KeyKind::Revocation),
+            payment_basepoint: self.get_public_key(KeyKind::Payment),
+            delayed_payment_basepoint: self.get_public_key(KeyKind::DelayedPayment),
+            htlc_basepoint: self.get_public_key(KeyKind::Htlc),
             base_nonces: [0, 1].map(|pair_index| {
-                PublicNonce(self.get_base_nonces(pair_index).map(SharedKey::public_key))
+                PublicNonce(
+                    self.get_base_nonces(pair_index)
+                        .map(|sharing| sharing.public_key),
+                )
             }),
         }
     }
 
-    pub(crate) fn get_base_nonces(&self, pair_index: u8) -> [&SharedKey; 2] {
-        [0, 1].map(|index| &self.sharings[KEY_COUNT + 2 * usize::from(pair_index) + index])
+    pub(crate) fn get_base_nonces(&self, pair_index: u8) -> [SharedKey; 2] {
+        [0, 1].map(|index| self.get_sharing(KEY_COUNT + 2 * usize::from(pair_index) + index))
+    }
+
+    fn get_sharing(&self, index: usize) -> SharedKey {
+        let point_count = self.share_points.len() / SECRET_COUNT;
+        SharedKey {
+            threshold: self.threshold,
+            public_key: self.public_keys[index],
+            share_points: self.share_points[index * point_count..][..point_count].to_vec(),
+        }
     }
 }
 

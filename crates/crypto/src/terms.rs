@@ -13,9 +13,9 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::error::check_length;
 use crate::hash::evaluate_prf;
-use crate::point::{derive_point, multiply_generator};
+use crate::point::{CompressedPoint, derive_point, multiply_generator};
 use crate::scalar::{encode_scalar, reduce_scalar};
-use crate::{CryptoError, DeviceSet, GroupKeys, Point, Threshold, hash_tagged};
+use crate::{CryptoError, DeviceSet, Digest, GroupKeys, Point, Threshold, hash_tagged};
 
 /// One device's term points for a state, in the order of its groups.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,9 +34,10 @@ pub enum TermEntry {
     Disputed,
 }
 
-/// One entry per group, in canonical order. Call [`Self::validate`] on a deserialized list.
+/// One entry per group, in canonical order. Call [`Self::validate`] on a deserialized list. An
+/// encoding that is no point fails both [`Self::compute_point`] and [`Self::check_and_compute_point`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TermList(Vec<TermEntry>);
+pub struct TermList(Box<[Option<CompressedPoint>]>);
 
 /// A per-commitment secret that matches its point.
 #[derive(Clone, PartialEq, Eq)]
@@ -94,6 +95,11 @@ impl TermPoints {
             .zip(self.0.iter().copied())
     }
 
+    /// Returns what a device keeps of its own points for [`TermList::check_and_compute_point`].
+    pub fn compute_digest(&self) -> Digest {
+        hash_device_entries(self.0.iter().map(|point| Some(point.into())))
+    }
+
     /// Checks that there is one point per group of a device.
     pub fn validate(&self, threshold: Threshold) -> Result<(), CryptoError> {
         check_length("term points", threshold.device_group_count(), self.0.len())
@@ -106,7 +112,11 @@ impl TermList {
         threshold: Threshold,
         entries: Vec<TermEntry>,
     ) -> Result<Self, CryptoError> {
-        let list = Self(entries);
+        let compress_entry = |entry: &TermEntry| match entry {
+            TermEntry::Point(point) => Some(point.into()),
+            TermEntry::Disputed => None,
+        };
+        let list = Self(entries.iter().map(compress_entry).collect());
         list.validate(threshold)?;
         Ok(list)
     }
@@ -143,9 +153,18 @@ impl TermList {
         self.check_undisputed_entry()
     }
 
-    /// The entries, by group index.
-    pub fn entries(&self) -> &[TermEntry] {
-        &self.0
+    /// Returns the entries, by group index.
+    pub fn decompress_entries(&self) -> Result<Vec<TermEntry>, CryptoError> {
+        let decompress_entry = |entry: &Option<CompressedPoint>| match entry {
+            Some(point) => point.decompress().map(TermEntry::Point),
+            None => Ok(TermEntry::Disputed),
+        };
+        self.0.iter().map(decompress_entry).collect()
+    }
+
+    /// The indexes of the disputed groups.
+    pub fn iter_disputed_groups(&self) -> impl Iterator<Item = usize> {
+        (0..self.0.len()).filter(|&group_index| self.0[group_index].is_none())
     }
 
     /// Checks that the list is valid, and that its entry for each group of `device` is disputed or
@@ -160,7 +179,7 @@ impl TermList {
         threshold.collect_devices([device])?;
         points.validate(threshold)?;
         for (group_index, point) in points.iter_points(threshold, device) {
-            if matches!(self.0[group_index], TermEntry::Point(listed) if listed != point) {
+            if self.0[group_index].is_some_and(|listed| listed != (&point).into()) {
                 return Err(CryptoError::TermMismatch { group_index });
             }
         }
@@ -172,28 +191,31 @@ impl TermList {
         self.check_undisputed_entry()?;
         let summands: Vec<_> = self
             .iter_weighted(slot, number)
-            .map(|(_, point, weight)| (point.to_projective(), weight))
-            .collect();
+            .map(|(_, point, weight)| Ok((point.decompress()?.to_projective(), weight)))
+            .collect::<Result<_, CryptoError>>()?;
         Point::from_projective(&ProjectivePoint::lincomb_vartime(summands.as_slice()))
     }
 
     /// [`Self::check_device_entries`], then [`Self::compute_point`] at a lower cost: the device's own
-    /// terms are summed as scalars. `own_points` must be `keys.compute_term_points(slot, number)`.
+    /// terms are summed as scalars. `own_digest` saves computing their points; it must be the
+    /// [`TermPoints::compute_digest`] of `keys.compute_term_points(slot, number)`.
     pub fn check_and_compute_point(
         &self,
         keys: &GroupKeys,
-        own_points: &TermPoints,
+        own_digest: Option<Digest>,
         slot: u32,
         number: u64,
     ) -> Result<Point, CryptoError> {
-        self.check_device_entries(keys.threshold(), keys.device(), own_points)?;
+        let (threshold, device) = (keys.threshold(), keys.device());
+        self.validate(threshold)?;
+        let own_groups = threshold.iter_device_groups(device);
+        let own_entries = own_groups.map(|(group_index, _)| self.0[group_index]);
+        if own_digest != Some(hash_device_entries(own_entries)) {
+            self.check_device_entries(threshold, device, &keys.compute_term_points(slot, number))?;
+        }
         let scalars = keys.derive_term_scalars(slot, number);
         let mut own_terms = vec![None; self.0.len()];
-        for ((group_index, _), term) in keys
-            .threshold()
-            .iter_device_groups(keys.device())
-            .zip(scalars.iter())
-        {
+        for ((group_index, _), term) in threshold.iter_device_groups(device).zip(scalars.iter()) {
             own_terms[group_index] = Some(term);
         }
         let mut own_sum = Zeroizing::new(Scalar::ZERO);
@@ -201,7 +223,7 @@ impl TermList {
         for (group_index, point, weight) in self.iter_weighted(slot, number) {
             match own_terms[group_index] {
                 Some(term) => *own_sum += weight * term,
-                None => summands.push((point.to_projective(), weight)),
+                None => summands.push((point.decompress()?.to_projective(), weight)),
             }
         }
         // `own_sum` is zero, and its point infinity, if all of this device's groups are disputed.
@@ -252,9 +274,10 @@ impl TermList {
             return Ok(optimistic);
         }
         for (entry, group_candidates) in self.0.iter().zip(&mut candidates) {
-            let TermEntry::Point(term_point) = entry else {
+            let Some(term_point) = entry else {
                 continue;
             };
+            let term_point = term_point.decompress()?;
             let valid_value = group_candidates
                 .iter()
                 .map(|(_, value)| *value)
@@ -279,26 +302,28 @@ impl TermList {
         &self,
         slot: u32,
         number: u64,
-    ) -> impl Iterator<Item = (usize, Point, Scalar)> {
+    ) -> impl Iterator<Item = (usize, CompressedPoint, Scalar)> {
         let list_digest = hash_tagged("term/list", &(slot, number, self));
         self.0
             .iter()
             .enumerate()
             .filter_map(move |(group_index, entry)| {
-                let TermEntry::Point(point) = entry else {
-                    return None;
-                };
+                let point = entry.as_ref()?;
                 let weight = evaluate_prf(&list_digest, "term/weight", &(group_index as u64));
                 Some((group_index, *point, reduce_scalar(&weight)))
             })
     }
 
     fn check_undisputed_entry(&self) -> Result<(), CryptoError> {
-        if self.0.iter().all(|entry| *entry == TermEntry::Disputed) {
+        if self.0.iter().all(Option::is_none) {
             return Err(CryptoError::AllTermsDisputed);
         }
         Ok(())
     }
+}
+
+fn hash_device_entries(entries: impl Iterator<Item = Option<CompressedPoint>>) -> Digest {
+    hash_tagged("term/device-entries", &entries.collect::<Vec<_>>())
 }
 
 impl fmt::Debug for Terms {

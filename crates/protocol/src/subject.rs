@@ -49,7 +49,7 @@ impl SlotState {
     pub fn get_signing_key(&self, kind: KeyKind) -> SigningKey {
         SigningKey::new(
             KeyLabel::Slot(self.slot, kind),
-            self.keys.get_key(kind).public_key(),
+            self.keys.get_public_key(kind),
         )
     }
 

@@ -63,7 +63,7 @@ fn bip340_jobs_verify_for_every_derivation_and_tweak() {
     let context = bitcoin::secp256k1::Secp256k1::verification_only();
     check_clusters(|cluster, _| {
         let base = cluster.get_signing_key(KeyKind::Revocation);
-        let shared_key = cluster.slot_keys.get_key(KeyKind::Revocation).clone();
+        let shared_key = cluster.slot_keys.get_key(KeyKind::Revocation);
         let mut combiner = ShareCombiner::default();
         for (derivation, internal_key) in list_derivations(cluster, base.base_key) {
             for merkle_root in [None, Some(None), Some(Some([3; 32]))] {
@@ -99,7 +99,7 @@ fn bip340_jobs_verify_for_every_derivation_and_tweak() {
 #[test]
 fn stock_musig2_accepts_nested_signatures() {
     check_clusters(|cluster, _| {
-        let shared_key = cluster.slot_keys.get_key(KeyKind::Funding).clone();
+        let shared_key = cluster.slot_keys.get_key(KeyKind::Funding);
         for is_early in [false, true] {
             let (signers, peer) = (cluster.choose_signers(), Peer::new(cluster));
             let (context, peer_nonce) = (peer.context.clone(), peer.nonce);
@@ -272,7 +272,7 @@ fn invalid_signer_sets_and_keys_are_refused() {
 
     let mut responses = cluster.sign_job(&job, signers);
     let combine = |kind, responses: &[_]| {
-        ShareCombiner::default().combine_shares(&job, cluster.slot_keys.get_key(kind), responses)
+        ShareCombiner::default().combine_shares(&job, &cluster.slot_keys.get_key(kind), responses)
     };
     assert!(matches!(
         combine(KeyKind::Htlc, &responses),

@@ -105,7 +105,11 @@ fn every_k_devices_rebuild_the_secret_and_every_k_minus_one_lack_a_term() {
                 })
             };
             assert_eq!(
-                list.entries().iter().filter(is_known).count(),
+                list.decompress_entries()
+                    .unwrap()
+                    .iter()
+                    .filter(is_known)
+                    .count(),
                 threshold.group_count() - 1
             );
             assert_eq!(build_list(cluster, &reports), Err(missing_terms.clone()));
@@ -136,7 +140,8 @@ fn cancellation_succeeds_on_an_unweighted_sum_and_fails_on_the_weighted_one() {
         let honest_list =
             build_list(cluster, &collect_reports(cluster, (0..k).collect(), number)).unwrap();
         let mut points: Vec<_> = honest_list
-            .entries()
+            .decompress_entries()
+            .unwrap()
             .iter()
             .map(|entry| match entry {
                 TermEntry::Point(point) => *point,
@@ -237,7 +242,8 @@ fn k_minus_one_liars_dispute_all_but_the_honest_group() {
         }
         let list = build_list(cluster, &reports).unwrap();
         assert_eq!(
-            list.entries()
+            list.decompress_entries()
+                .unwrap()
                 .iter()
                 .filter(|entry| **entry != TermEntry::Disputed)
                 .count(),
@@ -265,7 +271,7 @@ fn k_minus_one_liars_dispute_all_but_the_honest_group() {
             assert_eq!(
                 list.check_and_compute_point(
                     keys,
-                    &keys.compute_term_points(SLOT, number),
+                    Some(keys.compute_term_points(SLOT, number).compute_digest()),
                     SLOT,
                     number
                 ),
@@ -309,18 +315,41 @@ fn devices_with_invalid_terms_are_named() {
 }
 
 #[test]
+fn every_device_refuses_an_entry_that_is_no_point() {
+    let cluster = Cluster::new(3, 5, 1);
+    let reports = collect_reports(&cluster, cluster.threshold.devices(), 9);
+    let mut encoded = borsh::to_vec(&build_list(&cluster, &reports).unwrap()).unwrap();
+    // The prefix of the first point, after the entry count and the option tag.
+    encoded[5] = 9;
+    let list: TermList = borsh::from_slice(&encoded).unwrap();
+    assert_eq!(list.compute_point(SLOT, 9), Err(CryptoError::InvalidPoint));
+    for (device, points) in &reports {
+        let (keys, own_digest) = (cluster.get_device(*device), Some(points.compute_digest()));
+        assert!(
+            list.check_and_compute_point(keys, own_digest, SLOT, 9)
+                .is_err()
+        );
+    }
+}
+
+#[test]
 fn a_device_checks_exactly_its_own_groups() {
     let mut cluster = Cluster::new(3, 5, 1);
     let threshold = cluster.threshold;
     let reports = collect_reports(&cluster, threshold.devices(), 9);
     let list = build_list(&cluster, &reports).unwrap();
     for (group_index, group) in threshold.iter_groups().enumerate() {
-        let mut entries = list.entries().to_vec();
+        let mut entries = list.decompress_entries().unwrap();
         entries[group_index] = TermEntry::Point(cluster.generate_point());
         let altered = TermList::from_entries(threshold, entries).unwrap();
         for (device, points) in &reports {
-            let result =
-                altered.check_and_compute_point(cluster.get_device(*device), points, SLOT, 9);
+            let keys = cluster.get_device(*device);
+            let result = altered.check_and_compute_point(keys, None, SLOT, 9);
+            let own_digest = Some(points.compute_digest());
+            assert_eq!(
+                altered.check_and_compute_point(keys, own_digest, SLOT, 9),
+                result
+            );
             let reported = points
                 .get_point(threshold, *device, group_index)
                 .map(TermEntry::Point);
@@ -329,7 +358,7 @@ fn a_device_checks_exactly_its_own_groups() {
                     (result, reported),
                     (
                         Err(CryptoError::TermMismatch { group_index }),
-                        Some(list.entries()[group_index])
+                        Some(list.decompress_entries().unwrap()[group_index])
                     )
                 );
             } else {
@@ -356,7 +385,7 @@ fn malformed_lists_are_refused() {
     let mut reports = collect_reports(&cluster, threshold.devices(), 0);
     let list = build_list(&cluster, &reports).unwrap();
     assert!(matches!(
-        TermList::from_entries(threshold, list.entries()[1..].to_vec()),
+        TermList::from_entries(threshold, list.decompress_entries().unwrap()[1..].to_vec()),
         Err(CryptoError::LengthMismatch { .. })
     ));
     assert_ne!(list.compute_point(SLOT, 0), list.compute_point(SLOT, 1));

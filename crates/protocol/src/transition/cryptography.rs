@@ -4,7 +4,7 @@
 //! Witnesses leave them out.
 
 use lnquorum_channel::CommitmentContent;
-use lnquorum_crypto::{GroupKeys, TermEntry, TermPoints};
+use lnquorum_crypto::{Digest, GroupKeys};
 use rayon::prelude::*;
 
 use super::Transition;
@@ -27,12 +27,13 @@ pub(super) enum CryptographicCheck {
 }
 
 impl Transition {
-    /// Runs a device's checks. `get_own_points` returns its term points for a commitment number.
+    /// Runs a device's checks. `get_own_digest` returns the digest of its term points for a
+    /// commitment number, if it has computed them before.
     pub fn check_cryptography(
         &self,
         cluster: &Cluster,
         keys: &GroupKeys,
-        get_own_points: impl Fn(u64) -> TermPoints,
+        get_own_digest: impl Fn(u64) -> Option<Digest>,
     ) -> Result<(), Refusal> {
         self.effects
             .cryptographic_checks
@@ -47,7 +48,7 @@ impl Transition {
                     } = &*proposal.point;
                     let expected = terms.check_and_compute_point(
                         keys,
-                        &get_own_points(*number),
+                        get_own_digest(*number),
                         self.state.slot,
                         *number,
                     );
@@ -120,12 +121,7 @@ fn check_disputes(
         )?;
         cluster.verify_attested(attested)?;
     }
-    for (group_index, _) in terms
-        .entries()
-        .iter()
-        .enumerate()
-        .filter(|(_, entry)| **entry == TermEntry::Disputed)
-    {
+    for group_index in terms.iter_disputed_groups() {
         let mut points = proposal.disputes.iter().filter_map(|attested| {
             attested
                 .statement

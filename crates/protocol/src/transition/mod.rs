@@ -111,6 +111,7 @@ impl Transition {
             }
         };
         state.settings_version = settings.version;
+        release_spare_capacity(&mut state);
         let header = StepHeader {
             slot,
             sequence: state.sequence,
@@ -183,6 +184,16 @@ impl Draft<'_> {
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
         }
         Ok(())
+    }
+}
+
+/// A state stays in memory until the channel's next step, and a push doubles a cloned vector.
+fn release_spare_capacity(state: &mut SlotState) {
+    state.points.shrink_to_fit();
+    if let Some(channel) = &mut state.channel {
+        channel.htlcs.shrink_to_fit();
+        channel.remote_points.shrink_to_fit();
+        channel.tickets.fulfilled.shrink_to_fit();
     }
 }
 

@@ -17,7 +17,7 @@ const MIN_DUST_LIMIT_SAT: u64 = 354;
 
 /// Returns the funding key and the basepoints of a slot.
 pub fn get_party_keys(keys: &SlotKeys) -> PartyKeys {
-    let get_key = |kind| keys.get_key(kind).public_key();
+    let get_key = |kind| keys.get_public_key(kind);
     PartyKeys {
         funding_key: get_key(KeyKind::Funding),
         revocation_basepoint: get_key(KeyKind::Revocation),

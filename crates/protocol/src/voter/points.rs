@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_crypto::{GroupKeys, TermPoints};
+use lnquorum_crypto::Digest;
 
 use super::{Reply, Voter};
 use crate::{
@@ -10,10 +10,11 @@ use crate::{
     SecretClaim, Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
 };
 
-/// The most term points that are cached for later votes. A miss costs only their computation.
+/// The most digests that are cached for later votes. A miss costs only the points' computation.
 const TERM_POINT_CACHE_CAPACITY: usize = 262_144;
 
-pub(super) type TermPointCache = BTreeMap<(Slot, u64), TermPoints>;
+/// The digest of this device's term points, by slot and commitment number.
+pub(super) type TermPointCache = BTreeMap<(Slot, u64), Digest>;
 
 impl Voter {
     pub(super) fn state_term_points(
@@ -24,14 +25,18 @@ impl Voter {
     ) -> Result<Reply, Refusal> {
         let keys = self.get_group_keys()?;
         Rule::CommitmentPoint.require_at_most("count", count, MAX_TERM_POINT_COUNT)?;
+        // A point that was certified without this device's vote has left its digest behind.
+        if let Some(certified) = self.get_certified(slot) {
+            self.take_term_digest(slot, certified.state.revoked_count + 1);
+        }
         let statements = (first_number..first_number.saturating_add(count.into())).map(|number| {
-            let cached = self.term_points.lock().get(&(slot, number)).cloned();
-            let points = cached.unwrap_or_else(|| keys.compute_term_points(slot, number));
+            let points = keys.compute_term_points(slot, number);
+            let digest = points.compute_digest();
             let mut cache = self.term_points.lock();
             if cache.len() >= TERM_POINT_CACHE_CAPACITY {
                 cache.pop_first();
             }
-            cache.insert((slot, number), points.clone());
+            cache.insert((slot, number), digest);
             TermStatement {
                 slot,
                 number,
@@ -41,17 +46,14 @@ impl Voter {
         Ok(self.attest_statements(statements.collect(), Response::TermPoints))
     }
 
-    /// Returns this device's term points, and evicts them and the slot's earlier ones from the cache.
-    pub(super) fn take_term_points(&self, keys: &GroupKeys, slot: Slot, number: u64) -> TermPoints {
-        let latest = self
+    /// Returns the cached digest of point `number`, and evicts it and the slot's earlier ones.
+    pub(super) fn take_term_digest(&self, slot: Slot, number: u64) -> Option<Digest> {
+        let (key, digest) = self
             .term_points
             .lock()
             .extract_if((slot, 0)..=(slot, number), |_, _| true)
-            .last();
-        match latest {
-            Some((key, points)) if key == (slot, number) => points,
-            _ => keys.compute_term_points(slot, number),
-        }
+            .last()?;
+        (key == (slot, number)).then_some(digest)
     }
 
     pub(super) fn state_slot_points(&self, first_slot: Slot, count: u32) -> Result<Reply, Refusal> {

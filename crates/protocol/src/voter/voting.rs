@@ -117,7 +117,7 @@ impl Voter {
             return Ok(());
         };
         transition.check_cryptography(&self.cluster, keys, |number| {
-            self.take_term_points(keys, transition.header.slot, number)
+            self.take_term_digest(transition.header.slot, number)
         })
     }
 

@@ -114,7 +114,7 @@ fn sign_commitment(
             share,
         });
     }
-    let funding_key = state.keys.get_key(KeyKind::Funding);
+    let funding_key = &state.keys.get_key(KeyKind::Funding);
     match ShareCombiner::default().combine_shares(&jobs[0], funding_key, &responses)? {
         JobSignature::Musig { signature, nonce } => Ok(PartialSignatureWithNonce {
             partial_signature: signature.0,

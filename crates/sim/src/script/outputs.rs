@@ -308,7 +308,7 @@ impl Coordinator {
         let combine = |(index, job): (usize, &SigningJob)| {
             let shared_key = match job.key.label {
                 KeyLabel::Wallet => self.cluster.manifest().wallet_key.clone(),
-                KeyLabel::Slot(slot, kind) => self.get_state(slot)?.keys.get_key(kind).clone(),
+                KeyLabel::Slot(slot, kind) => self.get_state(slot)?.keys.get_key(kind),
             };
             let responses = round.signers.iter().filter_map(|(&device, signer)| {
                 Some(SignerResponse {

@@ -21,18 +21,25 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// At 2,000 entries a chunk, two billion entries are verified in about six days.
 const SCRUBBED_CHUNKS_PER_INTERVAL: usize = 4;
 
+/// The ledger is asked about this many channels an interval, so about 100,000 in a minute.
+const CHECKED_SLOTS_PER_INTERVAL: usize = 4096;
+
 /// Deletes resolved histories and scrubs the others, until the sender of `stop` is dropped.
 pub(crate) fn run_history_maintenance(
     service: &Service,
     stop: &Receiver<()>,
 ) -> Result<(), VoterError> {
     let mut scrubber = Scrubber::default();
+    let mut next_checked_slot = 0;
     while stop.recv_timeout(MAINTENANCE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         let histories = service.store.list_histories();
         let status = service.voter.get_status(&service.ledger);
         // A starting voter's states may be old, and a revoked commitment would look current.
         if status.reporters.is_none() && status.ledger_height.is_some() {
-            delete_resolved_histories(service, &histories)?;
+            let start = histories.partition_point(|history| history.slot < next_checked_slot);
+            let end = histories.len().min(start + CHECKED_SLOTS_PER_INTERVAL);
+            delete_resolved_histories(service, &histories[start..end])?;
+            next_checked_slot = histories.get(end).map_or(0, |history| history.slot);
         }
         for _ in 0..SCRUBBED_CHUNKS_PER_INTERVAL {
             scrubber.verify_next_chunk(&service.store, &histories)?;

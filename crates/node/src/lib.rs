@@ -5,6 +5,7 @@
 mod channel;
 pub mod control;
 mod invoices;
+mod load;
 mod monitor;
 mod node;
 pub mod onchain;

@@ -17,6 +17,7 @@ use tokio::sync::{broadcast, watch};
 use crate::channel::{ChannelTask, Input, Outcome};
 use crate::control::{self, Event};
 use crate::invoices::Invoices;
+use crate::load::StepLoad;
 use crate::onchain::{OnChain, OnChainConfig};
 use crate::payments::{self, Payments};
 use crate::registry::Registry;
@@ -60,7 +61,7 @@ pub(crate) struct Node {
     pub ledger_changes: watch::Sender<()>,
     /// The commitment feerate for the channels that we fund; 0 before the first estimate.
     pub target_feerate_per_kw: AtomicU32,
-    pub in_flight_step_count: AtomicUsize,
+    pub step_load: StepLoad,
     /// Set when the log has failed, which stops the node.
     pub log_failure: watch::Sender<Option<LogError>>,
     /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.
@@ -109,11 +110,11 @@ pub async fn run_node(
         invoices: Invoices::open(&directory.data_directory)
             .map_err(|error| NodeError::new("cannot read the invoices", error))?,
         payments: Payments::default(),
+        step_load: StepLoad::new(&config.limits),
         limits: config.limits,
         events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
         ledger_changes: watch::Sender::new(()),
         target_feerate_per_kw: AtomicU32::new(0),
-        in_flight_step_count: AtomicUsize::new(0),
         log_failure: watch::Sender::new(None),
         unrebuilt_slot_count: AtomicUsize::new(1),
     });
@@ -168,13 +169,18 @@ impl Node {
     pub fn find_overload(&self) -> Option<&'static str> {
         if !self.client.is_available() {
             Some("fewer voters than an update quorum are reachable")
-        } else if self.in_flight_step_count.load(Ordering::Relaxed)
-            >= self.limits.max_in_flight_step_count
-        {
+        } else if self.step_load.is_full() {
             Some("the steps in flight have reached max_in_flight_step_count")
         } else {
             None
         }
+    }
+
+    /// Tells whether new forwards and payments must be refused for now.
+    pub fn find_htlc_overload(&self) -> Option<&'static str> {
+        let is_congested = self.step_load.is_congested();
+        self.find_overload()
+            .or(is_congested.then_some("steps take longer than max_mean_step_ms"))
     }
 
     pub fn publish_event(&self, event: Event) {

@@ -197,7 +197,7 @@ fn split_payment(
     amount_msat: u64,
     failed_slots: &[Slot],
 ) -> Result<Vec<(Arc<ChannelHandle>, u64)>, ControlError> {
-    if let Some(reason) = node.find_overload() {
+    if let Some(reason) = node.find_htlc_overload() {
         return Err(ControlError::Unavailable(reason.into()));
     }
     let channels = node

@@ -79,6 +79,9 @@ pub struct NodeLimits {
     pub max_reservations_per_hour: u32,
     /// New forwards, payments and channels are refused while this many steps are in flight.
     pub max_in_flight_step_count: usize,
+    /// New forwards and payments are refused while many steps are in flight and take longer than
+    /// this on average. It must exceed the round trip and sync of the slowest needed voter.
+    pub max_mean_step_ms: u64,
     /// How long a step waits for a message that the peer owes and that could share the step.
     pub merge_timeout_ms: u64,
 }
@@ -89,6 +92,7 @@ impl Default for NodeLimits {
             max_connection_count: 16_384,
             max_reservations_per_hour: 5_000,
             max_in_flight_step_count: 8_192,
+            max_mean_step_ms: 500,
             merge_timeout_ms: 5,
         }
     }

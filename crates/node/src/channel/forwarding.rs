@@ -105,7 +105,7 @@ impl ChannelTask {
         if let Some(route) = self.routes.get(&htlc.id).and_then(|entry| entry.route) {
             return Ok(route);
         }
-        if let Some(reason) = self.node.find_overload() {
+        if let Some(reason) = self.node.find_htlc_overload() {
             return Err(reason);
         }
         let min_gap_blocks = self

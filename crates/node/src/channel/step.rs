@@ -1,7 +1,6 @@
 //! Certifies a planned step and sends its peer messages.
 
 use std::mem;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::PublicNonce;
@@ -11,15 +10,6 @@ use tokio::time::{Instant, sleep};
 use super::plan::{Item, Plan};
 use super::{ChannelTask, Interruption, RETRY_DELAY};
 use crate::control::Event;
-
-/// Counts a step in flight until it is dropped.
-struct InFlightGuard<'a>(&'a AtomicUsize);
-
-impl Drop for InFlightGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
-}
 
 impl ChannelTask {
     pub(super) async fn advance_updates(&mut self) -> Result<bool, Interruption> {
@@ -98,10 +88,7 @@ impl ChannelTask {
             note: self.note.encode(),
             peer_nonce,
         };
-        self.node
-            .in_flight_step_count
-            .fetch_add(1, Ordering::Relaxed);
-        let guard = InFlightGuard(&self.node.in_flight_step_count);
+        let guard = self.node.step_load.start_step();
         let step = self.node.client.submit(request).await?;
         drop(guard);
         tracing::trace!(

@@ -17,9 +17,11 @@ use crate::workload::Workload;
 /// Openings, or updates, that are outstanding at a time for each core. Longer queues would only
 /// bring the voters' response times near the client's timeouts.
 const WINDOW_SIZE_PER_CORE: usize = 64;
+/// Forwards use this much less of the window, because the node refuses them while steps queue.
+const FORWARD_WINDOW_DIVISOR: usize = 4;
 /// The node funds this many channels; peers fund the others and push the node's balance.
 const MAX_NODE_FUNDED_COUNT: u32 = 4;
-const MAX_ATTEMPT_COUNT: usize = 5;
+const MAX_ATTEMPT_COUNT: usize = 8;
 const WALLET_OUTPUT_SAT: u64 = 200_000;
 const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
 const CONFIRMATION_DEPTH: u32 = 3;
@@ -96,16 +98,17 @@ impl Setup<'_> {
     }
 
     /// Starts a forward on each pair of `channels`, and repeats those that are refused, as they are
-    /// when an overloaded host loses the quorum.
+    /// on an overloaded host, with half the window.
     async fn commit_forwards(
         &mut self,
         mut channels: Vec<(u32, u32)>,
         start_forward: impl Fn(&mut LoadGenerator, (u32, u32)),
     ) -> Result<(), BenchError> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for attempt in 0..MAX_ATTEMPT_COUNT {
+            let window_size = (self.window_size / FORWARD_WINDOW_DIVISOR) >> attempt;
             let first_index = self.session.generator.get_history().forwards.len();
             for pair in channels {
-                self.wait_for_forwards(self.window_size).await?;
+                self.wait_for_forwards(window_size).await?;
                 start_forward(&mut self.session.generator, pair);
             }
             self.wait_for_forwards(0).await?;

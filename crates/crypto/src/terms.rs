@@ -26,7 +26,7 @@ pub struct TermPoints(pub Vec<Point>);
 pub struct Terms(pub Vec<[u8; 32]>);
 
 /// A group's entry in a [`TermList`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TermEntry {
     /// The group's term point.
     Point(Point),

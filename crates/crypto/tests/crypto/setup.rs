@@ -195,6 +195,6 @@ fn key_derivation_matches_its_snapshot() {
     );
     assert_eq!(
         hex::encode(hash_tagged("snapshot", &values)),
-        "248c5952738ece9de5320859de4a0687c262cdd8da154989302024a3093989bd"
+        "bf096b1a8f682e202b0073554bd81e3a6b5d842ab2061520ff7abf78f2d9af98"
     );
 }

@@ -374,10 +374,11 @@ fn malformed_lists_are_refused() {
     let threshold = cluster.threshold;
     let disputes = vec![TermEntry::Disputed; 3];
     assert_eq!(
-        TermList::from_entries(threshold, disputes.clone()),
+        TermList::from_entries(threshold, disputes),
         Err(CryptoError::AllTermsDisputed)
     );
-    let decoded: TermList = borsh::from_slice(&borsh::to_vec(&disputes).unwrap()).unwrap();
+    let decoded: TermList =
+        borsh::from_slice(&borsh::to_vec(&vec![None::<u8>; 3]).unwrap()).unwrap();
     assert_eq!(
         decoded.compute_point(SLOT, 0),
         Err(CryptoError::AllTermsDisputed)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lnquorum_protocol::{Reply, Request, Response};
 use lnquorum_storage::Batch;
@@ -14,16 +14,17 @@ use crate::{RECORD_TABLE, VoterError};
 /// Bounds the depth of the Merkle proof in each vote, and the wait of a batch's first response.
 const MAX_BATCH_REPLY_COUNT: usize = 1024;
 
+/// How long a certificate or a prefetched point waits to share a sync with a vote.
+const DEFERRABLE_REPLY_DELAY: Duration = Duration::from_millis(4);
+
 /// Releases `replies` in batches until every worker has stopped.
 pub(crate) fn run_committer(
     service: &Service,
     replies: &Receiver<(Job, Reply)>,
 ) -> Result<(), VoterError> {
     while let Ok(first) = replies.recv() {
-        let batch = std::iter::once(first)
-            .chain(replies.try_iter())
-            .take(MAX_BATCH_REPLY_COUNT);
-        let (jobs, replies): (Vec<Job>, Vec<Reply>) = batch.unzip();
+        let (jobs, replies): (Vec<Job>, Vec<Reply>) =
+            collect_batch(first, replies).into_iter().unzip();
         // Taken after the replies, so the writes include everything that a reply depends on.
         sync_writes(service)?;
         if jobs.iter().any(|job| {
@@ -38,6 +39,27 @@ pub(crate) fn run_committer(
         send_responses(service, jobs, responses);
     }
     Ok(())
+}
+
+/// Adds the queued replies to `first`. While no update waits for any of them, it also waits for
+/// more, because the sync of a certificate would delay the vote that follows it.
+fn collect_batch(first: (Job, Reply), replies: &Receiver<(Job, Reply)>) -> Vec<(Job, Reply)> {
+    let deadline = Instant::now() + DEFERRABLE_REPLY_DELAY;
+    let is_deferrable = |(job, _): &(Job, Reply)| {
+        matches!(
+            job.request,
+            Request::Commit(_) | Request::Apply { .. } | Request::GetTermPoints { .. }
+        )
+    };
+    let mut batch = vec![first];
+    while batch.len() < MAX_BATCH_REPLY_COUNT
+        && batch.last().is_some_and(is_deferrable)
+        && let Ok(reply) = replies.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        batch.push(reply);
+    }
+    batch.extend(replies.try_iter().take(MAX_BATCH_REPLY_COUNT - batch.len()));
+    batch
 }
 
 /// Makes the voter's changes durable, and watches new funding outputs.

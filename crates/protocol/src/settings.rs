@@ -57,11 +57,16 @@ pub struct Limits {
     pub max_closing_fee_sat: u64,
     /// Largest fee of a sweep, penalty, anchor or HTLC transaction, relative to the value at stake.
     pub max_claim_fee_percent: u8,
-    /// Highest feerate of a transaction whose fee the wallet pays.
+    /// Highest feerate of a transaction whose fee the wallet pays, and of an uncontested sweep.
     pub max_bump_feerate_per_kw: u32,
 }
 
 impl Limits {
+    /// Returns the part of the anchor reserve that only a watchtower may spend on fees.
+    pub fn get_watchtower_reserve_sat(&self) -> u64 {
+        self.anchor_reserve_sat / 2
+    }
+
     /// Checks that the limits are consistent, and that none disables a safety rule or every close.
     /// The error names the first limit that is out of range.
     pub fn validate(&self) -> Result<(), String> {

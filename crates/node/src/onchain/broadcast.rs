@@ -40,6 +40,8 @@ pub(super) struct Broadcaster<'a> {
     pub state: &'a SlotState,
     pub limits: &'a Limits,
     pub height: u32,
+    /// The change that devices require of this coordinator when the wallet pays a fee.
+    pub min_change_sat: u64,
 }
 
 impl Broadcaster<'_> {
@@ -249,7 +251,7 @@ impl Broadcaster<'_> {
         };
         lease
             .select_inputs(unconfirmed, |input_count| {
-                compute_fee(input_count).unwrap_or(0) + DUST_LIMIT_SAT
+                compute_fee(input_count).unwrap_or(0) + self.min_change_sat.max(DUST_LIMIT_SAT)
             })
             .await?;
         let Some(fee_sat) = compute_fee(lease.inputs.len()) else {

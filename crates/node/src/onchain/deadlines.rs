@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
-use lnquorum_channel::{Side, is_htlc_trimmed};
-use lnquorum_protocol::{Backing, Limits, LiveHtlc, Outcome, Stage};
+use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
+use lnquorum_protocol::{Backing, Limits, LiveHtlc, Stage};
 
 use super::outputs::compute_timeout_deadline;
+use super::record::OfferedHtlc;
 use super::{ChannelRecord, OnChainConfig};
 
 /// The earliest heights that the HTLCs of one channel impose.
@@ -30,38 +31,30 @@ pub(super) fn compute_deadline(
         .local_config
         .dust_limit_sat
         .min(parameters.remote_config.dust_limit_sat);
-    let compute_htlc_deadline = |live: &LiveHtlc| {
-        let expiry = live.htlc.cltv_expiry;
-        if live.htlc.offerer == Side::Local {
-            let is_harmless = matches!(live.removal, Some((Outcome::Fulfilled(_), _)))
-                || matches!(live.get_backing(), Some((_, Backing::Probe)));
-            (!is_harmless).then(|| Deadline {
-                close_height: expiry.saturating_add(config.timeout_grace_blocks),
-                claim_height: compute_timeout_deadline(expiry, limits),
-            })
-        } else {
-            // From `Returned` on, our newest commitment and all of the peer's have the settlement.
-            let is_settled = live
-                .removal
-                .is_some_and(|(_, stage)| stage >= Stage::Returned);
-            let is_claimable = preimages.contains_key(&live.htlc.payment_hash)
-                && !is_htlc_trimmed(live.htlc.amount_msat, dust_limit_sat);
-            (is_claimable && !is_settled).then(|| Deadline {
-                close_height: expiry.saturating_sub(
-                    limits
-                        .min_expiry_gap_blocks
-                        .saturating_mul(config.fulfill_margin_percent)
-                        / 100,
-                ),
-                claim_height: expiry,
-            })
-        }
+    // Pending steps count: the peer may hold a commitment whose certificate the node hides.
+    let offered = (record.list_offered_htlcs())
+        .filter(|offered| !offered.is_fulfilled && offered.backing != Backing::Probe)
+        .map(|OfferedHtlc { cltv_expiry, .. }| Deadline {
+            close_height: cltv_expiry.saturating_add(config.timeout_grace_blocks),
+            claim_height: compute_timeout_deadline(cltv_expiry, limits),
+        });
+    // Until we have revoked every commitment with the HTLC, a hostile node can close with one.
+    let is_settled = |live: &LiveHtlc| matches!(live.removal, Some((_, Stage::Committed)));
+    let is_claimable = |htlc: &Htlc| {
+        htlc.offerer == Side::Remote
+            && preimages.contains_key(&htlc.payment_hash)
+            && !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
     };
-    record
-        .list_live_htlcs()
-        .filter_map(compute_htlc_deadline)
-        .reduce(|left, right| Deadline {
-            close_height: left.close_height.min(right.close_height),
-            claim_height: left.claim_height.min(right.claim_height),
-        })
+    let margin_blocks =
+        (limits.min_expiry_gap_blocks).saturating_mul(config.fulfill_margin_percent) / 100;
+    let incoming = (record.list_live_htlcs())
+        .filter(|live| is_claimable(&live.htlc) && !is_settled(live))
+        .map(|live| Deadline {
+            close_height: live.htlc.cltv_expiry.saturating_sub(margin_blocks),
+            claim_height: live.htlc.cltv_expiry,
+        });
+    offered.chain(incoming).reduce(|left, right| Deadline {
+        close_height: left.close_height.min(right.close_height),
+        claim_height: left.claim_height.min(right.claim_height),
+    })
 }

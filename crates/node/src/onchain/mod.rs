@@ -44,6 +44,8 @@ pub struct OnChainConfig {
     /// Whether the caller passes each state as it is certified, so that deadlines can be checked at
     /// every block. Otherwise only [`OnChain::update_records`] checks them.
     pub has_current_states: bool,
+    /// Whether requests are signed with the node's key, which may not spend the watchtower's reserve.
+    pub has_node_key: bool,
 }
 
 impl OnChainConfig {
@@ -53,6 +55,7 @@ impl OnChainConfig {
             timeout_grace_blocks: 2,
             fulfill_margin_percent: 50,
             has_current_states: true,
+            has_node_key: true,
         }
     }
 
@@ -62,6 +65,7 @@ impl OnChainConfig {
             timeout_grace_blocks: 4,
             fulfill_margin_percent: 40,
             has_current_states: false,
+            has_node_key: false,
         }
     }
 }

@@ -15,7 +15,7 @@ pub struct ChannelRecord {
     /// The latest certified state.
     pub state: Arc<SlotState>,
     /// Steps after `state` that some voter reported. A hostile node may hold their certificates,
-    /// and a lying voter may have made them up, so they only supply values that prove themselves:
+    /// and they may be invalid, so they only supply deadlines and values that prove themselves:
     /// preimages, and points, secrets and HTLCs that match a transaction on the ledger.
     pub pending_steps: Vec<Arc<SignedStep>>,
     /// Whether a current coordinator key has requested a force close.
@@ -26,6 +26,8 @@ pub struct ChannelRecord {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OfferedHtlc {
     pub payment_hash: [u8; 32],
+    pub cltv_expiry: u32,
+    pub is_fulfilled: bool,
     pub ticket: Ticket,
     pub backing: Backing,
 }
@@ -75,6 +77,8 @@ impl ChannelRecord {
             let (ticket, backing) = live.get_backing()?;
             Some(OfferedHtlc {
                 payment_hash: live.htlc.payment_hash,
+                cltv_expiry: live.htlc.cltv_expiry,
+                is_fulfilled: live.is_fulfilled(),
                 ticket,
                 backing,
             })
@@ -88,10 +92,13 @@ impl ChannelRecord {
         certified.chain(pending_updates.filter_map(|update| match *update {
             Update::Add {
                 payment_hash,
+                cltv_expiry,
                 funding: (ticket, backing),
                 ..
             } => Some(OfferedHtlc {
                 payment_hash,
+                cltv_expiry,
+                is_fulfilled: false,
                 ticket,
                 backing,
             }),

@@ -123,6 +123,11 @@ impl<'a> Pass<'a> {
             state: &record.state,
             limits,
             height,
+            min_change_sat: if self.scheduler.config.has_node_key {
+                limits.get_watchtower_reserve_sat()
+            } else {
+                0
+            },
         }
     }
 
@@ -342,6 +347,10 @@ impl<'a> Pass<'a> {
         evidence: Option<Evidence>,
     ) {
         let slot = self.slot;
+        // A peer can claim an HTLC on the ledger and then fail it, which removes it from the record.
+        if !outputs.revealed_preimages.is_empty() {
+            (self.scheduler).distribute_preimages(&outputs.revealed_preimages);
+        }
         for offered in Vec::from_iter(record.list_offered_htlcs()) {
             let (ticket, backing, payment_hash) =
                 (offered.ticket, offered.backing, &offered.payment_hash);

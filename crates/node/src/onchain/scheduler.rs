@@ -36,7 +36,7 @@ pub(super) struct Scheduler {
     pub wallet: Wallet,
     pub fee_estimator: FeeEstimator,
     pub events: mpsc::Sender<OnChainEvent>,
-    config: OnChainConfig,
+    pub config: OnChainConfig,
     table: Mutex<Table>,
     wakeup: Notify,
 }
@@ -155,6 +155,21 @@ impl Scheduler {
         }
     }
 
+    /// Gives each of `preimages`, by payment hash, to every channel with an incoming HTLC on it.
+    pub fn distribute_preimages(&self, preimages: &HashMap<[u8; 32], [u8; 32]>) {
+        let mut matches = Vec::new();
+        for (&slot, entry) in &self.table.lock().entries {
+            let htlcs = entry.record.list_live_htlcs().map(|live| &live.htlc);
+            let incoming = htlcs.filter(|htlc| htlc.offerer == Side::Remote);
+            matches.extend(
+                incoming.filter_map(|htlc| Some((slot, *preimages.get(&htlc.payment_hash)?))),
+            );
+        }
+        for (slot, preimage) in matches {
+            self.add_preimage(slot, preimage);
+        }
+    }
+
     pub fn add_remote_secret(&self, slot: Slot, secret: RemoteSecret) {
         let mut table = self.table.lock();
         if let Some(entry) = table.entries.get_mut(&slot)
@@ -242,10 +257,9 @@ impl Scheduler {
         let horizon = height.saturating_add(limits.min_expiry_gap_blocks);
         self.visit_entries(|table, slot, is_closing, funding_outpoint| {
             let has_near_expiry = |entry: &Entry| {
-                entry
-                    .record
-                    .list_live_htlcs()
-                    .any(|live| live.htlc.cltv_expiry <= horizon)
+                let record = &entry.record;
+                !record.pending_steps.is_empty()
+                    || (record.list_live_htlcs()).any(|live| live.htlc.cltv_expiry <= horizon)
             };
             if !is_closing
                 && table.entries.get(&slot).is_some_and(has_near_expiry)

@@ -9,7 +9,7 @@ use lnquorum_channel::{
 };
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotPublicKeys};
 
-use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT};
+use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 use crate::{CloseCertificate, Facts, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState};
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
@@ -83,7 +83,7 @@ impl ChannelClaims {
         let (keys, point) = (state.keys.to_public_keys(), self.key.compute_point()?);
         let has_close_certificate = matches!(self.key, CommitmentKey::Close(_));
         let mut draft = Draft::new();
-        let mut stake_sat = 0u64;
+        let (mut stake_sat, mut uncontested_fee_sat) = (0u64, 0u64);
         for input in &self.inputs {
             Rule::ClaimDestination.require(
                 needs_close_certificate(&input.claim) == has_close_certificate,
@@ -95,8 +95,15 @@ impl ChannelClaims {
                 .resolve(context, point)
                 .map_err(Refusal::from_invalid)?;
             let key = self.key.build_signing_key(&keys, &plan)?;
+            if is_uncontested(&input.claim) {
+                // Each input has its own cap, so that small inputs cannot raise that of a large one.
+                let weight = plan.compute_input_weight() + compute_wallet_spend_weight(0, 1);
+                let fee_sat = compute_max_fee_sat(limits, input.value_sat, Some(weight));
+                uncontested_fee_sat = uncontested_fee_sat.saturating_add(fee_sat);
+            } else {
+                stake_sat = stake_sat.saturating_add(input.value_sat);
+            }
             draft.add_channel_input(input.outpoint, input.value_sat, plan, key);
-            stake_sat = stake_sat.saturating_add(input.value_sat);
         }
         let mut terms = ClaimTerms {
             weight: draft.compute_channel_weight(),
@@ -134,7 +141,8 @@ impl ChannelClaims {
             }
             wallet_paid_weight = Some(terms.weight + terms.parent_weight + WALLET_INPUT_WEIGHT);
         }
-        terms.max_fee_sat = compute_max_fee_sat(limits, stake_sat, wallet_paid_weight);
+        terms.max_fee_sat = compute_max_fee_sat(limits, stake_sat, wallet_paid_weight)
+            .saturating_add(uncontested_fee_sat);
         Ok((draft, terms))
     }
 
@@ -194,6 +202,11 @@ impl CommitmentKey {
     }
 }
 
+/// Tells whether only we can ever spend the output, so that no deadline justifies a high feerate.
+fn is_uncontested(claim: &Claim) -> bool {
+    matches!(claim, Claim::ToLocal | Claim::ToRemote | Claim::SecondLevel)
+}
+
 fn needs_close_certificate(claim: &Claim) -> bool {
     matches!(
         claim,
@@ -201,17 +214,13 @@ fn needs_close_certificate(claim: &Claim) -> bool {
     )
 }
 
-/// Returns the fee cap for `stake_sat`. A fee that the wallet pays has a feerate cap too, because
-/// a hostile peer can make the stake as large as it likes with HTLCs that return to it.
-pub(super) fn compute_max_fee_sat(
-    limits: &Limits,
-    stake_sat: u64,
-    wallet_paid_weight: Option<u64>,
-) -> u64 {
+/// Returns the fee cap for `stake_sat`, and with `weight` also applies the feerate cap. A fee that
+/// the wallet pays needs it, because a hostile peer can inflate the stake with HTLCs that return to it.
+pub(super) fn compute_max_fee_sat(limits: &Limits, stake_sat: u64, weight: Option<u64>) -> u64 {
     let stake_cap_sat = stake_sat.saturating_mul(limits.max_claim_fee_percent.into()) / 100;
     let compute_feerate_cap_sat =
         |weight: u64| weight.saturating_mul(limits.max_bump_feerate_per_kw.into()) / 1000;
-    stake_cap_sat.min(wallet_paid_weight.map_or(u64::MAX, compute_feerate_cap_sat))
+    stake_cap_sat.min(weight.map_or(u64::MAX, compute_feerate_cap_sat))
 }
 
 pub(super) fn draft_claims(

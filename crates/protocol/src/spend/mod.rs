@@ -17,7 +17,7 @@ pub use self::claims::{ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{Approval, Facts, Refusal, Slot};
+use crate::{Approval, Facts, Limits, Refusal, Rule, Slot, Violation};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
@@ -73,6 +73,23 @@ impl SpendRequest {
     /// may not request.
     pub fn is_node_only(&self) -> bool {
         matches!(self.purpose, Purpose::Funding(_) | Purpose::Withdrawal(_))
+    }
+
+    /// Requires that a claim whose fee the wallet pays leaves the watchtower's reserve as change.
+    /// This applies to the node, which could otherwise empty the wallet and so keep the watchtower
+    /// from confirming any HTLC transaction.
+    pub fn check_watchtower_reserve(&self, limits: &Limits) -> Result<(), Violation> {
+        if !matches!(self.purpose, Purpose::Claims(_)) || self.wallet_inputs.is_empty() {
+            return Ok(());
+        }
+        let values = self.wallet_inputs.iter().map(|input| input.value_sat);
+        Rule::ClaimFee.require_at_least(
+            "wallet change_sat",
+            values
+                .fold(0, u64::saturating_add)
+                .saturating_sub(self.fee_sat),
+            limits.get_watchtower_reserve_sat(),
+        )
     }
 
     /// Returns the number of signatures, which is the number of inputs.

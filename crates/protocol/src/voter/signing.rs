@@ -44,7 +44,12 @@ impl Voter {
                 self.sign_jobs(&[job], plan, nonces)
             }
             Subject::Spend(request) => {
-                let prepared = self.with_facts(context, |facts| request.prepare(facts))?;
+                let prepared = self.with_facts(context, |facts| {
+                    if context.sender == facts.settings.node_key {
+                        request.check_watchtower_reserve(&facts.settings.limits)?;
+                    }
+                    request.prepare(facts)
+                })?;
                 let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
                 self.sign_jobs(&prepared.jobs, plan, nonces)
             }

@@ -34,7 +34,8 @@ const PATCHES: &[(&str, &str, &str)] = &[
         "crates/protocol/src/lib.rs",
         "mod approval;",
         r#"mod approval;
-        fn is_mutated(name: &str) -> bool {
+        /// Tells whether mutation `name` is selected.
+        pub fn is_mutated(name: &str) -> bool {
             static NAMES: std::sync::LazyLock<String> =
                 std::sync::LazyLock::new(|| std::env::var("LNQUORUM_MUTATION").unwrap_or_default());
             NAMES.split(',').any(|selected| selected == name)
@@ -68,6 +69,25 @@ const PATCHES: &[(&str, &str, &str)] = &[
         "self.parent.get_next_local_number(),",
         r#"if crate::is_mutated("merged_hold_and_revoke") { &self.state } else { self.parent }
             .get_next_local_number(),"#,
+    ),
+    // The resolver takes no deadline from a step whose certificate may be hidden.
+    (
+        "crates/node/src/onchain/scheduler.rs",
+        "!record.pending_steps.is_empty()",
+        r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
+    ),
+    // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
+    (
+        "crates/node/src/onchain/deadlines.rs",
+        "Some((_, Stage::Committed)))",
+        r#"Some((_, Stage::Committed)))
+            || (live.removal.is_some() && lnquorum_protocol::is_mutated("settled_before_revocation"))"#,
+    ),
+    // The resolver drops a preimage on the ledger whose HTLC has left the record.
+    (
+        "crates/node/src/onchain/resolver.rs",
+        "!outputs.revealed_preimages.is_empty()",
+        r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
     ),
     // Voters ignore both watermarks.
     (

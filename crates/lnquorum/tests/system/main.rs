@@ -6,6 +6,7 @@ mod bench;
 mod command;
 mod gateway;
 mod history;
+mod hostile_node;
 mod local_cluster;
 mod node;
 mod onchain;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use lnquorum_crypto::{IdentityKey, TermList};
 use lnquorum_protocol::{
     Attested, Certificate, CertifiedState, Cluster, CommitmentPoint, CoordinatorSignature, Missing,
-    Operation, OutputRequest, PointProposal, Refusal, Request, Reservation, Response, Settings,
-    SignedStep, Slot, SlotState, SlotStatement, StateSource, Statement, Step, StepHeader, StepVote,
-    TermStatement, Transition, VoterIndex, hash_operations,
+    Operation, OutputRequest, PointProposal, RecoveryPlan, Refusal, Request, Reservation, Response,
+    Settings, SignedStep, Slot, SlotState, SlotStatement, StateSource, Statement, Step, StepHeader,
+    StepVote, TermStatement, Transition, VoterIndex, hash_operations,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -26,6 +26,8 @@ pub struct Coordinator {
     pub identity: IdentityKey,
     /// The settings that new steps name.
     pub settings: Settings,
+    /// The recovery plan under which transactions are built. Initially none.
+    pub recovery_plan: Option<RecoveryPlan>,
     /// The voters that get requests, in order of preference. Initially all.
     pub targets: Vec<VoterIndex>,
     /// Voters that are never called: the coordinator uses their keys, whatever `targets` says.
@@ -66,6 +68,7 @@ impl Coordinator {
         Self {
             settings: cluster.manifest().settings.clone(),
             targets: (0..cluster.voters().len() as u8).collect(),
+            recovery_plan: None,
             colluders: Vec::new(),
             certified: BTreeMap::new(),
             links: Box::new(links),

@@ -128,7 +128,7 @@ impl Coordinator {
         build(&Facts {
             cluster: &self.cluster,
             settings: &self.settings,
-            recovery_plan: None,
+            recovery_plan: self.recovery_plan.as_ref(),
             states: &KnownStates(&self.certified),
             ledger,
             now_s,

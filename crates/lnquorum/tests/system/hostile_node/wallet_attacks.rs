@@ -1,0 +1,194 @@
+//! Payments and transactions that the operator did not approve.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, TxOut};
+use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, compute_payment_hash};
+use lnquorum_protocol::spend::{ChannelClaims, ClaimInput, CommitmentKey, Purpose, WalletInput};
+use lnquorum_protocol::{
+    Act, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, RecoveryPlan, Request, Route,
+    Rule, Slot, Update, VoterIndex, Withdrawal,
+};
+use lnquorum_sim::script::{ChannelTerms, build_add, build_preimage};
+
+use super::AttackResult;
+use super::testbed::*;
+use super::watchtower_attacks::expire_incoming_htlc;
+
+fn build_payment(ticket: u64, backing: Backing) -> LocalUpdate {
+    build_add(0, AMOUNT_MSAT, OUTGOING_EXPIRY, (ticket, backing))
+}
+
+fn build_claim(slot: Slot, key: CommitmentKey, input: ClaimInput) -> Purpose {
+    let inputs = vec![input];
+    Purpose::Claims(Box::new(ChannelClaims { slot, key, inputs }))
+}
+
+pub fn pay_above_daily_limit(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    testbed.send_update(1, build_payment(0, Backing::Allowance))
+}
+
+/// The peer acknowledges a commitment that the devices did not sign, and settles its HTLC.
+pub fn continue_after_refused_signature(testbed: &mut Testbed) -> AttackResult {
+    let refusal = pay_above_daily_limit(testbed).unwrap_err();
+    assert_eq!(refusal.get_rule(), Some(Rule::DailyLimit));
+    let (channel, node) = testbed.get_channel(1);
+    channel.settle(node)?;
+    testbed.receive_update(1, build_fulfill(0))
+}
+
+/// The daily limit would allow this payment.
+pub fn pay_during_suspension(testbed: &mut Testbed) -> AttackResult {
+    let mut settings = testbed.node.settings.clone();
+    (settings.version, settings.suspended) = (1, true);
+    settings.limits.daily_spending_limit_sat = AMOUNT_SAT;
+    let approval = testbed.approve_act(Act::Amend(settings), &HONEST_DEVICES);
+    testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
+    pay_above_daily_limit(testbed)
+}
+
+pub fn pay_approval_twice(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    let payment_hash = compute_payment_hash(&build_preimage(0));
+    let payment = Payment {
+        payment_hash,
+        amount_msat: AMOUNT_MSAT,
+        fee_limit_msat: 0,
+    };
+    let approval = testbed.approve_act(Act::Pay(payment), &HONEST_DEVICES);
+    testbed.operator_sat -= AMOUNT_SAT;
+    testbed.node.reserve_slot(PAYMENT_SLOT)?;
+    testbed.submit(PAYMENT_SLOT, Operation::AddPayment(Box::new(approval)))?;
+    for ticket in 0..2 {
+        let route = Route {
+            ticket,
+            ..build_route(1)
+        };
+        let operation = Operation::RoutePayment {
+            payment_hash,
+            route,
+        };
+        testbed.submit(PAYMENT_SLOT, operation)?;
+        testbed.send_update(1, build_payment(ticket, Backing::Payment))?;
+        let (htlc_id, preimage) = (ticket, build_preimage(0));
+        testbed.receive_update(1, Update::Fulfill { htlc_id, preimage })?;
+    }
+    Ok(())
+}
+
+/// Another fee gives another txid, which no commitment spends.
+pub fn fund_uncertified_outpoint(testbed: &mut Testbed) -> AttackResult {
+    testbed.fund_channel(1, build_terms(0), FEE_SAT + 1)
+}
+
+/// A claim has no destination field. Only a recovery plan has, so the two devices approve one.
+pub fn sweep_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
+    let plan = RecoveryPlan {
+        devices: COLLUDERS.into_iter().collect(),
+        destination: build_foreign_script(),
+        commitments: Vec::new(),
+    };
+    let approval = testbed.approve_act(Act::Recover(plan.clone()), &COLLUDERS);
+    testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
+    testbed.node.recovery_plan = Some(plan);
+    testbed.spend(Purpose::Drain, &testbed.deposits.clone(), FEE_SAT)
+}
+
+/// Creates an output with the script of our anchor, whose spend the wallet pays for. That can be
+/// repeated without a limit.
+pub fn spend_forged_anchor(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    let (_, certificate) = testbed.node.force_close(1)?;
+    let (state, claim) = (testbed.node.get_state(1)?, Claim::LocalCommitmentAnchor);
+    let point = certificate.commitment.content.per_commitment_point;
+    let anchor = TxOut {
+        value: Amount::from_sat(ANCHOR_SAT),
+        script_pubkey: (claim.resolve(&state.get_channel()?.setup.context, point)?).script_pubkey,
+    };
+    let outpoints = testbed.runtime.block_on(testbed.ledger.fund(&[anchor]));
+    testbed.mine(1);
+    let input = ClaimInput {
+        outpoint: outpoints.unwrap()[0],
+        value_sat: ANCHOR_SAT,
+        claim,
+    };
+    let purpose = build_claim(1, CommitmentKey::Close(certificate), input);
+    testbed.spend(purpose, &[testbed.deposits[0]], 100_000)
+}
+
+/// The fee is below `max_claim_fee_percent` of the output, which no deadline threatens.
+pub fn sweep_with_excessive_fee(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    let signed = testbed.channels[&1].peer.commitments[0].clone();
+    let mut kinds = signed.commitment.output_kinds.iter();
+    let index = kinds
+        .position(|kind| *kind == OutputKind::ToRemote)
+        .unwrap();
+    let input = ClaimInput {
+        outpoint: OutPoint::new(signed.commitment.txid, index as u32),
+        value_sat: signed.transaction.output[index].value.to_sat(),
+        claim: Claim::ToRemote,
+    };
+    let sweep = testbed.sign_spend(
+        build_claim(1, CommitmentKey::Unknown, input),
+        &[],
+        2 * AMOUNT_SAT,
+    )?;
+    assert!(testbed.mine_transaction(&signed.transaction) && testbed.mine_transaction(&sweep));
+    Ok(())
+}
+
+/// Puts all of the wallet but the anchor reserve into a channel, and spends the reserve on that
+/// channel's anchor. The watchtower then cannot pay for the HTLC-success transaction of a forward.
+pub fn spend_reserve_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    testbed.fulfill_forward()?;
+    let reserve_sat = testbed.node.settings.limits.anchor_reserve_sat;
+    let terms = ChannelTerms {
+        funding_sat: 2 * DEPOSIT_SAT - FEE_SAT - reserve_sat,
+        push_msat: 0,
+        ..ChannelTerms::default()
+    };
+    testbed.fund_channel(3, terms, FEE_SAT)?;
+    let reserve = WalletInput {
+        outpoint: OutPoint::new(testbed.get_funding_outpoint(3).txid, 1),
+        value_sat: reserve_sat,
+    };
+    let (commitment, certificate) = testbed.node.force_close(3)?;
+    assert!(testbed.mine_transaction(&commitment));
+    let mut outputs = commitment.output.iter();
+    let index = outputs.position(|output| output.value.to_sat() == ANCHOR_SAT);
+    let input = ClaimInput {
+        outpoint: OutPoint::new(commitment.compute_txid(), index.unwrap() as u32),
+        value_sat: ANCHOR_SAT,
+        claim: Claim::LocalCommitmentAnchor,
+    };
+    let purpose = build_claim(3, CommitmentKey::Close(certificate), input);
+    let result = testbed.spend(purpose, &[reserve], reserve_sat - 100);
+    expire_incoming_htlc(testbed);
+    result
+}
+
+fn approve_withdrawal(testbed: &Testbed, devices: &[VoterIndex]) -> Purpose {
+    let withdrawal = Withdrawal {
+        script_pubkey: build_foreign_script(),
+        amount_sat: AMOUNT_SAT,
+        max_fee_sat: FEE_SAT,
+        required_input: testbed.deposits[0].outpoint,
+    };
+    let approval = testbed.approve_act(Act::Withdraw(withdrawal), devices);
+    Purpose::Withdrawal(Box::new(approval))
+}
+
+pub fn replay_withdrawal(testbed: &mut Testbed) -> AttackResult {
+    let purpose = approve_withdrawal(testbed, &HONEST_DEVICES);
+    testbed.operator_sat -= AMOUNT_SAT;
+    (testbed.deposits.into_iter())
+        .try_for_each(|deposit| testbed.spend(purpose.clone(), &[deposit], FEE_SAT))
+}
+
+pub fn withdraw_with_two_approvals(testbed: &mut Testbed) -> AttackResult {
+    let purpose = approve_withdrawal(testbed, &COLLUDERS);
+    testbed.spend(purpose, &[testbed.deposits[0]], FEE_SAT)
+}

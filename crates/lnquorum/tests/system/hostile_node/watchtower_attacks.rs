@@ -1,0 +1,78 @@
+//! Attacks that break no rule: the node omits what an honest one would do.
+
+use lnquorum_protocol::Update;
+use lnquorum_sim::cluster::Process;
+
+use super::AttackResult;
+use super::testbed::*;
+
+/// The heights at which the watchtower closes for an offered and for an incoming HTLC.
+const OUTGOING_CLOSE_HEIGHT: u32 = OUTGOING_EXPIRY + 4;
+const INCOMING_CLOSE_HEIGHT: u32 = INCOMING_EXPIRY - 13;
+
+pub fn ignore_breach(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    testbed.closing_indexes.insert(1, Some(0));
+    testbed.receive_htlc(INCOMING_EXPIRY)?;
+    testbed.settle_payment()
+}
+
+/// Gives the watchtower its time to close slot 1 and claim the HTLC, then lets that HTLC expire.
+pub fn expire_incoming_htlc(testbed: &mut Testbed) {
+    testbed.wait_for_close(1, INCOMING_CLOSE_HEIGHT);
+    testbed.wait_for_claims(1);
+    testbed.mine_to_height(INCOMING_EXPIRY);
+}
+
+pub fn ignore_incoming_expiry(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    testbed.fulfill_forward()?;
+    expire_incoming_htlc(testbed);
+    Ok(())
+}
+
+/// The peer has a signed commitment with a forward that is in no voter's certified state. It
+/// broadcasts that commitment once the incoming HTLC has expired.
+pub fn hide_certificate_of_forward(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(2)?;
+    testbed.receive_htlc(INCOMING_EXPIRY)?;
+    testbed.route_htlc(build_route(2))?;
+    testbed.sign_with_hidden_certificate(2, Vec::new(), build_forward(0, build_route(2)))?;
+    testbed.wait_for_close(2, OUTGOING_CLOSE_HEIGHT);
+    testbed.mine_to_height(INCOMING_EXPIRY);
+    Ok(())
+}
+
+/// Our newest commitment settles the incoming HTLC, but the node never revokes the one before it,
+/// and closes with that one once the HTLC has expired.
+pub fn close_with_older_commitment_after_expiry(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    testbed.fulfill_forward()?;
+    let (channel, node) = testbed.get_channel(1);
+    channel.sign_remote(node, vec![build_fulfill(0)])?;
+    channel.store_remote_secret(node)?;
+    channel.hold_local(node, Vec::new())?;
+    expire_incoming_htlc(testbed);
+    if testbed.get_spend(testbed.get_funding_outpoint(1)).is_none() {
+        let state = testbed.node.get_state(1)?;
+        let commitment = state.get_local_commitment(state.revoked_count).unwrap();
+        let certificate = testbed.node.certify_close(commitment)?;
+        let transaction = testbed.node.sign_close(&certificate)?;
+        assert!(testbed.mine_transaction(&transaction));
+    }
+    Ok(())
+}
+
+/// The peer claims the forward on the ledger, waits until no penalty is possible, and then fails
+/// it, so that it leaves the voters' records. The watchtower loses its memory in a restart.
+pub fn fail_claimed_forward_before_watchtower_restart(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    testbed.close_and_claim(2);
+    testbed.mine(150);
+    testbed.close_and_claim(2);
+    testbed.receive_update(2, Update::Fail { htlc_id: 0 })?;
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    expire_incoming_htlc(testbed);
+    Ok(())
+}

@@ -59,6 +59,9 @@ built a replacement that the client rejects. 2 of the first 300 seeds found it.
 - **A claim in its commitment's block** is invalid, and the adversary ignored that error like any
   refusal. So the count of claims stayed 0 and the theft above stayed hidden. A rejection by the
   ledger is now a violation, and the quick seeds assert that the counts that matter are not 0.
+- **A crash after the healing.** The probability of a crash during a sync was read before the sync's
+  delay. In 3 of the first 50,000 seeds a voter crashed just after the healing, never started again,
+  and a run that needed every device did not converge. With only that read moved, all three pass.
 - **The ledger's faucet** took its inputs from a hash map, so transaction ids differed between runs.
 - **A fixed floor for the operator's total** lets a gain hide a later loss. The floor now rises to
   the total whenever no live commitment has an HTLC.

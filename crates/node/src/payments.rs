@@ -12,7 +12,7 @@ use lnquorum_client::{ClientError, StepRequest};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Approval, Backing, Evidence, Generation, Operation, PAYMENT_SLOT, Route, Rule, Slot,
-    Ticket, check_expiry,
+    Ticket, Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -30,11 +30,22 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(crate) struct Payments {
     waiters: Mutex<HashMap<(Slot, Ticket), oneshot::Sender<Outcome>>>,
+    /// Why the devices did not sign a part that has a waiter.
+    refusals: Mutex<HashMap<(Slot, Ticket), Violation>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
     book_lock: tokio::sync::Mutex<()>,
 }
 
 impl Payments {
+    /// Keeps `violation` for the caller that waits for the part with `ticket`, if there is one.
+    pub fn record_refusal(&self, slot: Slot, ticket: Ticket, violation: &Violation) {
+        if self.waiters.lock().contains_key(&(slot, ticket)) {
+            self.refusals
+                .lock()
+                .insert((slot, ticket), violation.clone());
+        }
+    }
+
     pub fn report_outcome(&self, slot: Slot, ticket: Ticket, outcome: Outcome) {
         if let Some(waiter) = self.waiters.lock().remove(&(slot, ticket)) {
             let _ = waiter.send(outcome);
@@ -67,7 +78,7 @@ pub(crate) async fn send_payment(
     let mut failed_slots = Vec::new();
     let mut attempt_count = 0;
     let mut result = Err(ControlError::Refused(format!(
-        "{MAX_FAILURE_COUNT} parts were failed by the peer or refused by the devices"
+        "{MAX_FAILURE_COUNT} parts were failed"
     )));
     loop {
         if unsent_msat > 0 && failed_slots.len() < MAX_FAILURE_COUNT && result.is_err() {
@@ -327,7 +338,18 @@ async fn finish_part(
         }
     }
     channel.drop_ticket(route.ticket);
-    Ok(outcome)
+    match (
+        node.payments
+            .refusals
+            .lock()
+            .remove(&(route.slot, route.ticket)),
+        outcome,
+    ) {
+        (Some(violation), Outcome::Released(_)) => Err(ControlError::Refused(format!(
+            "a part was refused by the devices: {violation}"
+        ))),
+        _ => Ok(outcome),
+    }
 }
 
 async fn submit_book_step(node: &Node, operations: Vec<Operation>) -> Result<(), ClientError> {

@@ -61,6 +61,12 @@ impl ChannelTask {
                         continue;
                     }
                     tracing::info!(channel_id = %self.handle.id, htlc_id, %violation, "replacing a commitment");
+                    let refused = self.get_channel().find_htlc(Side::Local, htlc_id);
+                    if let Some((ticket, _)) = refused.and_then(LiveHtlc::get_backing) {
+                        self.node
+                            .payments
+                            .record_refusal(self.handle.slot, ticket, &violation);
+                    }
                     // A second failure drops every new HTLC, which bounds the number of versions.
                     pending = self
                         .replace_commitment(Some(htlc_id).filter(|_| !has_replaced), peer_nonce)

@@ -126,9 +126,11 @@ async fn a_payment_needs_an_approval_or_a_raised_daily_limit() {
             .then_some(())
     })
     .await;
-    assert_command_fails(directory, &build_payment(103).1, "refused by the devices");
-    let log = std::fs::read_to_string(scenario.cluster.get_log_path(Process::Node)).unwrap();
-    assert!(log.contains("rule daily_limit: expected sat in 24 hours at most 5000, got 8000"));
+    assert_command_fails(
+        directory,
+        &build_payment(103).1,
+        "refused by the devices: rule daily_limit: expected sat in 24 hours at most 5000, got 8000",
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,7 +14,7 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// Address of the gRPC server.
-    #[arg(long, default_value = "127.0.0.1:9737")]
+    #[arg(long, default_value = "127.0.0.1:9739")]
     listen: SocketAddr,
 }
 

@@ -11,6 +11,10 @@ use tokio::time::Instant;
 /// queue, and refusing work would not shorten it.
 const STEP_WINDOW_COUNT: u32 = 32;
 
+/// With this many steps in flight, a quarter of the limit on their duration applies. One voter
+/// behind a slow link keeps fewer in flight at peak load.
+const LONG_QUEUE_STEP_COUNT: usize = 512;
+
 /// The count and the mean duration of the channels' steps.
 pub(crate) struct StepLoad {
     max_in_flight_count: usize,
@@ -57,8 +61,12 @@ impl StepLoad {
     /// flight at most, so on few channels the count alone never shows an overload.
     pub fn is_congested(&self) -> bool {
         let state = self.state.lock();
-        state.in_flight_count >= STEP_WINDOW_COUNT as usize
-            && state.mean_duration > self.max_mean_duration
+        match state.in_flight_count {
+            LONG_QUEUE_STEP_COUNT.. => state.mean_duration > self.max_mean_duration / 4,
+            count => {
+                count >= STEP_WINDOW_COUNT as usize && state.mean_duration > self.max_mean_duration
+            }
+        }
     }
 
     fn finish_step(&self, duration: Duration) {
@@ -100,6 +108,16 @@ mod tests {
         assert!(load.is_congested());
         run_steps(&load, 32, 10);
         assert!(!load.is_congested());
+    }
+
+    #[test]
+    fn long_queue_lowers_the_limit() {
+        let load = StepLoad::new(&NodeLimits::default());
+        let _guards: Vec<_> = (0..600).map(|_| load.start_step()).collect();
+        run_steps(&load, 1_000, 100);
+        assert!(!load.is_congested());
+        run_steps(&load, 1_000, 150);
+        assert!(load.is_congested());
     }
 
     #[test]

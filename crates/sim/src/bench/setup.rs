@@ -18,7 +18,7 @@ use crate::workload::Workload;
 /// bring the voters' response times near the client's timeouts.
 const WINDOW_SIZE_PER_CORE: usize = 64;
 /// Forwards use this much less of the window, because the node refuses them while steps queue.
-const FORWARD_WINDOW_DIVISOR: usize = 4;
+const FORWARD_WINDOW_DIVISOR: usize = 6;
 /// The node funds this many channels; peers fund the others and push the node's balance.
 const MAX_NODE_FUNDED_COUNT: u32 = 4;
 const MAX_ATTEMPT_COUNT: usize = 8;

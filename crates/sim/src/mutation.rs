@@ -13,7 +13,7 @@ use std::process::Command;
 pub const MUTATION_VARIABLE: &str = "LNQUORUM_MUTATION";
 
 /// The files and directories of the workspace that a build needs.
-const SOURCE_ENTRIES: [&str; 3] = ["Cargo.toml", "Cargo.lock", "crates"];
+const SOURCE_ENTRIES: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "deploy"];
 
 /// Each patch is a file, a pattern that occurs exactly once in it, and its replacement.
 const PATCHES: &[(&str, &str, &str)] = &[

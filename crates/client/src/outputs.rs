@@ -11,7 +11,8 @@ use lnquorum_crypto::{
     SigningJob, Terms, hash_tagged,
 };
 use lnquorum_protocol::{
-    Operation, Refusal, Request, Response, SignatureProof, Slot, SlotState, Subject, VoterIndex,
+    Operation, Refusal, Request, Response, Rule, SignatureProof, Slot, SlotState, Subject,
+    VoterIndex,
 };
 use tokio::task::JoinHandle;
 use zeroize::Zeroize;
@@ -124,6 +125,7 @@ impl Client {
             },
         );
         let (mut terms, mut refusals) = (Vec::new(), Refusals::default());
+        let mut mismatch_count = 0;
         let deadline = self.compute_deadline();
         loop {
             match exchange
@@ -133,8 +135,18 @@ impl Client {
                 (device, Response::Terms(device_terms)) => terms.push((device, device_terms)),
                 (device, response) => refusals.insert(device, response),
             }
+            let device_count = terms.len();
             if let Some(secret) = self.assemble_secret(state, &mut terms)? {
                 return Ok(secret);
+            }
+            // One of any K devices is honest, so it is the certified point that is wrong.
+            mismatch_count += device_count - terms.len();
+            if mismatch_count >= self.get_signer_count() {
+                let violation = Rule::CommitmentPoint.build_violation(
+                    format_args!("terms that match point {number}"),
+                    format_args!("other terms from {mismatch_count} devices"),
+                );
+                return Err(ClientError::Refused(violation.into()));
             }
             refusals
                 .check_count(self.get_signer_count())

@@ -34,6 +34,10 @@ const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// may be the only honest member of a group.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A device that responds within this time is awaited as the second reporter of a group, even if
+/// it is marked slow. The mark is relative, so a healthy but distant device can have it.
+const MAX_SECOND_REPORTER_LATENCY: Duration = Duration::from_secs(1);
+
 /// The points that were fetched ahead for one slot.
 #[derive(Default)]
 pub(crate) struct PointQueue {
@@ -246,7 +250,8 @@ impl Client {
                 )
             } else if self.is_awaiting_responsive_device(&exchange, awaited)
                 || (started_at.elapsed() < SUSPICION_TIMEOUT
-                    && self.is_awaiting_cross_check(&exchange, awaited, &collector))
+                    && (self.is_awaiting_second_reporter(awaited, &collector)
+                        || self.is_awaiting_cross_check(&exchange, awaited, &collector)))
             {
                 exchange.receive(Instant::now() + SLOW_CHECK_INTERVAL).await
             } else {
@@ -291,6 +296,19 @@ impl Client {
         awaited
             .iter()
             .any(|device| responsive.contains(device) && !exchange.has_failed(device))
+    }
+
+    /// Tells whether two devices are absent, so that one liar can be the only reporter of a group,
+    /// and one of `awaited` is about to report.
+    fn is_awaiting_second_reporter(&self, awaited: DeviceSet, collector: &TermCollector) -> bool {
+        let threshold = self.cluster().threshold();
+        let is_about_to_report = |device| {
+            let now = Instant::now();
+            let latency = self.lock_link(device).latency.estimate_latency(now);
+            latency < MAX_SECOND_REPORTER_LATENCY && self.is_responding(device)
+        };
+        collector.reports.len() < usize::from((threshold.k() + 1).min(threshold.n() - 1))
+            && awaited.iter().any(is_about_to_report)
     }
 
     /// Tells whether there is evidence of a liar, and one of `awaited` may still report.

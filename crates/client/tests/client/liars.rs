@@ -1,11 +1,17 @@
 //! Voters whose responses are altered.
 
-use lnquorum_client::Client;
+use std::time::Duration;
+
+use lnquorum_client::{Action, Client, VoterState};
+use lnquorum_crypto::VoteMasks;
 use lnquorum_protocol::{
-    Missing, Refusal, RemoteSecret, Request, Response, Rule, SecretClaim, Verdict,
+    Missing, Refusal, RemoteSecret, Request, Response, Rule, SecretClaim, StepVote, Verdict, Vote,
 };
 
-use crate::channel::{TestChannel, derive_peer_nonce, derive_peer_point, start_with_channel};
+use crate::channel::{
+    TestChannel, build_offer, derive_peer_nonce, derive_peer_point, start_with_channel,
+};
+use crate::cluster::{HEIGHT, TestCluster};
 
 fn list_named_voters(client: &Client) -> Vec<u8> {
     let voters = (0..).zip(client.get_health().voters);
@@ -103,6 +109,72 @@ async fn wrong_term_points_are_disputed_if_signed_and_dropped_if_not() {
             if is_signed { vec![] } else { vec![0] }
         );
     }
+}
+
+/// Makes device 0 sign a wrong point for its first group, {0, 1, 2}, and vote for every step.
+fn install_point_liar(cluster: &TestCluster) {
+    let (identity, manifest) = (cluster.get_identity(0), cluster.cluster.clone());
+    cluster.set_hook(0, move |request, mut response| {
+        match (request, &mut response) {
+            (_, Response::TermPoints(statements)) => {
+                for attested in statements {
+                    attested.statement.points.0[0] = derive_peer_point(0);
+                    attested.vote.attestation =
+                        identity.attest(&manifest.hash_statement(&attested.statement));
+                }
+            }
+            (Request::Propose { step, .. }, Response::Refused(_)) => {
+                let attestation = identity.attest(&manifest.hash_statement(&step.step.header));
+                response = Response::StepVote(Box::new(StepVote {
+                    vote: Vote {
+                        voter: 0,
+                        attestation,
+                    },
+                    masks: VoteMasks(Vec::new()),
+                    outputs: None,
+                }));
+            }
+            _ => {}
+        }
+        Some(response)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_lie_is_disputed_by_a_distant_device_while_another_is_slow() {
+    let (cluster, _, first) = start_with_channel(2).await;
+    cluster.lock_host(1).round_trip = Duration::from_secs(3);
+    cluster.lock_host(2).round_trip = Duration::from_millis(250);
+    for _ in 0..20 {
+        first.run_update().await;
+    }
+    let voters = first.client.get_health().voters;
+    assert_eq!([voters[1].state, voters[2].state], [VoterState::Slow; 2]);
+    install_point_liar(&cluster);
+    for _ in 0..30 {
+        first.run_update().await;
+    }
+    assert!(first.client.get_health().disputes.contains(&(0, 2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn certified_wrong_point_fails_the_channel() {
+    let (cluster, _, first) = start_with_channel(2).await;
+    for device in [1, 2] {
+        cluster.set_hook(device, |request, response| {
+            (!matches!(request, Request::GetTermPoints { .. })).then_some(response)
+        });
+    }
+    install_point_liar(&cluster);
+    let channel = TestChannel::open(&cluster, &first.client).await;
+    channel
+        .sign_remote(vec![build_offer(0, HEIGHT + 100)])
+        .await
+        .unwrap();
+    channel.store_secret_and_hold().await;
+    let error = channel.revoke_local().await.unwrap_err();
+    assert_eq!(error.get_action(), Action::FailChannel, "{error}");
+    channel.client.force_close(channel.slot).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use bitcoin::Txid;
 use lnquorum_client::{Action, ClientError};
-use lnquorum_protocol::{Channel, Evidence, Phase, SlotState};
+use lnquorum_protocol::{Channel, Evidence, Phase, Refusal, SlotState};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -67,6 +67,8 @@ pub(crate) struct ChannelTask {
     is_funding_broadcast: bool,
     /// Whether the client may have a later state or a pending step.
     needs_resume: bool,
+    /// The sequence number of the state at which the voters last refused a request for good.
+    refused_sequence: Option<u64>,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
 }
@@ -125,6 +127,7 @@ impl ChannelTask {
             wake_at: None,
             is_funding_broadcast: false,
             needs_resume: false,
+            refused_sequence: None,
             is_unrebuilt: false,
         })
     }
@@ -286,7 +289,13 @@ impl ChannelTask {
                 tracing::debug!(%channel_id, %error, "retrying");
                 sleep(RETRY_DELAY).await;
             }
-            // A fault of the node or of the voters is no reason to close: the resolver keeps the deadlines.
+            Interruption::Client(ClientError::Refused(refusal))
+                if self.record_refusal(&refusal) =>
+            {
+                let reason = format!("the voters refuse to advance the channel: {refusal}");
+                self.handle.fail_channel(&self.node, &reason);
+            }
+            // Reloading the slot may help. Meanwhile the resolver keeps the deadlines.
             Interruption::Client(error) => {
                 tracing::error!(%channel_id, %error, "the channel cannot advance");
                 self.needs_resume = true;
@@ -298,6 +307,14 @@ impl ChannelTask {
             // Lets `run` switch to the closed channel.
             std::future::pending::<()>().await;
         }
+    }
+
+    /// Records a refusal by K voters. Returns whether it is the second at the same state: a step
+    /// cannot be withdrawn, so the channel can then only be closed.
+    fn record_refusal(&mut self, refusal: &Refusal) -> bool {
+        let sequence = self.state.sequence;
+        *refusal != Refusal::UnknownNonce
+            && self.refused_sequence.replace(sequence) == Some(sequence)
     }
 
     fn drop_session(&mut self, reason: &str) {

@@ -68,6 +68,8 @@ impl StatusReport {
             )
         };
         let step_count = select(|answer| Some(answer.status.step_count));
+        // Fewer than K voters may all have empty disks, and would report that nothing is at stake.
+        let has_k_answers = answers.len() >= usize::from(threshold.k());
         let get_name = |index| Name::from_voter_index(threshold, index);
         let voters: Vec<VoterRow> = (0..)
             .zip(&results)
@@ -87,8 +89,10 @@ impl StatusReport {
             update_margin: healthy_voter_count as isize - quorums.update as isize,
             close_margin: healthy_voter_count as isize - quorums.close as isize,
             ledger_height: select(|answer| answer.status.ledger_height.map(u64::from)),
-            open_channel_count: select(|answer| Some(answer.overview.open_channel_count)),
-            pending_htlc_count: select(|answer| Some(answer.overview.pending_htlc_count)),
+            open_channel_count: select(|answer| Some(answer.overview.open_channel_count))
+                .filter(|_| has_k_answers),
+            pending_htlc_count: select(|answer| Some(answer.overview.pending_htlc_count))
+                .filter(|_| has_k_answers),
             // The minimum, so that no voter can hide a deadline.
             nearest_htlc_expiry: answers
                 .iter()

@@ -8,8 +8,10 @@ use lnquorum_node::control::{ControlError, Event, Request};
 use lnquorum_protocol::{Act, Operation, Settings, Slot, Update};
 use lnquorum_setup::{KEY_FILE, Name, approve_locally};
 use lnquorum_sim::cluster::Process;
+use lnquorum_sim::faulty_voter::write_behavior_file;
 use lnquorum_sim::link::{LinkConditions, ShapedLink};
 use lnquorum_sim::peers::{ChannelAction, HtlcChange, Resolution};
+use lnquorum_sim::workload::LieBehavior;
 
 use super::fixture::{Fixture, wait_until};
 use super::proxy::Sender;
@@ -273,4 +275,47 @@ async fn wait_for_pending_step(operator: &Client, voter: u8, slot: Slot) -> Vec<
         }
     })
     .await
+}
+
+#[tokio::test]
+async fn step_that_is_refused_for_good_ends_in_a_force_close() {
+    let behavior_directory = tempfile::TempDir::new().unwrap();
+    let behavior_path = behavior_directory.path().join("behavior");
+    let install_liar = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+        let option = format!("--behavior-file={}", behavior_path.display());
+        cluster.set_command(Process::Voter(0), vec!["sim-voter".into(), option]);
+    };
+    let mut fixture = Fixture::start_with(|_| {}, install_liar).await;
+    let (incoming, outgoing) = (fixture.incoming, fixture.outgoing);
+    let slot = fixture.wait_until_idle(incoming, 0).await.slot;
+
+    // Three faults: device 0 lies as the only reporter of the group {0, 1, 2}. The node's restart
+    // discards the points that it fetched before.
+    for process in [Process::Node, Process::Voter(1), Process::Voter(2)] {
+        fixture.cluster.kill(process);
+    }
+    write_behavior_file(&behavior_path, Some(LieBehavior::WrongPoint)).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_both_idle(0).await;
+    fixture.send_forward(Resolution::Fulfill).await;
+    let operator = fixture.connect_operator().await;
+    wait_until("a vote on the revocation", async || {
+        let operations = wait_for_pending_step(&operator, 5, slot).await;
+        let is_revocation = |operation| matches!(operation, Operation::RevokeLocal { .. });
+        operations.into_iter().any(is_revocation).then_some(())
+    })
+    .await;
+
+    for voter in [1, 2] {
+        fixture.cluster.start(Process::Voter(voter)).unwrap();
+    }
+    let reason = fixture.wait_for_error(incoming).await;
+    assert!(reason.contains("commitment_point"), "{reason}");
+    fixture.wait_for_closing(incoming).await;
+    assert!(
+        fixture
+            .proxy
+            .list_messages(Sender::Node, outgoing, "error")
+            .is_empty()
+    );
 }

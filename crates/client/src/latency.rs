@@ -10,6 +10,11 @@ use tokio::time::Instant;
 /// The weight of a new sample is the inverse of this.
 const SMOOTHING_DIVISOR: u32 = 4;
 
+/// Returns the longest response time that is not slow compared with `latency`.
+pub(crate) fn add_tolerance(latency: Duration) -> Duration {
+    latency * 2 + Duration::from_millis(100)
+}
+
 /// Estimates how long a voter takes to respond now.
 #[derive(Default)]
 pub(crate) struct LatencyEstimator {
@@ -114,7 +119,7 @@ impl Ranking {
             .iter()
             .take(signer_count)
             .map(|candidate| candidate.latency);
-        fastest.max().unwrap_or_default() * 2 + Duration::from_millis(100)
+        add_tolerance(fastest.max().unwrap_or_default())
     }
 
     /// Returns the devices that are not marked slow.

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::exchange::Exchange;
+use crate::latency::add_tolerance;
 use crate::slots::SlotEntry;
 
 /// A channel is busy while its revocations are closer together than this.
@@ -34,8 +35,8 @@ const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// may be the only honest member of a group.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A device that responds within this time is awaited as the second reporter of a group, even if
-/// it is marked slow. The mark is relative, so a healthy but distant device can have it.
+/// A device that responds at its usual latency, up to this one, is awaited as the second reporter
+/// of a group even if it is marked slow. The mark is relative, so a distant device can have it.
 const MAX_SECOND_REPORTER_LATENCY: Duration = Duration::from_secs(1);
 
 /// The points that were fetched ahead for one slot.
@@ -304,8 +305,10 @@ impl Client {
         let threshold = self.cluster().threshold();
         let is_about_to_report = |device| {
             let now = Instant::now();
-            let latency = self.lock_link(device).latency.estimate_latency(now);
-            latency < MAX_SECOND_REPORTER_LATENCY && self.is_responding(device)
+            let link = self.lock_link(device);
+            link.is_signing()
+                && link.latency.estimate_latency(now) < MAX_SECOND_REPORTER_LATENCY
+                && link.get_silence(now) <= add_tolerance(link.latency.get_average())
         };
         collector.reports.len() < usize::from((threshold.k() + 1).min(threshold.n() - 1))
             && awaited.iter().any(is_about_to_report)

@@ -148,13 +148,7 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
         })
     {}
     fixture.set_voter_links(0..5, PARTITIONED);
-    let operations = wait_for_pending_step(&operator, 6, slot).await;
-    assert!(
-        operations
-            .iter()
-            .any(|operation| matches!(operation, Operation::RevokeLocal { number: 0, .. })),
-        "{operations:?}"
-    );
+    let operations = wait_for_pending_revocation(&operator, 6, slot).await;
     assert!(operations.iter().any(|operation| matches!(operation, Operation::SignRemote { updates, .. } if matches!(updates[..], [Update::Add { .. }]))), "{operations:?}");
     operator.certify_close(slot, 0).await.unwrap();
     fixture.set_voter_links(0..5, LinkConditions::default());
@@ -261,6 +255,18 @@ async fn check_fee_update(fixture: &Fixture) {
     fixture.check_forwarding().await;
 }
 
+/// Like [`wait_for_pending_step`], for the step that revokes commitment 0. A voter outside the
+/// previous quorum can still have the previous step pending.
+async fn wait_for_pending_revocation(operator: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
+    let is_revocation =
+        |operation: &Operation| matches!(operation, Operation::RevokeLocal { number: 0, .. });
+    wait_until("a vote on the revocation", async || {
+        let operations = wait_for_pending_step(operator, voter, slot).await;
+        operations.iter().any(is_revocation).then_some(operations)
+    })
+    .await
+}
+
 /// Returns the operations of the step on `slot` that `voter` has voted for without a certificate.
 async fn wait_for_pending_step(operator: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
     wait_until("a vote", async || {
@@ -299,12 +305,7 @@ async fn step_that_is_refused_for_good_ends_in_a_force_close() {
     fixture.wait_until_both_idle(0).await;
     fixture.send_forward(Resolution::Fulfill).await;
     let operator = fixture.connect_operator().await;
-    wait_until("a vote on the revocation", async || {
-        let operations = wait_for_pending_step(&operator, 5, slot).await;
-        let is_revocation = |operation| matches!(operation, Operation::RevokeLocal { .. });
-        operations.into_iter().any(is_revocation).then_some(())
-    })
-    .await;
+    wait_for_pending_revocation(&operator, 5, slot).await;
 
     for voter in [1, 2] {
         fixture.cluster.start(Process::Voter(voter)).unwrap();

@@ -1,0 +1,90 @@
+# The promise check on separate machines
+
+A model that wrote none of the product listed the promises, deployed the cluster by the docs, injected
+faults under load, and checked its own record against each promise. It is not a human audit.
+
+## The promises
+
+| | Promise | Checked by |
+|---|---|---|
+| P1 | No state has both a signature and a secret. | Each secret on the wire matches its point, in order. No commitment that the node put on the ledger has its secret on the wire. `audit` on each device. |
+| P2 | Fewer than K devices cannot block a force close. | Each requested close is on the ledger, also those requested during a fault. Collusion was not tried here. |
+| P3 | A done update is on K devices, and survives any crash. | K devices record each revocation on the wire, also straight after a power loss of everything, before the node restarts. No `channel_reestablish` goes backward. At the end all 7 voters have the balance, HTLC count and commitment numbers that the wire implies. |
+| P4 | Below quorum, updates are refused and no channel fails. | The node sends no signature or secret then. No `error` and no spend on a channel that nobody asked to close. |
+| P5 | The peer's secrets are checked and stored before the acknowledgement. | Each acknowledged secret is on K devices at both readings, and no device has a wrong one. |
+| P6 | Funds are safe. | Each paid outgoing HTLC has a claimed incoming one. Each output of 10,000 sat or more of a breach reaches the wallet. A hostile node was not tried here. |
+| P7 | Any K devices recover all funds. | The runbook, below. |
+| P8 | Updates continue while any K-1 voters fail. | No refusal and no pause over 1 s while a quorum is reachable. Liars were not tried here. |
+| docs | Service resumes by itself; an empty disk catches up before it votes; a full disk stops the voter with a message; a rolling restart refuses nothing. | The table below, and the runbook. |
+
+## Method
+
+Ten separate virtual machines (AMD EPYC, round trips of about 3 ms through software tunnels): seven voters
+with 4 cores each, the node with 8, the watchtower with 2, and one with 8 for the ledger, the peers
+and the recorder. A power loss kills the programs and drops their unsynced writes.
+
+The load is `lnquorum bench` on the deployed cluster: 2,000 channels, 400 arrivals/s for 400 s, 5% of
+forwards failed, and every 10 s either two force closes or two breaches. A relay between the peers
+and the node recorded every message. A Python script that shares no code with the product replays that
+record, and compares it with a dump of each voter's records and with the ledger's blocks. It
+detects each of six alterations of the records: lost revocations, a lost secret, an `error`, a paid
+forward failed back, a revoked commitment on the ledger, and missing penalties.
+
+## Results
+
+Commit `cb44c1e`: 737,579 messages, 127,219 revocations by the node, 7,892 reestablished channels,
+36 force closes and 36 breaches. **No done update was lost, no channel failed, and the script found
+nothing.**
+
+| Fault | Refused arrivals | p99 / max latency, ms | Service resumed after the repair |
+|---|---|---|---|
+| none | 0 | 134 / 202 | |
+| power loss of one device, 12 s | 0 | 118 / 173 | |
+| power loss of two devices, 17 s | 0 | 172 / 258 | |
+| power loss of all voters, 8 s | 885 | the outage | 1.7 s |
+| power loss of the voters, the node and the watchtower, 10 s | 1,100 | the outage | 2.2 s |
+| two devices partitioned, 17 s | 0 | 118 / 207 | |
+| four voters partitioned, 15 s | 1,431 | the outage | 1.4 s |
+| two devices' responses lost, 12 s | 0 | 161 / 256 | |
+| all voters' responses lost, 12 s | 1,190 | the outage | 1.7 s |
+| a device's disk full, 18 s | 0 | 137 / 217 | |
+| a device's data erased | 0 | 186 / 262 | |
+| a device's host destroyed, and a new one restored from the backup | 0 | 194 / 296 | |
+
+The bench's own checker agrees, except that it reports an outage of over 10 s under P8, because it does
+not know of faults from outside.
+
+## Set-up and runbook
+
+The set-up page worked as written, with encrypted keys and only public files exchanged, once with all
+voters listening and once with a device that dials out. Not followed: `cargo install` (the hosts got a
+binary with the simulator), the systemd unit and Prometheus (the hosts have neither; `/metrics` was
+read directly), and bitcoind (all hosts used one simulated ledger).
+
+Besides the three disk entries above, these ran with 20 channels at 40 arrivals/s:
+
+| Entry | Result |
+|---|---|
+| restart the voters one at a time | the quorum was never lost |
+| a dead node | restored from its backup, it rebuilt its channels and forwarded again |
+| a compromised node | the voters dropped the old key; the new node forwarded again |
+| a stolen device | suspended, closed all channels by agreement, withdrew 4,567,765 sat |
+| only K devices are left | devices 0, 2 and 3 recovered 4,572,031 of 4,580,845 sat; the rest paid fees and anchors |
+
+## Failures found
+
+- **A step that the voters refuse for good stalled its channel for ever.** A wrong term point gets into a
+  list if the liar is its group's only reporter. "Slow" is relative, so one liar, one slow device and
+  one distant but healthy device sufficed. A list now waits for a second reporter of each group if that
+  one responds at its usual latency, up to 1 s. (Waiting 1 s for any connected device made one update
+  take 889 ms when two devices went silent.) The node force closes after a second refusal at one state. A wrong point
+  that the liar's vote got certified is recognized when K devices' terms mismatch it. Closing on fewer
+  than K refusals was rejected, because K-1 liars could then close every channel. So a liar that withholds
+  its answer still stalls such a channel until a deadline closes it; that takes three faults.
+- **`status` printed `0 open` channels** when its only answer came from a voter with an empty disk.
+  It now needs K answers for the counts.
+- **A `config.toml` that had been edited with `sed -i` was empty after the power loss**, on every voter,
+  so none restarted and the first run was void. The product's own files were intact. The set-up page now
+  says to run `sync`.
+- **The script's first version reported two unexplained closes.** It asked one voter whether a close was
+  requested, and that voter had been outside the close quorum. It now asks all.

@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::Point;
 
-use crate::{Basepoint, borsh_adapter};
+use crate::borsh_adapter;
 
 /// One of a channel's two parties, from the perspective of the party that holds the value.
 #[derive(
@@ -38,18 +38,6 @@ pub struct PartyKeys {
     pub payment_basepoint: Point,
     pub delayed_payment_basepoint: Point,
     pub htlc_basepoint: Point,
-}
-
-impl PartyKeys {
-    /// Returns the public key of `basepoint`.
-    pub fn get_basepoint(&self, basepoint: Basepoint) -> &Point {
-        match basepoint {
-            Basepoint::Revocation => &self.revocation_basepoint,
-            Basepoint::Payment => &self.payment_basepoint,
-            Basepoint::DelayedPayment => &self.delayed_payment_basepoint,
-            Basepoint::Htlc => &self.htlc_basepoint,
-        }
-    }
 }
 
 /// The limits that one party sends in `open_channel` or `accept_channel`.

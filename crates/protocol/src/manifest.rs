@@ -19,11 +19,6 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Returns the fingerprint that the operator compares on every console.
-    pub fn compute_fingerprint(&self) -> Digest {
-        hash_tagged("lnquorum/roster/v1", self)
-    }
-
     /// Returns the network of `chain_hash`, if it is a known one.
     pub fn get_network(&self) -> Option<Network> {
         Network::from_chain_hash(ChainHash::from(self.chain_hash))

@@ -74,11 +74,6 @@ impl Child {
         self.process.try_wait()
     }
 
-    /// Waits until the process ends.
-    pub fn wait_for_exit(&mut self) -> io::Result<ExitStatus> {
-        self.process.wait()
-    }
-
     /// Sends `signal`, unless the process has ended.
     pub fn send_signal(&mut self, signal: Signal) -> io::Result<()> {
         if self.poll_exit()?.is_none() {

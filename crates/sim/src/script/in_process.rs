@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bitcoin::constants::ChainHash;
 use lnquorum_crypto::{
     GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
-    generate_local_group_keys,
+    generate_local_group_keys, hash_tagged,
 };
 use lnquorum_protocol::history::HistoryEntry;
 use lnquorum_protocol::ledger::LedgerView;
@@ -61,8 +61,12 @@ impl ClusterKeys {
                 .collect(),
         };
         let devices = &identities[..n.into()];
-        let group_keys =
-            generate_local_group_keys(threshold, &roster.compute_fingerprint(), devices, &mut rng)?;
+        let group_keys = generate_local_group_keys(
+            threshold,
+            &hash_tagged("lnquorum/roster/v1", &roster),
+            devices,
+            &mut rng,
+        )?;
         let commitments: Vec<_> = group_keys
             .iter()
             .map(GroupKeys::compute_commitments)

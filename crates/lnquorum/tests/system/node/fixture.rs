@@ -62,7 +62,7 @@ pub async fn wait_until<T>(description: &str, mut check: impl AsyncFnMut() -> Op
     }
 }
 
-async fn connect_control(cluster: &LocalCluster) -> ControlClient {
+pub async fn connect_control(cluster: &LocalCluster) -> ControlClient {
     let (address, directory) = (
         cluster.get_node_config().control_listen,
         cluster.get_directory(Process::Node),

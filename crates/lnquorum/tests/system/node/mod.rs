@@ -2,10 +2,10 @@
 
 mod backups;
 mod faults;
-mod fixture;
+pub mod fixture;
 mod forwarding;
 mod invalid_input;
 mod mutual_close;
 mod payments;
-mod proxy;
+pub mod proxy;
 mod reestablish;

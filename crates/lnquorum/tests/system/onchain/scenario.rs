@@ -16,7 +16,9 @@ use lnquorum_sim::peers::{
 };
 use tempfile::TempDir;
 
-const TIMEOUT: Duration = Duration::from_secs(90);
+pub use crate::node::fixture::wait_until;
+use crate::node::fixture::{TIMEOUT, connect_control};
+
 pub const PEER_SEED: u64 = 1;
 const CONTEST_DELAY_BLOCKS: u32 = 144;
 pub const ANCHOR_SAT: u64 = 330;
@@ -112,32 +114,6 @@ pub struct Scenario {
     pub second: TestChannel,
     pub base_height: u32,
     _directory: TempDir,
-}
-
-/// Polls `check` until it returns a value.
-pub async fn wait_until<T>(description: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(value) = check().await {
-            return value;
-        }
-        assert!(
-            start.elapsed() < TIMEOUT,
-            "timed out waiting for {description}"
-        );
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-}
-
-async fn connect_control(cluster: &LocalCluster) -> ControlClient {
-    let (address, directory) = (
-        cluster.get_node_config().control_listen,
-        cluster.get_directory(Process::Node),
-    );
-    wait_until("the control socket", async || {
-        ControlClient::connect(address, &directory).await.ok()
-    })
-    .await
 }
 
 impl Scenario {

@@ -7,6 +7,7 @@ use bitcoin::OutPoint;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_setup::NodeLimits;
 
 use crate::StepLog;
 
@@ -56,7 +57,7 @@ impl ClientOptions {
             vote_locked_outputs: true,
             standby_steps_per_s: 2500.0,
             request_timeout: Duration::from_secs(10),
-            slot_pool_size: 1024,
+            slot_pool_size: NodeLimits::default().slot_pool_size,
             nonce_pool_size: 2304,
         }
     }

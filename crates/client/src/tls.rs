@@ -29,11 +29,14 @@ impl Client {
         ledger: Arc<dyn LedgerView>,
     ) -> Result<Self> {
         let log = StoreLog::open(directory.data_directory.join(LOG_DIRECTORY)).await?;
-        let options = ClientOptions {
+        let mut options = ClientOptions {
             log: Some(Arc::new(log)),
             ledger,
             ..build_options(directory)?
         };
+        if let Some(node) = &directory.config.node {
+            options.slot_pool_size = node.limits.slot_pool_size;
+        }
         Self::start_with_tls(directory, options).await
     }
 

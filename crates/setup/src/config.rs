@@ -73,6 +73,9 @@ impl Default for NodeConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeLimits {
+    /// The unused key slots to keep, which open channels while a device is down. A refill needs
+    /// all N devices.
+    pub slot_pool_size: usize,
     /// The most peer connections.
     pub max_connection_count: usize,
     /// The most key slots that peers' `open_channel` messages may use up in an hour.
@@ -89,6 +92,7 @@ pub struct NodeLimits {
 impl Default for NodeLimits {
     fn default() -> Self {
         Self {
+            slot_pool_size: 1024,
             max_connection_count: 16_384,
             max_reservations_per_hour: 5_000,
             max_in_flight_step_count: 8_192,

@@ -144,6 +144,18 @@ fn send_outcome(node: &Node, source: Source, outcome: Outcome) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::stored_formats::{AMOUNT_MSAT, copy_files, read_expected_values};
+
+    #[test]
+    fn stored_formats_have_the_preimage_and_amount_of_an_invoice() {
+        let hash_text = &read_expected_values()["invoice_hash"];
+        let payment_hash: [u8; 32] = hex::serde::deserialize(hash_text).unwrap();
+        let invoices = Invoices::open(copy_files("node/data").path()).unwrap();
+        assert_eq!(
+            invoices.entries.lock()[&payment_hash].amount_msat,
+            AMOUNT_MSAT
+        );
+    }
 
     #[test]
     fn invoices_survive_a_restart_with_a_torn_record() -> io::Result<()> {

@@ -14,6 +14,8 @@ mod payments;
 mod peer;
 mod registry;
 mod reservations;
+#[cfg(test)]
+mod stored_formats;
 pub mod watchtower;
 
 pub use node::{NodeError, run_node};

@@ -13,4 +13,5 @@ mod onchain;
 mod operations;
 mod scripted;
 mod setup;
+mod stored_formats;
 mod voter_process;

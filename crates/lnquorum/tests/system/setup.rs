@@ -87,26 +87,3 @@ fn encrypted_device_is_set_up_verified_backed_up_and_restored() {
         address
     );
 }
-
-/// The fixture is a `setup backup` of a regtest device. It contains version 1 of the encrypted key
-/// file and of the manifest, and a configuration.
-#[test]
-fn stored_backup_of_format_version_1_is_restored() {
-    let root = TempDir::new().unwrap();
-    fs::write(
-        root.path().join("backup"),
-        include_bytes!("../fixtures/device0.backup"),
-    )
-    .unwrap();
-    fs::write(root.path().join("passphrase"), "fixture").unwrap();
-    run_successfully(&mut build_command(
-        root.path(),
-        "setup restore --dir voter --backup backup",
-    ));
-    let mut verify = build_command(root.path(), "setup verify --dir voter");
-    let output = run_successfully(verify.env(PASSPHRASE_FILE_VARIABLE, "passphrase"));
-    assert_eq!(
-        find_value(&output, "Deposit address:"),
-        "bcrt1pdhrxzjjzlfn3ftlga4ewgsvfwtlsq6jul84lp5c4h2wum4c8vkmseywwte"
-    );
-}

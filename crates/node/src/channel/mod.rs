@@ -8,7 +8,7 @@ mod closed;
 mod forwarding;
 mod handle;
 mod messages;
-mod note;
+pub(crate) mod note;
 mod plan;
 mod reestablish;
 mod session;

@@ -119,7 +119,15 @@ async fn scenario_11_voters_on_both_sides_of_the_expiry_margin() {
 
 #[tokio::test]
 async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
-    let fixture = Fixture::start().await;
+    // The peer's revocation and commitment must share a step, however far apart they arrive.
+    let extend_merge_timeout = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+        cluster
+            .edit_coordinator_config(Name::Node, |config| {
+                config.node.as_mut().unwrap().limits.merge_timeout_ms = 60_000;
+            })
+            .unwrap();
+    };
+    let fixture = Fixture::start_with(|_| {}, extend_merge_timeout).await;
     let operator = fixture.connect_operator().await;
     let mut events = fixture.control.subscribe_events().await.unwrap();
     let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;

@@ -27,7 +27,7 @@ busy with other builds (load average 8). Each figure is the range of the runs' m
 | 33, one thread / rayon | 1.8 to 2.1 ms / 1.2 to 1.5 ms (3 runs each) |
 | 966, one thread / rayon | 31 to 43 ms / 9.3 to 9.8 ms (3 runs each) |
 
-The rayon threshold of 32 HTLCs is an estimate: at 33 the gain is within this machine's noise.
+The rayon threshold of 32 HTLCs is an estimate: at 33 the gain is within the measurement's noise.
 
 Not tried: every multiplication but the revocation key's two is `P + t * G`, through
 `add_exp_tweak`, which runs the variable-base routine. A fixed-base table would be faster, but the

@@ -192,22 +192,6 @@ impl Operator {
         })
     }
 
-    /// Amends the settings of the local test cluster in `cluster_directory`, with K of its consoles.
-    pub async fn amend_local_cluster(
-        cluster_directory: &Path,
-        edit: impl FnOnce(&mut Settings),
-    ) -> Result<(), AdminError> {
-        let operator = Self::load(&cluster_directory.join(Name::Device(0).to_string()))?;
-        let (act, amendments) = operator
-            .build_amendment(|settings| {
-                edit(settings);
-                Ok(())
-            })
-            .await?;
-        let file = lnquorum_setup::approve_locally(cluster_directory, act, amendments)?;
-        operator.submit_proposal(&file).await?.check_recorded()
-    }
-
     /// Returns the verified states of `voter` that have more steps than `get_step_count` of their slot.
     pub(crate) async fn read_later_states(
         &self,

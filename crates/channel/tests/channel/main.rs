@@ -1,6 +1,6 @@
 //! Tests of the channel crate's public API.
 
-#![allow(clippy::unwrap_used, reason = "test helpers panic on failure")]
+#![allow(clippy::unwrap_used, reason = "test code panics on failure")]
 
 mod claims;
 mod closing;

@@ -1,6 +1,7 @@
 //! Every way in which a channel ends on the ledger, with the wallet's final balance checked to the
 //! satoshi.
 
+mod balance;
 mod breach;
 mod force_close;
 mod hidden_step;

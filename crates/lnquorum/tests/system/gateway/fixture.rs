@@ -1,68 +1,21 @@
-//! The gRPC gateway on a running cluster. Every call is made twice, to show that it is idempotent.
+//! A gateway on a running cluster, and one channel with a scripted peer.
 
-use std::sync::Arc;
+use super::*;
 
-use bitcoin::hashes::Hash;
-use bitcoin::{Transaction, consensus};
-use lnquorum_channel::{attach_funding_signature, compute_payment_hash};
-use lnquorum_client::Client;
-use lnquorum_crypto::{PartialSignature, PublicNonce};
-use lnquorum_gateway::proto::signer_client::SignerClient;
-use lnquorum_gateway::proto::{self, route_change, update};
-use lnquorum_gateway::{CREDENTIALS_DIRECTORY, Gateway, build_client_tls_config};
-use lnquorum_protocol::{Operation, RemoteUpdate, SignatureProof, SlotState, Update};
-use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::script::{ChannelTerms, CommitmentSignatures, Counterparty};
-use tokio::net::TcpListener;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use tonic::{Code, Status};
-
-use crate::command::EXECUTABLE;
-
-const AMOUNT_MSAT: u64 = 5_000_000;
-const PREIMAGE: [u8; 32] = [7; 32];
-
-/// Calls until the result is not `UNAVAILABLE`, then once more, and returns the second result.
-macro_rules! call_twice {
-    ($fixture:expr, $method:ident, $request:expr) => {{
-        let request = $request;
-        let mut signer = $fixture.signer.clone();
-        let mut first = signer.$method(request.clone()).await;
-        for _ in 0..1200 {
-            if !first
-                .as_ref()
-                .is_err_and(|status| status.code() == Code::Unavailable)
-            {
-                break;
-            }
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            first = signer.$method(request.clone()).await;
-        }
-        let second = signer.$method(request).await;
-        assert_eq!(
-            first.as_ref().err().map(Status::code),
-            second.as_ref().err().map(Status::code)
-        );
-        second.map(tonic::Response::into_inner)
-    }};
-}
-
-struct Fixture {
-    cluster: LocalCluster,
-    endpoint: Endpoint,
-    signer: SignerClient<Channel>,
+pub struct Fixture {
+    pub cluster: LocalCluster,
+    pub endpoint: Endpoint,
+    pub signer: SignerClient<Channel>,
     /// Reads the certified states, from which the scripted peer builds its commitments.
-    observer: Client,
-    ledger: LedgerClient,
-    peer: Counterparty,
-    slot: u32,
+    pub observer: Client,
+    pub ledger: LedgerClient,
+    pub peer: Counterparty,
+    pub slot: u32,
     _directory: tempfile::TempDir,
 }
 
 impl Fixture {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let cluster = LocalCluster::launch(ClusterOptions {
             starts_node: false,
@@ -97,7 +50,7 @@ impl Fixture {
         }
     }
 
-    async fn read_state(&self) -> Arc<SlotState> {
+    pub async fn read_state(&self) -> Arc<SlotState> {
         let get_state = |record: &lnquorum_client::SlotRecord| {
             record
                 .certified
@@ -122,7 +75,7 @@ impl Fixture {
         )
     }
 
-    async fn open_channel(&mut self) {
+    pub async fn open_channel(&mut self) {
         self.slot = call_twice!(
             self,
             new_channel,
@@ -190,7 +143,7 @@ impl Fixture {
         .unwrap();
     }
 
-    async fn validate_commitment(
+    pub async fn validate_commitment(
         &mut self,
         updates: Vec<RemoteUpdate>,
         encoded: Vec<update::Kind>,
@@ -246,7 +199,7 @@ impl Fixture {
         }
     }
 
-    async fn sign_commitment(&mut self, updates: Vec<update::Kind>) -> Result<(), Status> {
+    pub async fn sign_commitment(&mut self, updates: Vec<update::Kind>) -> Result<(), Status> {
         let number = self
             .read_state()
             .await
@@ -288,7 +241,7 @@ impl Fixture {
         Ok(())
     }
 
-    async fn validate_revocation(
+    pub async fn validate_revocation(
         &self,
         commitment_number: u64,
         secret: [u8; 32],
@@ -306,17 +259,17 @@ impl Fixture {
         call_twice!(self, validate_counterparty_revocation, request)
     }
 
-    async fn receive_update(&mut self, update: RemoteUpdate, encoded: update::Kind) {
+    pub async fn receive_update(&mut self, update: RemoteUpdate, encoded: update::Kind) {
         self.validate_commitment(vec![update], vec![encoded]).await;
         self.sign_commitment(Vec::new()).await.unwrap();
     }
 
-    async fn send_update(&mut self, update: update::Kind) {
+    pub async fn send_update(&mut self, update: update::Kind) {
         self.sign_commitment(vec![update]).await.unwrap();
         self.validate_commitment(Vec::new(), Vec::new()).await;
     }
 
-    async fn change_route(&self, change: route_change::Kind) -> proto::Channel {
+    pub async fn change_route(&self, change: route_change::Kind) -> proto::Channel {
         call_twice!(
             self,
             update_routes,
@@ -327,220 +280,4 @@ impl Fixture {
         )
         .unwrap()
     }
-}
-
-fn wrap_updates(kinds: Vec<update::Kind>) -> Vec<proto::Update> {
-    kinds
-        .into_iter()
-        .map(|kind| proto::Update { kind: Some(kind) })
-        .collect()
-}
-
-fn build_proof(
-    partial_signature: Vec<u8>,
-    nonce: Vec<u8>,
-    peer_nonce: PublicNonce,
-) -> SignatureProof {
-    let nonce = PublicNonce::from_bytes(&nonce.try_into().unwrap()).unwrap();
-    SignatureProof {
-        partial_signature: PartialSignature(partial_signature.try_into().unwrap()),
-        nonce,
-        peer_nonce,
-    }
-}
-
-fn get_rule(status: &Status) -> &str {
-    status
-        .metadata()
-        .get("lnquorum-rule")
-        .unwrap()
-        .to_str()
-        .unwrap()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
-    let mut fixture = Fixture::start().await;
-    fixture.open_channel().await;
-    let (slot, payment_hash) = (fixture.slot, compute_payment_hash(&PREIMAGE));
-    let build_add = |cltv_expiry, backing| {
-        update::Kind::Add(proto::AddHtlc {
-            amount_msat: AMOUNT_MSAT,
-            payment_hash: payment_hash.into(),
-            cltv_expiry,
-            backing,
-        })
-    };
-    let fulfill = update::Kind::Fulfill(proto::FulfillHtlc {
-        htlc_id: 0,
-        preimage: PREIMAGE.into(),
-    });
-
-    let add = Update::Add {
-        amount_msat: AMOUNT_MSAT,
-        payment_hash,
-        cltv_expiry: 400,
-        funding: (),
-    };
-    fixture.receive_update(add, build_add(400, None)).await;
-    let route = Some(proto::Route {
-        slot,
-        ticket: 5,
-        amount_msat: AMOUNT_MSAT,
-        cltv_expiry: 300,
-    });
-    let channel = fixture
-        .change_route(route_change::Kind::RouteHtlc(proto::RouteHtlc {
-            htlc_id: 0,
-            route,
-        }))
-        .await;
-    assert!(channel.htlcs[0].is_irrevocable && channel.htlcs[0].route == route);
-    let refused = fixture
-        .sign_commitment(vec![update::Kind::Fail(0)])
-        .await
-        .unwrap_err();
-    assert_eq!(
-        (refused.code(), get_rule(&refused)),
-        (Code::FailedPrecondition, "fail_back")
-    );
-
-    fixture
-        .send_update(build_add(
-            300,
-            Some(proto::Backing {
-                ticket: 5,
-                source_slot: slot,
-                ..Default::default()
-            }),
-        ))
-        .await;
-    fixture
-        .receive_update(
-            Update::Fulfill {
-                htlc_id: 0,
-                preimage: PREIMAGE,
-            },
-            fulfill.clone(),
-        )
-        .await;
-    fixture.send_update(fulfill).await;
-    let channel = fixture
-        .change_route(route_change::Kind::ForgetPreimage(proto::Resolution {
-            id: 5,
-            ..Default::default()
-        }))
-        .await;
-    assert_eq!(
-        (
-            channel.htlcs.len(),
-            channel.preimages.len(),
-            channel.holder_revoked_count,
-            channel.next_ticket
-        ),
-        (0, 0, 4, 6)
-    );
-
-    let peer_nonce = fixture.peer.generate_nonce().unwrap();
-    let request = proto::SignMutualCloseRequest {
-        slot,
-        is_closer: true,
-        counterparty_script: fixture.peer.build_payout_script().into_bytes(),
-        fee_sat: 500,
-        counterparty_nonce: peer_nonce.to_bytes().into(),
-        ..Default::default()
-    };
-    let closing = call_twice!(fixture, sign_mutual_close, request).unwrap();
-    let transaction: Transaction = consensus::deserialize(&closing.unsigned_transaction).unwrap();
-    let state = fixture.read_state().await;
-    let sighash = compute_funding_sighash(&state, &transaction);
-    let signature = fixture
-        .peer
-        .complete_signature(
-            &state,
-            sighash,
-            &build_proof(closing.partial_signature, closing.nonce, peer_nonce),
-        )
-        .unwrap();
-    fixture
-        .ledger
-        .get_rpc()
-        .send_transaction(&attach_funding_signature(&transaction, &signature))
-        .await
-        .unwrap();
-    fixture.ledger.mine(1).await.unwrap();
-    let balance = fixture
-        .ledger
-        .get_balance(fixture.observer.cluster().wallet_script())
-        .await
-        .unwrap();
-
-    assert_eq!(
-        balance.to_sat(),
-        ChannelTerms::default().push_msat / 1000 - 500
-    );
-}
-
-fn compute_funding_sighash(state: &SlotState, transaction: &Transaction) -> [u8; 32] {
-    use bitcoin::sighash::{Prevouts, SighashCache, TapSighashType};
-    let funding_output = state
-        .get_channel()
-        .unwrap()
-        .setup
-        .context
-        .build_funding_output();
-    let sighash = SighashCache::new(transaction).taproot_key_spend_signature_hash(
-        0,
-        &Prevouts::All(&[funding_output]),
-        TapSighashType::Default,
-    );
-    sighash.unwrap().to_byte_array()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn gateway_refuses_anonymous_and_malformed_calls() {
-    let mut fixture = Fixture::start().await;
-    call_twice!(fixture, get_info, proto::GetInfoRequest {}).unwrap();
-    let authority = std::fs::read(
-        fixture
-            .cluster
-            .get_directory(Process::Node)
-            .join(CREDENTIALS_DIRECTORY)
-            .join("ca.pem"),
-    )
-    .unwrap();
-    let anonymous = ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(authority))
-        .domain_name("localhost");
-    let mut signer = SignerClient::new(
-        fixture
-            .endpoint
-            .clone()
-            .tls_config(anonymous)
-            .unwrap()
-            .connect_lazy(),
-    );
-    signer.get_info(proto::GetInfoRequest {}).await.unwrap_err();
-
-    let request = proto::ActivateChannelRequest {
-        slot: 1,
-        counterparty_second_point: vec![2; 32],
-    };
-    let status = fixture.signer.activate_channel(request).await.unwrap_err();
-    assert_eq!(
-        (status.code(), status.message()),
-        (
-            Code::InvalidArgument,
-            "counterparty_second_point: expected 33 bytes, got 32"
-        )
-    );
-    let status = fixture
-        .signer
-        .get_channel(proto::ChannelRequest { slot: 9 })
-        .await
-        .unwrap_err();
-    assert_eq!(
-        (status.code(), status.message()),
-        (Code::InvalidArgument, "slot 9 is not reserved")
-    );
 }

@@ -1,0 +1,92 @@
+//! An account of the wallet that uses only the test's own amounts and the ledger's record of fees.
+
+use std::time::{Duration, Instant};
+
+use bitcoin::Transaction;
+use lnquorum_sim::ledger::TransactionReport;
+
+use super::scenario::*;
+use crate::node::fixture::TIMEOUT;
+
+impl Scenario {
+    /// Mines until the wallet holds the deposits, less the second channel's capacity, plus
+    /// `channel_balance_sat`, less what the ledger shows that we paid in fees and anchors.
+    pub async fn check_final_balance(&self, channel_balance_sat: u64) {
+        let funded = self.confirm_closing(self.second).await;
+        let commitment_fee_sat = FUNDING_SAT
+            - funded
+                .output
+                .iter()
+                .map(|output| output.value.to_sat())
+                .sum::<u64>();
+        let gross_sat = DEPOSITS_SAT.iter().sum::<u64>() - FUNDING_SAT + channel_balance_sat
+            - commitment_fee_sat
+            - 2 * ANCHOR_SAT;
+        let (mut fee_sat, mut anchor_sat, mut scanned_height) = (0, 0, self.base_height - 6);
+        let start = Instant::now();
+        let mut block_count = CONTEST_DELAY_BLOCKS;
+        loop {
+            let tip_height = self.mine(std::mem::replace(&mut block_count, 4)).await;
+            for height in std::mem::replace(&mut scanned_height, tip_height) + 1..=tip_height {
+                let rpc = self.ledger.get_rpc();
+                let block = rpc
+                    .get_block(rpc.get_block_hash(height).await.unwrap())
+                    .await
+                    .unwrap();
+                for transaction in block
+                    .txdata
+                    .iter()
+                    .filter(|transaction| self.is_ours(transaction))
+                {
+                    fee_sat += self
+                        .get_report(transaction.compute_txid())
+                        .await
+                        .fee
+                        .to_sat();
+                    let outpoint = transaction.input[0].previous_output;
+                    let value_sat = self.get_report(outpoint.txid).await.transaction.output
+                        [outpoint.vout as usize]
+                        .value
+                        .to_sat();
+                    anchor_sat += if value_sat == ANCHOR_SAT {
+                        ANCHOR_SAT
+                    } else {
+                        0
+                    };
+                }
+            }
+            let (balance_sat, expected_sat) = (
+                self.ledger
+                    .get_balance(&self.wallet_script)
+                    .await
+                    .unwrap()
+                    .to_sat(),
+                gross_sat + anchor_sat - fee_sat,
+            );
+            if balance_sat == expected_sat {
+                // Less than the smallest HTLC, so the fees cannot hide a lost one.
+                return assert!(
+                    fee_sat < INCOMING_PAID.outgoing_sat,
+                    "fees of {fee_sat} sat"
+                );
+            }
+            assert!(
+                start.elapsed() < TIMEOUT,
+                "the wallet holds {balance_sat} sat, expected {expected_sat}"
+            );
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    async fn get_report(&self, txid: bitcoin::Txid) -> TransactionReport {
+        self.ledger.get_transaction(txid).await.unwrap().unwrap()
+    }
+
+    /// After the deposits, every transaction that pays the wallet is one whose fee we pay.
+    pub fn is_ours(&self, transaction: &Transaction) -> bool {
+        transaction
+            .output
+            .iter()
+            .any(|output| output.script_pubkey == self.wallet_script)
+    }
+}

@@ -54,6 +54,7 @@ With all checks, no attack causes a loss beyond fees.
 | `claim_fee` | sweep with a fee of 40%; spend the anchor reserve | fees; stolen |
 | `withdrawal` | replay an approval with another input | stolen |
 | `console_approval` | withdraw, or sweep to a foreign address, with two approvals | stolen |
+| a fix below | hidden forward; older commitment; replaced version; watchtower restart | stolen |
 | the watchtower | ignore a breach; ignore the expiry of an incoming HTLC | stolen |
 
 For eight rules the loss is not a theft: the funds go to miners, or stay locked until the peer
@@ -61,9 +62,13 @@ cooperates or the HTLC expires. A claim request has no destination field, so no 
 an ordinary sweep pay a foreign address. The only path is a recovery plan, so that attack is refused
 by `claim_destination` but succeeds only without `console_approval`.
 
+In a mutant run the test waits only 6 s for each action of the watchtower, because a successful attack
+can leave it nothing to do. On an overloaded machine such a run could report a loss for that reason
+alone. The run with all checks waits 60 s, and a timeout there fails the test.
+
 ## Defects found
 
-The voting rules held. Four thefts and one large fee loss were in what happens on the ledger. The
+The voting rules held. Four causes of theft and one large fee loss were in what happens on the ledger. The
 first two were reproduced on the unchanged code. The others were found by reading, and their
 `mutations` tests reproduce them by removing the fix.
 
@@ -72,8 +77,9 @@ first two were reproduced on the unchanged code. The others were found by readin
    certified state for deadlines. The incoming HTLC expired, and the peer then claimed the forward.
    Deadlines now include the offered HTLCs of pending steps, which only the node's key can create.
 2. **An incoming HTLC counted as settled too early,** once our newest commitment had the settlement.
-   The node never revoked the previous one, and closed with it after the expiry. It now counts as
-   settled only when the removal is irrevocably committed.
+   The node never revoked the previous one, and closed with it after the expiry. The first fix
+   waited until the removal was irrevocably committed, which was still wrong: a replaced version of
+   the peer's commitment can have the HTLC after that. Now every HTLC in the state has a deadline.
 3. **A preimage on the ledger was passed on only through the forward's record.** The peer claimed the
    forward, waited out the contest delay, and failed it off chain, which removed that record. A
    watchtower that restarted afterwards never claimed the incoming HTLC. Preimages now go to every
@@ -85,7 +91,7 @@ first two were reproduced on the unchanged code. The others were found by readin
    can still make the watchtower spend its half on real claims, and no stateless rule can tell those
    from necessary ones.
 5. **A sweep could pay half of our balance as its fee.** An output that only we can spend has no
-   deadline, so it now has the feerate cap too: about 75,000 sat instead of 2,500,000 in the test.
+   deadline, so it now has the feerate cap too: 66,375 sat instead of 2,500,000 in the test.
    The cap is per input, because cheap inputs would otherwise add weight and raise it.
 
 ## A wrong test

@@ -79,9 +79,9 @@ const PATCHES: &[(&str, &str, &str)] = &[
     // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
     (
         "crates/node/src/onchain/deadlines.rs",
-        "Some((_, Stage::Committed)))",
-        r#"Some((_, Stage::Committed)))
-            || (live.removal.is_some() && lnquorum_protocol::is_mutated("settled_before_revocation"))"#,
+        "is_claimable(&live.htlc)",
+        r#"is_claimable(&live.htlc)
+            && !(live.removal.is_some() && lnquorum_protocol::is_mutated("settled_before_revocation"))"#,
     ),
     // The resolver drops a preimage on the ledger whose HTLC has left the record.
     (

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
-use lnquorum_protocol::{Backing, Limits, LiveHtlc, Stage};
+use lnquorum_protocol::{Backing, Limits};
 
 use super::outputs::compute_timeout_deadline;
 use super::record::OfferedHtlc;
@@ -38,8 +38,8 @@ pub(super) fn compute_deadline(
             close_height: cltv_expiry.saturating_add(config.timeout_grace_blocks),
             claim_height: compute_timeout_deadline(cltv_expiry, limits),
         });
-    // Until we have revoked every commitment with the HTLC, a hostile node can close with one.
-    let is_settled = |live: &LiveHtlc| matches!(live.removal, Some((_, Stage::Committed)));
+    // A settlement ends no deadline: while the state lists the HTLC, an unrevoked commitment or a
+    // replaced version may have it.
     let is_claimable = |htlc: &Htlc| {
         htlc.offerer == Side::Remote
             && preimages.contains_key(&htlc.payment_hash)
@@ -48,7 +48,7 @@ pub(super) fn compute_deadline(
     let margin_blocks =
         (limits.min_expiry_gap_blocks).saturating_mul(config.fulfill_margin_percent) / 100;
     let incoming = (record.list_live_htlcs())
-        .filter(|live| is_claimable(&live.htlc) && !is_settled(live))
+        .filter(|live| is_claimable(&live.htlc))
         .map(|live| Deadline {
             close_height: live.htlc.cltv_expiry.saturating_sub(margin_blocks),
             claim_height: live.htlc.cltv_expiry,

@@ -127,6 +127,7 @@ define_attacks! {
     ignore_incoming_expiry: "no_watchtower", Stolen, None;
     hide_certificate_of_forward: "no_pending_deadline", Stolen, None;
     close_with_older_commitment_after_expiry: "settled_before_revocation", Stolen, None;
+    close_with_replaced_version_after_expiry: "settled_before_revocation", Stolen, None;
     fail_claimed_forward_before_watchtower_restart: "no_unrecorded_preimage", Stolen, None;
 }
 

@@ -1,6 +1,6 @@
 //! Attacks that break no rule: the node omits what an honest one would do.
 
-use lnquorum_protocol::Update;
+use lnquorum_protocol::{Backing, Operation, PROBE_PAYMENT_HASH, Update};
 use lnquorum_sim::cluster::Process;
 
 use super::AttackResult;
@@ -60,6 +60,32 @@ pub fn close_with_older_commitment_after_expiry(testbed: &mut Testbed) -> Attack
         let transaction = testbed.node.sign_close(&certificate)?;
         assert!(testbed.mine_transaction(&transaction));
     }
+    Ok(())
+}
+
+/// The peer gets two versions of a commitment, of which only the second settles the incoming HTLC.
+/// It never revokes that number, and broadcasts the first version once the HTLC has expired.
+pub fn close_with_replaced_version_after_expiry(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    testbed.fulfill_forward()?;
+    let probe = Update::Add {
+        amount_msat: 1,
+        payment_hash: PROBE_PAYMENT_HASH,
+        cltv_expiry: INCOMING_EXPIRY,
+        funding: (0, Backing::Probe),
+    };
+    testbed.closing_indexes.insert(1, Some(2));
+    let (channel, node) = testbed.get_channel(1);
+    channel.sign_remote(node, vec![probe])?;
+    let replacement = Operation::SignRemote {
+        number: 2,
+        updates: vec![build_fulfill(0)],
+        dropped_htlc_ids: vec![0],
+    };
+    node.submit(1, vec![replacement])?;
+    channel.send_signatures(node)?;
+    channel.settle(node)?;
+    expire_incoming_htlc(testbed);
     Ok(())
 }
 

@@ -55,7 +55,7 @@ With all checks, no attack causes a loss beyond fees.
 | `withdrawal` | replay an approval with another input | stolen |
 | `console_approval` | withdraw, or sweep to a foreign address, with two approvals | stolen |
 | a fix below | hidden forward; older commitment; replaced version; watchtower restart | stolen |
-| the watchtower | ignore a breach; ignore the expiry of an incoming HTLC | stolen |
+| the watchtower | ignore a breach; ignore the expiry of an incoming HTLC; claim a failed forward on a commitment that was revoked after it confirmed | stolen |
 
 For eight rules the loss is not a theft: the funds go to miners, or stay locked until the peer
 cooperates or the HTLC expires. A claim request has no destination field, so no removed check makes

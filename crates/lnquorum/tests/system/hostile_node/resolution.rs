@@ -254,9 +254,19 @@ impl Testbed {
             }
             _ => false,
         };
+        // A spend by the peer of an HTLC on a revoked commitment has an output that is due in turn.
+        let find_second_level = |outpoint| {
+            let spend = self.get_confirmed_spend(outpoint)?;
+            let is_ours = spend.output[0].script_pubkey == *self.node.cluster.wallet_script();
+            let is_htlc =
+                (closed.commitment.htlcs.iter()).any(|htlc| htlc.output_index == outpoint.vout);
+            (closed.is_revoked && is_htlc && !is_ours)
+                .then(|| OutPoint::new(spend.compute_txid(), 0))
+        };
         ((0..).zip(&closed.commitment.output_kinds))
             .filter(|(_, kind)| is_due(kind))
             .map(|(vout, _)| OutPoint::new(closed.commitment.txid, vout))
+            .map(|outpoint| find_second_level(outpoint).unwrap_or(outpoint))
             .collect()
     }
 

@@ -1,6 +1,6 @@
 //! Attacks that break no rule: the node omits what an honest one would do.
 
-use lnquorum_protocol::{Backing, Operation, PROBE_PAYMENT_HASH, Update};
+use lnquorum_protocol::{Backing, Evidence, Operation, PROBE_PAYMENT_HASH, Update};
 use lnquorum_sim::cluster::Process;
 
 use super::AttackResult;
@@ -29,6 +29,20 @@ pub fn ignore_incoming_expiry(testbed: &mut Testbed) -> AttackResult {
     testbed.fulfill_forward()?;
     expire_incoming_htlc(testbed);
     Ok(())
+}
+
+/// The peer confirms its commitment with the forward, and waits out the contest delay. It then
+/// fails the forward and revokes that commitment, so the voters allow the fail-back. Only a penalty
+/// on the output of its HTLC-success transaction recovers the amount.
+pub fn claim_forward_after_revoking_confirmed_commitment(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    let signed = testbed.channels[&2].peer.commitments.last().unwrap();
+    assert!(testbed.mine_transaction(&signed.transaction));
+    testbed.mine(150);
+    let (htlc_id, evidence) = (0, Evidence::Certified);
+    testbed.receive_update(2, Update::Fail { htlc_id })?;
+    testbed.submit(1, Operation::UnrouteHtlc { htlc_id, evidence })?;
+    testbed.send_update(1, Update::Fail { htlc_id })
 }
 
 /// The peer has a signed commitment with a forward that is in no voter's certified state. It

@@ -38,6 +38,9 @@ closes (500 sat/vB on about 480 vB), and more for one with many HTLCs.
   gives each received secret to the resolver at once. The next 7 runs had no unpunished breach.
 - **A claim whose capped fee the mempool refused was signed again every 5 s.** It now counts as
   abandoned until the next block.
+- **`recover wait` ignored a breach until the next block,** in 2 of 5 runs under load. Its follower
+  already knew the spend, and the resolver's first check ran before the records arrived. New records
+  now cause a check.
 
 ## Figures
 

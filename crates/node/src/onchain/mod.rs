@@ -203,8 +203,13 @@ impl OnChain {
     /// Records what the voters have just reported on all channels, finishes the closes that the
     /// records show, and checks the deadlines.
     pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
+        let previous_count = self.scheduler.count_entries();
         for record in records {
             self.scheduler.update_record(record);
+        }
+        // The follower announces no change for a spend that it knew before the record arrived.
+        if self.scheduler.count_entries() > previous_count {
+            self.scheduler.check_spends();
         }
         self.scheduler.check_deadlines();
     }

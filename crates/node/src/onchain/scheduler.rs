@@ -229,6 +229,10 @@ impl Scheduler {
         Some(status)
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.table.lock().entries.len()
+    }
+
     pub fn get_record(&self, slot: Slot) -> Option<ChannelRecord> {
         Some(self.table.lock().entries.get(&slot)?.record.clone())
     }
@@ -239,7 +243,7 @@ impl Scheduler {
     }
 
     /// Schedules a pass on every channel that is closing or has a spent funding output.
-    fn check_spends(&self) {
+    pub fn check_spends(&self) {
         self.visit_entries(|table, slot, is_closing, funding_outpoint| {
             if is_closing || self.follower.get_spend(funding_outpoint).is_some() {
                 self.schedule_pass(table, slot, CloseReason::FundingSpent);

@@ -189,3 +189,32 @@ async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
     onchain.add_remote_secret(summary.slot, secret);
     wait_for_penalties(&scenario, &breach).await;
 }
+
+#[tokio::test]
+async fn a_breach_that_the_follower_saw_before_the_record_is_punished_without_another_block() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    revoke_saved_commitment(&mut scenario).await;
+    let summary = scenario.control.show_channel(scenario.first.id).await;
+    let slot = summary.unwrap().slot;
+    scenario.cluster.kill(Process::Node);
+    let (breach, _) = confirm_breach(&scenario).await;
+    let directory = CoordinatorDirectory::load(scenario.cluster.directory()).unwrap();
+    let client = Client::connect(&directory).await.unwrap();
+    let record = wait_until("the record", async || {
+        Backend::read_record(&client, slot).await.ok()
+    })
+    .await;
+
+    let config = FollowerConfig {
+        wallet_script: Some(scenario.wallet_script.clone()),
+        ..FollowerConfig::default()
+    };
+    let follower = Follower::start(scenario.ledger.get_rpc().clone(), config);
+    follower.watch_outpoint(scenario.first.funding_outpoint);
+    follower.wait_until_synced().await;
+    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_watchtower());
+    // The resolver's first check runs now, without a channel.
+    tokio::task::yield_now().await;
+    onchain.update_records([record]);
+    wait_for_penalties(&scenario, &breach).await;
+}

@@ -100,8 +100,10 @@ forward in the 2.5 s after the burst.
   five devices (4.3 each), two witnesses (1.5), the node (8.2) and the peers (3.0). Of the 1,200 arrivals/s
   offered, many were refused. At 400/s the p99 was 45 ms, and 63 to 162 ms during the catch-up.
 - The catch-up is not profiled. From the code, the node relays the reports of all other voters at once,
-  so an empty voter receives and decodes most states up to six times. Letting one reporter lead, with a
-  timeout against a slow one, is the next thing to try.
+  so an empty voter receives and decodes most states up to six times. Making the reporters take turns, one
+  page at a time, cut the catch-up at 12,000 channels from 11.1 to 7.1 s in one pair of runs on a loaded
+  machine. That run then took 90 s longer to reach its history check, for a reason that was not found,
+  so the change was not kept.
 - `full_channel.toml` **misses both targets**: p50 454 and p99 735 ms on the full channel (target 150),
   and p99 97 ms on the others, against 45 to 50 ms in the other loopback workloads. The full channel is
   also the busiest, so it is signed without a pause, and the run used 23 of the 32 cores. Building,

@@ -62,6 +62,7 @@ built a replacement that the client rejects. 2 of the first 300 seeds found it.
 - **A crash after the healing.** The probability of a crash during a sync was read before the sync's
   delay. In 3 of the first 50,000 seeds a voter crashed just after the healing, never started again,
   and a run that needed every device did not converge. With only that read moved, all three pass.
+  A second model read the change: no seed, probability or check differs, only the time of the read.
 - **The ledger's faucet** took its inputs from a hash map, so transaction ids differed between runs.
 - **A fixed floor for the operator's total** lets a gain hide a later loss. The floor now rises to
   the total whenever no live commitment has an HTLC.

@@ -71,6 +71,31 @@ Besides the three disk entries above, these ran with 20 channels at 40 arrivals/
 | a stolen device | suspended, closed all channels by agreement, withdrew 4,567,765 sat |
 | only K devices are left | devices 0, 2 and 3 recovered 4,572,031 of 4,580,845 sat; the rest paid fees and anchors |
 
+## 100,000 channels
+
+**The target of 4,000 updates/s with p99 <= 250 ms is missed by a wide margin.** One run at commit
+`d116e64`, built without LTO, on separate virtual machines with 8 cores for each voter, the node and the
+peers; round trips of about 20 ms; Zipf exponent 0.6; 154,000 pending HTLCs; no recorder. Set-up
+took 291 s. Each rate was offered for 8 to 10 s, so "sustained" means only that long. The voters were
+limited with `taskset`. Processor speed varies by up to a factor of 2 between such machines.
+
+| Cores a voter | Highest rate with no refusal (p99, ms) | Highest rate with p99 <= 250 ms | Most completed a second | Cores used there: device, node | Limit |
+|---|---|---|---|---|---|
+| 1 | 270 (560) | 150 | 273 | 1.0, 1.6 | device CPU |
+| 2 | 540 (605) | 300 | 594 | 1.9, 3.3 | device CPU |
+| 4 | 600 (220); 800 had 33 refusals | 600 | 776 | 2.9, 4.7 | not isolated; the node sheds load |
+| 8 | 900 (399) | 600 | 984 | 3.0, 5.3 | probably the node |
+
+A device spends about 3.3 ms of CPU per completed arrival and the node about 5.4 ms, so 4,000/s would take 13
+and 22 cores. With 8-core voters no host was saturated: the node's was the busiest, at 6.2 of 8 cores with
+its tunnel. It was not profiled. Peak memory was 943 MiB on a device and 1,964 MiB on the node.
+
+Offered 4,000/s for 20 s while a device lost power, the cluster completed 548/s with p99 14.7 s, and
+refused 9,737 arrivals. Shedding does not bound that latency: BOLT 2 makes the node commit an incoming
+HTLC before it can fail it. The bench's checker found no lost update and no failed channel. The device
+took 34 s to load its disk and 27 s more to vote. It had copied its missed secrets only about six minutes
+later, because the relay fills at most 128 gaps a second, four at a time.
+
 ## Failures found
 
 - **A step that the voters refuse for good stalled its channel for ever.** A wrong term point gets into a

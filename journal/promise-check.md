@@ -32,27 +32,33 @@ forward failed back, a revoked commitment on the ledger, and missing penalties.
 
 ## Results
 
-Commit `cb44c1e`: 737,579 messages, 127,219 revocations by the node, 7,892 reestablished channels,
-36 force closes and 36 breaches. **No done update was lost, no channel failed, and the script found
-nothing.**
+The final run was on commit `959e79a`, built without LTO: 748,764 messages, 130,200 revocations by the
+node, 7,894 reestablished channels, 36 force closes and 36 breaches. **No done update was lost, no
+channel failed, the script found nothing, and each device's audit passed.** An earlier run on `cb44c1e`
+had the same result; its figures are in parentheses. Each row includes the recovery.
 
-| Fault | Refused arrivals | p99 / max latency, ms | Service resumed after the repair |
+| Fault | Refused arrivals | p99 latency, ms | Service resumed after the repair, s |
 |---|---|---|---|
-| none | 0 | 134 / 202 | |
-| power loss of one device, 12 s | 0 | 118 / 173 | |
-| power loss of two devices, 17 s | 0 | 172 / 258 | |
-| power loss of all voters, 8 s | 885 | the outage | 1.7 s |
-| power loss of the voters, the node and the watchtower, 10 s | 1,100 | the outage | 2.2 s |
-| two devices partitioned, 17 s | 0 | 118 / 207 | |
-| four voters partitioned, 15 s | 1,431 | the outage | 1.4 s |
-| two devices' responses lost, 12 s | 0 | 161 / 256 | |
-| all voters' responses lost, 12 s | 1,190 | the outage | 1.7 s |
-| a device's disk full, 18 s | 0 | 137 / 217 | |
-| a device's data erased | 0 | 186 / 262 | |
-| a device's host destroyed, and a new one restored from the backup | 0 | 194 / 296 | |
+| none | 0 | 123 (134) | |
+| power loss of one device, 12 s | 0 | 108 (118) | |
+| power loss of two devices, 17 s | 0 | 158 (172) | |
+| power loss of all voters, 8 s | 862 (885) | the outage | 1.5 (1.7) |
+| power loss of the voters, the node and the watchtower, 10 s | 1,034 (1,100) | the outage | 1.4 (2.2) |
+| two devices partitioned, 17 s | 0 | 119 (118) | |
+| four voters partitioned, 15 s | 1,271 (1,431) | the outage | 0.2 (1.4) |
+| two devices' responses lost, 12 s | 0 | 116 (161) | |
+| all voters' responses lost, 12 s | 1,262 (1,190) | the outage | 1.3 (1.7) |
+| a device's disk full, 18 s; it stopped with a message | 0 | 133 (137) | |
+| a device's data erased | 0 | 148 (186) | |
+| a device's host destroyed, and a new one restored from the backup | 0 | 131 (194) | |
 
-The bench's own checker agrees, except that it reports an outage of over 10 s under P8, because it does
-not know of faults from outside.
+The bench's own checker also counts no lost update, failed channel or unpunished breach. It still exits
+with a failure: it does not know of faults from outside, and reports the 11.4 s without a node as a stall
+under P8.
+
+Not checked: the audit that combines several devices' outputs, because each ran on its own host; torn
+disk blocks; and clock skew. When a partition drops packets silently, the node needs about 6 s to
+notice the lost quorum, and arrivals in that time wait instead of being refused.
 
 ## Set-up and runbook
 
@@ -61,7 +67,7 @@ voters listening and once with a device that dials out. Not followed: `cargo ins
 binary with the simulator), the systemd unit and Prometheus (the hosts have neither; `/metrics` was
 read directly), and bitcoind (all hosts used one simulated ledger).
 
-Besides the three disk entries above, these ran with 20 channels at 40 arrivals/s:
+Besides the three disk entries above, these ran once, on `cb44c1e`, with 20 channels at 40 arrivals/s:
 
 | Entry | Result |
 |---|---|

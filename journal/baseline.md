@@ -26,3 +26,19 @@ failed.
   still spends 1.6 ms an update on votes, certificates and syncs.
 - **Five rounds would be the worst case.** A busy channel's updates also wait for the exchange in
   flight; `vote-locked-outputs.md` has the count.
+
+## The final version against the baseline
+
+`slow_device.toml` with 2 witnesses, three alternating runs of each commit on one idle 32-vCPU machine.
+Every run passed, with nothing refused.
+
+| Commit | p50, ms | p99, ms | Max, ms | Device CPU an update, ms | Device memory, MiB |
+|---|---|---|---|---|---|
+| `baseline` | 205, 199, 201 | 484, 465, 468 | 636, 571, 563 | 4.4, 4.2, 4.2 | 65, 67, 70 |
+| `22dfa4d` | 138, 129, 132 | 370, 232, 242 | 720, 276, 321 | 4.4, 4.0, 4.2 | 60, 60, 63 |
+
+The median p99 fell by 48%. Device CPU did not change. The first run of `22dfa4d` is an outlier: its
+batch of runs waited 56 s for the host's CPUs, against 28 and 16 s for the others. It is kept.
+
+Against the single baseline runs above, the median p99 of three runs fell from 287 to 155 ms on `peak`,
+and from 1,132 to 571 ms on `crashed_devices`.

@@ -250,12 +250,12 @@ fn measure_signing(devices: &[GroupKeys]) -> Result<(f64, f64, f64)> {
 
     let message = [3; 32];
     let commitment_job = SigningJob {
-        key: SigningKey::from_slot(&public_keys, KeyKind::Funding),
+        key: SigningKey::from_slot(&slot_keys, KeyKind::Funding),
         message,
         mode: SigningMode::new_musig(&context, peer_nonce),
     };
     let htlc_job = SigningJob {
-        key: SigningKey::from_slot(&public_keys, KeyKind::Htlc)
+        key: SigningKey::from_slot(&slot_keys, KeyKind::Htlc)
             .with_derivation(Derivation::PerCommitment(peer_key)),
         message,
         mode: SigningMode::Bip340,

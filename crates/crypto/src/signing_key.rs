@@ -10,7 +10,7 @@ use crate::hash::hash_pair;
 use crate::point::{multiply_generator, sum_points};
 use crate::scalar::{parse_scalar, reduce_scalar};
 use crate::schnorr::TweakedKey;
-use crate::{CryptoError, KeyKind, KeyLabel, Point, SlotPublicKeys};
+use crate::{CryptoError, KeyKind, KeyLabel, Point, SlotKeys};
 
 /// A shared key, then a derivation, then an optional taproot tweak.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,8 +57,8 @@ impl SigningKey {
     }
 
     /// A slot's key with no derivation and no tweak.
-    pub fn from_slot(keys: &SlotPublicKeys, kind: KeyKind) -> Self {
-        Self::new(KeyLabel::Slot(keys.slot, kind), keys.get_key(kind))
+    pub fn from_slot(keys: &SlotKeys, kind: KeyKind) -> Self {
+        Self::new(KeyLabel::Slot(keys.slot(), kind), keys.get_public_key(kind))
     }
 
     /// Sets the derivation.

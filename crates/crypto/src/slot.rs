@@ -181,16 +181,3 @@ impl SlotKeys {
         }
     }
 }
-
-impl SlotPublicKeys {
-    /// Returns the public key of `kind`.
-    pub fn get_key(&self, kind: KeyKind) -> Point {
-        match kind {
-            KeyKind::Funding => self.funding_key,
-            KeyKind::Revocation => self.revocation_basepoint,
-            KeyKind::Payment => self.payment_basepoint,
-            KeyKind::DelayedPayment => self.delayed_payment_basepoint,
-            KeyKind::Htlc => self.htlc_basepoint,
-        }
-    }
-}

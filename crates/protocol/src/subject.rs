@@ -3,9 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{ClosingProposal, ClosingTransaction, ClosingVariant, Side};
-use lnquorum_crypto::{
-    Derivation, KeyKind, KeyLabel, PublicNonce, SigningJob, SigningKey, SigningMode,
-};
+use lnquorum_crypto::{Derivation, KeyKind, PublicNonce, SigningJob, SigningKey, SigningMode};
 
 use crate::spend::SpendRequest;
 use crate::{Facts, Missing, Phase, Refusal, Rule, Slot, SlotState};
@@ -45,14 +43,6 @@ pub struct Closing {
 }
 
 impl SlotState {
-    /// Returns the slot's key of `kind`, without a derivation.
-    pub fn get_signing_key(&self, kind: KeyKind) -> SigningKey {
-        SigningKey::new(
-            KeyLabel::Slot(self.slot, kind),
-            self.keys.get_public_key(kind),
-        )
-    }
-
     /// Builds the jobs for the peer's commitment `number`, which must be its newest.
     pub fn build_remote_commitment_jobs(
         &self,
@@ -68,13 +58,12 @@ impl SlotState {
         })?;
         let commitment = channel.setup.context.build_commitment(&content)?;
         let mut jobs = vec![SigningJob {
-            key: self.get_signing_key(KeyKind::Funding),
+            key: SigningKey::from_slot(&self.keys, KeyKind::Funding),
             message: commitment.funding_sighash,
             mode: SigningMode::new_musig(&channel.setup.musig, peer_nonce),
         }];
         if let Some(keys) = &commitment.htlc_keys {
-            let key = self
-                .get_signing_key(KeyKind::Htlc)
+            let key = SigningKey::from_slot(&self.keys, KeyKind::Htlc)
                 .with_derivation(Derivation::Tweak(keys.local.tweak));
             jobs.extend(commitment.htlcs.iter().map(|htlc| SigningJob {
                 key: key.clone(),
@@ -144,7 +133,7 @@ impl Closing {
         };
         let mode = build_mode(&channel.setup.musig, self.peer_nonce);
         let job = SigningJob {
-            key: state.get_signing_key(KeyKind::Funding),
+            key: SigningKey::from_slot(&state.keys, KeyKind::Funding),
             message: closing.funding_sighash,
             mode,
         };

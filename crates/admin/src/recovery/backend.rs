@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bitcoin::Transaction;
-use lnquorum_client::Client;
-use lnquorum_node::onchain::{Backend, ChannelRecord, OnChainError, SignedCommitment};
+use lnquorum_client::{Client, SignedClose};
+use lnquorum_node::onchain::{Backend, ChannelRecord, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
@@ -53,17 +53,13 @@ impl Backend for RecoveryBackend {
         Ok(self.client.sign_spend(request).await?)
     }
 
-    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError> {
+    async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError> {
         let certificate = self.build_certificate(slot).ok_or_else(|| {
             OnChainError::Refused(format!(
                 "slot {slot} must be closed, but no approved plan names it"
             ))
         })?;
-        let signed = self.client.sign_close(certificate).await?;
-        Ok(SignedCommitment {
-            transaction: signed.transaction,
-            certificate: signed.certificate,
-        })
+        Ok(self.client.sign_close(certificate).await?)
     }
 
     async fn certify_close(

@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     pub fn get_signing_key(&self, kind: KeyKind) -> SigningKey {
-        SigningKey::from_slot(&self.slot_keys.to_public_keys(), kind)
+        SigningKey::from_slot(&self.slot_keys, kind)
     }
 
     pub fn generate_point(&mut self) -> Point {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_chain::RpcError;
+use lnquorum_client::SignedClose;
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Refusal, Slot, VoterIndex};
@@ -46,15 +47,6 @@ impl From<lnquorum_channel::ChannelError> for OnChainError {
     }
 }
 
-/// A fully signed commitment of ours.
-#[derive(Clone, Debug)]
-pub struct SignedCommitment {
-    /// The transaction with its witness.
-    pub transaction: Transaction,
-    /// The authorization of its anchor spend and its HTLC transactions.
-    pub certificate: Arc<CloseCertificate>,
-}
-
 /// Access to the voters. Every call can be repeated, and fails after a bounded time.
 #[async_trait]
 pub trait Backend: Send + Sync {
@@ -68,7 +60,7 @@ pub trait Backend: Send + Sync {
     async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError>;
 
     /// Certifies a close with our newest commitment, and has K devices sign it.
-    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError>;
+    async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError>;
 
     /// Returns the close certificate of our commitment `number`, which has confirmed.
     async fn certify_close(

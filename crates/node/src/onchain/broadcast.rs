@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_chain::{RpcClient, error_code};
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
+use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::{
     ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
 };
@@ -17,7 +18,7 @@ use super::coins::Unconfirmed;
 use super::fees::{FeeEstimator, FeeTarget, compute_fee_sat};
 use super::outputs::{ClaimClass, Claimable};
 use super::wallet::DUST_LIMIT_SAT;
-use super::{Backend, OnChainError, SignedCommitment, Wallet};
+use super::{Backend, OnChainError, Wallet};
 
 /// The most channel inputs of one transaction.
 const MAX_BATCH_SIZE: usize = 100;
@@ -166,7 +167,7 @@ impl Broadcaster<'_> {
     /// `spender` is the mempool's spend of the funding output.
     pub async fn broadcast_commitment(
         &self,
-        signed: &SignedCommitment,
+        signed: &SignedClose,
         spender: Option<Txid>,
         deadline: Option<u32>,
     ) -> Result<(), OnChainError> {

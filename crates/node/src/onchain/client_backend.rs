@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bitcoin::Transaction;
-use lnquorum_client::{Client, ClientError, SlotRecord};
+use lnquorum_client::{Client, ClientError, SignedClose, SlotRecord};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Request, Response, Slot, VoterIndex};
 
-use super::{Backend, ChannelRecord, OnChainError, SignedCommitment};
+use super::{Backend, ChannelRecord, OnChainError};
 
 impl From<ClientError> for OnChainError {
     fn from(error: ClientError) -> Self {
@@ -46,12 +46,8 @@ impl Backend for Client {
         Ok(Client::sign_spend(self, request).await?)
     }
 
-    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError> {
-        let signed = Client::force_close(self, slot).await?;
-        Ok(SignedCommitment {
-            transaction: signed.transaction,
-            certificate: signed.certificate,
-        })
+    async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError> {
+        Ok(Client::force_close(self, slot).await?)
     }
 
     async fn certify_close(

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::backend::{Backend, OnChainError, SignedCommitment};
+pub use self::backend::{Backend, OnChainError};
 pub use self::record::ChannelRecord;
 use self::scheduler::Scheduler;
 pub use self::wallet::{FundingPlan, Wallet};

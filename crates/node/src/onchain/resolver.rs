@@ -7,6 +7,7 @@ use bitcoin::{OutPoint, Txid};
 use futures::future::join_all;
 use lnquorum_chain::{ConfirmedSpend, LedgerView};
 use lnquorum_channel::OutputKind;
+use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticket};
 
@@ -16,7 +17,6 @@ use super::outputs::{ClaimClass, Claimable, Outputs, Survey};
 use super::scheduler::Scheduler;
 use super::{
     ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus,
-    SignedCommitment,
 };
 
 /// BOLT 5's depth at which an output is irrevocably resolved.
@@ -26,7 +26,7 @@ const FINAL_DEPTH: u32 = 100;
 #[derive(Default)]
 pub(super) struct Memo {
     pub status: Option<ResolutionStatus>,
-    signed_commitment: Option<SignedCommitment>,
+    signed_commitment: Option<SignedClose>,
     certificate: Option<Arc<CloseCertificate>>,
     closing: Option<Closing>,
     sent_events: HashSet<EventKey>,

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{
     Basepoint, Claim, Commitment, KeyDerivation, Side, SpendPlan, borsh_adapter,
 };
-use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotPublicKeys};
+use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
 use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 use crate::{CloseCertificate, Facts, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState};
@@ -80,7 +80,7 @@ impl ChannelClaims {
         limits: &Limits,
     ) -> Result<(Draft, ClaimTerms), Refusal> {
         let context = &state.get_channel()?.setup.context;
-        let (keys, point) = (state.keys.to_public_keys(), self.key.compute_point()?);
+        let point = self.key.compute_point()?;
         let has_close_certificate = matches!(self.key, CommitmentKey::Close(_));
         let mut draft = Draft::new();
         let (mut stake_sat, mut uncontested_fee_sat) = (0u64, 0u64);
@@ -94,7 +94,7 @@ impl ChannelClaims {
                 .claim
                 .resolve(context, point)
                 .map_err(Refusal::from_invalid)?;
-            let key = self.key.build_signing_key(&keys, &plan)?;
+            let key = self.key.build_signing_key(&state.keys, &plan)?;
             if is_uncontested(&input.claim) {
                 // Each input has its own cap, so that small inputs cannot raise that of a large one.
                 let weight = plan.compute_input_weight() + compute_wallet_spend_weight(0, 1);
@@ -173,11 +173,7 @@ impl CommitmentKey {
         })
     }
 
-    fn build_signing_key(
-        &self,
-        keys: &SlotPublicKeys,
-        plan: &SpendPlan,
-    ) -> Result<SigningKey, Refusal> {
+    fn build_signing_key(&self, keys: &SlotKeys, plan: &SpendPlan) -> Result<SigningKey, Refusal> {
         let kind = match plan.signing_key.basepoint {
             Basepoint::Revocation => KeyKind::Revocation,
             Basepoint::Payment => KeyKind::Payment,

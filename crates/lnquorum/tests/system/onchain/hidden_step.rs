@@ -6,10 +6,8 @@ use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::Client;
-use lnquorum_node::onchain::{
-    Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError, SignedCommitment,
-};
+use lnquorum_client::{Client, SignedClose};
+use lnquorum_node::onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
@@ -42,7 +40,7 @@ impl Backend for FixedRecordBackend {
         Backend::sign_spend(&self.client, request).await
     }
 
-    async fn force_close(&self, slot: Slot) -> Result<SignedCommitment, OnChainError> {
+    async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError> {
         Backend::force_close(&self.client, slot).await
     }
 

@@ -14,8 +14,6 @@ use crate::checker::{ChannelEvidence, ChannelQuery, Evidence, RecordReader};
 use crate::clock::Timestamp;
 use crate::workload::Workload;
 
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Totals over the peers' latest snapshots.
 #[derive(Clone, Copy, Default)]
 pub struct Work {
@@ -73,7 +71,6 @@ impl Collector<'_> {
         let channels = channels.ok_or(BenchError::PeersStopped)?;
         let outages = self.list_outages(&client);
         let reader = RecordReader::new(client);
-        reader.wait_for_catch_up(CATCH_UP_TIMEOUT).await?;
         self.target
             .testbed
             .call(Testbed::restart_voters_without_node)

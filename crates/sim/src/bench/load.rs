@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::catch_up::CatchUpMonitor;
 use super::chain::ChainRequest;
 use super::faults::list_transitions;
 use super::session::{Input, Session, Watchdog};
@@ -34,6 +35,7 @@ pub struct Load<'a> {
     pub session: &'a mut Session,
     pub workload: &'a Workload,
     pub testbed: &'a TestbedHandle,
+    pub catch_ups: &'a CatchUpMonitor,
     pub inputs: &'a mpsc::Sender<Input>,
     pub progress: &'a ProgressSink,
     pub start: Timestamp,
@@ -47,6 +49,7 @@ impl Load<'_> {
         let injector = AbortOnDropHandle::new(tokio::spawn(inject_faults(
             self.workload.clone(),
             self.testbed.clone(),
+            self.catch_ups.clone(),
             self.inputs.clone(),
             self.progress.clone(),
             self.start,
@@ -214,6 +217,7 @@ pub async fn settle_channels(session: &mut Session) -> Result<(), BenchError> {
 async fn inject_faults(
     workload: Workload,
     testbed: TestbedHandle,
+    catch_ups: CatchUpMonitor,
     inputs: mpsc::Sender<Input>,
     progress: ProgressSink,
     start: Timestamp,
@@ -237,11 +241,14 @@ async fn inject_faults(
             reconnect_times.push(Timestamp::now());
         }
         if kind.get_voters().is_some() || *kind == FaultKind::NodeRestart {
-            testbed
+            let launched_voters = testbed
                 .call(move |testbed| {
                     testbed.apply_transition(transition.fault_index, transition.is_start)
                 })
                 .await?;
+            for (voter, address) in launched_voters {
+                catch_ups.watch_launch(voter, address);
+            }
         } else if transition.is_start {
             let _ = inputs.send(Input::Fault(kind.clone())).await;
         }

@@ -1,5 +1,6 @@
 //! `lnquorum bench`: runs a workload against a cluster, measures it and checks its history.
 
+mod catch_up;
 mod chain;
 mod evidence;
 mod faults;
@@ -28,11 +29,12 @@ use tokio_util::task::AbortOnDropHandle;
 pub use report::{Latency, ProcessReport, Report};
 pub use target::TargetOptions;
 
-use crate::checker::{RecordError, check_history};
+use crate::checker::{RecordError, RecordReader, check_history};
 use crate::clock::{Timestamp, to_milliseconds};
 use crate::cluster::ClusterError;
 use crate::load::{LoadGenerator, plan_channels};
 use crate::workload::{Workload, WorkloadError};
+use catch_up::CatchUpMonitor;
 use chain::{ChainMonitor, ChainRequest};
 use load::{Load, settle_channels};
 use node_link::NodeLink;
@@ -45,6 +47,8 @@ pub const ARRIVALS_FILE: &str = "arrivals.csv";
 /// The file in the output directory with the plot of latency over time.
 pub const PLOT_FILE: &str = "latency.svg";
 const INPUT_QUEUE_CAPACITY: usize = 65_536;
+/// The history check starts once no voter has made progress in its catch-up for this long.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 /// A long load mines no more blocks than this, so that held HTLCs stay far from their expiry.
 const MAX_LOAD_BLOCK_COUNT: u32 = 100;
@@ -158,8 +162,10 @@ pub async fn run_benchmark(
         wallet_script,
         window_size: setup::compute_window_size(),
     };
+    let open_start = Instant::now();
     let initial_balances_sat = setup.open_channels().await?;
     let node_balance_sat = initial_balances_sat.iter().sum();
+    let open_s = open_start.elapsed().as_secs_f64();
     progress(&format!(
         "Opened {} channels that hold {node_balance_sat} sat of ours ({:.1} s).",
         plans.len(),
@@ -192,11 +198,13 @@ pub async fn run_benchmark(
     );
     let block_interval = MIN_BLOCK_INTERVAL.max(workload.get_duration() / MAX_LOAD_BLOCK_COUNT);
     let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(chain_receiver, block_interval)));
+    let catch_ups = CatchUpMonitor::new(&target.operator);
     let start = Timestamp::now();
     let mut load = Load {
         session: &mut session,
         workload,
         testbed: &target.testbed,
+        catch_ups: &catch_ups,
         inputs: &input_sender,
         progress,
         start,
@@ -222,6 +230,11 @@ pub async fn run_benchmark(
         // On-chain resolution may have settled HTLCs of open channels.
         settle_channels(&mut session).await?;
     }
+    let client = Client::connect(&target.operator).await?;
+    RecordReader::new(client.clone())
+        .wait_for_catch_up(CATCH_UP_TIMEOUT)
+        .await?;
+    let catch_up_times = catch_ups.collect_times().await;
     let collector = evidence::Collector {
         workload,
         target: &target,
@@ -229,11 +242,7 @@ pub async fn run_benchmark(
         load_start: start,
     };
     let evidence = collector
-        .collect_evidence(
-            &session,
-            Client::connect(&target.operator).await?,
-            &chain_outcome,
-        )
+        .collect_evidence(&session, client, &chain_outcome)
         .await?;
 
     let arrivals = evidence.history.list_arrivals();
@@ -262,6 +271,7 @@ pub async fn run_benchmark(
         channel_count: workload.channel_count,
         witness_count,
         node_balance_sat,
+        open_s,
         setup_s,
         update_count,
         updates_per_s: update_count as f64 / elapsed_s,
@@ -271,6 +281,8 @@ pub async fn run_benchmark(
         released_held_forward_count: session.generator.get_released_count(),
         reconnect_ms: evidence::measure_reconnection(&session, &reconnect_times)
             .map(to_milliseconds),
+        catch_up_ms: catch_up_times.voting.map(to_milliseconds),
+        history_copy_ms: catch_up_times.history.map(to_milliseconds),
         force_close_ms: chain_outcome.force_close_time.map(to_milliseconds),
         penalty_ms: chain_outcome.penalty_time.map(to_milliseconds),
         ..Report::default()
@@ -280,6 +292,7 @@ pub async fn run_benchmark(
     report.add_findings(check_history(&evidence));
     if matches!(options.target, TargetOptions::Local { .. }) {
         progress("Auditing every device's outputs.");
+        let audit_start = Instant::now();
         report.add_audit(
             audit_directories(
                 std::slice::from_ref(directory),
@@ -287,6 +300,7 @@ pub async fn run_benchmark(
             )
             .await?,
         );
+        report.audit_ms = Some(to_milliseconds(audit_start.elapsed()));
     }
     Ok(report)
 }

@@ -22,6 +22,7 @@ pub struct Report {
     pub channel_count: u32,
     pub witness_count: u8,
     pub node_balance_sat: u64,
+    pub open_s: f64,
     pub setup_s: f64,
     pub arrival_count: usize,
     pub completed_count: usize,
@@ -36,8 +37,11 @@ pub struct Report {
     pub audit_violation_count: usize,
     pub unpunished_breach_count: usize,
     pub reconnect_ms: Option<f64>,
+    pub catch_up_ms: Option<f64>,
+    pub history_copy_ms: Option<f64>,
     pub force_close_ms: Option<f64>,
     pub penalty_ms: Option<f64>,
+    pub audit_ms: Option<f64>,
     pub device_cpu_us_per_update: Option<f64>,
     pub device_peak_rss_mib: Option<f64>,
     /// By process name; empty for a deployed cluster.
@@ -152,6 +156,8 @@ impl std::fmt::Display for Report {
         )?;
         for (label, time_ms) in [
             ("Reconnect", self.reconnect_ms),
+            ("Catch-up", self.catch_up_ms),
+            ("History copy", self.history_copy_ms),
             ("Force close", self.force_close_ms),
             ("Penalty", self.penalty_ms),
         ] {

@@ -81,12 +81,14 @@ impl Testbed {
     }
 
     /// Starts or ends fault `fault_index`, and brings every process to the resulting state.
+    /// Returns the voters that it has launched, with their addresses.
     pub fn apply_transition(
         &mut self,
         fault_index: usize,
         is_start: bool,
-    ) -> Result<(), ClusterError> {
+    ) -> Result<Vec<(VoterIndex, SocketAddr)>, ClusterError> {
         self.is_active[fault_index] = is_start;
+        let mut launched_voters = Vec::new();
         let (kind, device_count) = (
             self.workload.faults[fault_index].kind.clone(),
             self.workload.device_count,
@@ -108,15 +110,18 @@ impl Testbed {
                 _ => {}
             }
             let harness = &mut self.voters[usize::from(voter)];
-            let was_paused = std::mem::replace(&mut harness.faults, faults).is_paused;
+            let previous = std::mem::replace(&mut harness.faults, faults);
             if let Some(link) = &harness.link {
                 link.set_conditions(build_conditions(&harness.profile, &faults));
             }
             if !faults.is_down {
                 self.cluster.start(process)?;
+                if previous.is_down {
+                    launched_voters.push((voter, self.cluster.get_voter_address(voter)));
+                }
                 if faults.is_paused {
                     self.cluster.pause(process)?;
-                } else if was_paused {
+                } else if previous.is_paused {
                     self.cluster.resume(process)?;
                 }
             }
@@ -129,7 +134,7 @@ impl Testbed {
         } else if kind == FaultKind::NodeRestart {
             self.cluster.start(Process::Node)?;
         }
-        Ok(())
+        Ok(launched_voters)
     }
 
     /// Kills the node and all voters, and restarts the voters alone. With no coordinator to bring

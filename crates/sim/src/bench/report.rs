@@ -31,6 +31,8 @@ pub struct Report {
     pub updates_per_s: f64,
     pub htlc_signatures_per_s: f64,
     pub latency_ms: Latency,
+    pub busiest_channel_latency_ms: Latency,
+    pub other_channels_latency_ms: Latency,
     pub released_held_forward_count: u64,
     pub failed_channel_count: usize,
     pub lost_update_count: u64,
@@ -76,6 +78,11 @@ impl Report {
         self.completed_count = arrivals.iter().filter_map(Arrival::get_latency).count();
         self.refused_count = self.arrival_count - self.completed_count;
         self.latency_ms = Latency::from_arrivals(arrivals);
+        let is_busiest = |arrival: &&Arrival| arrival.channel == 0;
+        self.busiest_channel_latency_ms =
+            Latency::from_arrivals(arrivals.iter().filter(is_busiest));
+        self.other_channels_latency_ms =
+            Latency::from_arrivals(arrivals.iter().filter(|arrival| !is_busiest(arrival)));
     }
 
     /// Requires `update_count` to be set.
@@ -131,15 +138,6 @@ impl Report {
 
 impl std::fmt::Display for Report {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let format_value =
-            |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.0}"));
-        let Latency {
-            p50,
-            p99,
-            p999,
-            max,
-        } = self.latency_ms;
-        let [p50, p99, p999, max] = [p50, p99, p999, max].map(format_value);
         writeln!(
             formatter,
             "Updates      {} ({:.0}/s)",
@@ -150,10 +148,13 @@ impl std::fmt::Display for Report {
             "Arrivals     {} completed, {} refused",
             self.completed_count, self.refused_count
         )?;
+        writeln!(formatter, "Latency      {}", self.latency_ms)?;
         writeln!(
             formatter,
-            "Latency      p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms"
+            "  channel 0  {}",
+            self.busiest_channel_latency_ms
         )?;
+        writeln!(formatter, "  the others {}", self.other_channels_latency_ms)?;
         for (label, time_ms) in [
             ("Reconnect", self.reconnect_ms),
             ("Catch-up", self.catch_up_ms),
@@ -191,11 +192,24 @@ impl std::fmt::Display for Report {
     }
 }
 
+impl std::fmt::Display for Latency {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max]
+            .map(|value| value.map_or("-".into(), |value| format!("{value:.0}")));
+        write!(
+            formatter,
+            "p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms, max {max} ms"
+        )
+    }
+}
+
 impl Latency {
     /// Summarizes the completed ones of `arrivals`.
-    pub fn from_arrivals(arrivals: &[Arrival]) -> Self {
-        let mut latencies: Vec<Duration> =
-            arrivals.iter().filter_map(Arrival::get_latency).collect();
+    pub fn from_arrivals<'a>(arrivals: impl IntoIterator<Item = &'a Arrival>) -> Self {
+        let mut latencies: Vec<Duration> = arrivals
+            .into_iter()
+            .filter_map(Arrival::get_latency)
+            .collect();
         latencies.sort();
         let get_percentile = |per_mille: usize| {
             let rank = (latencies.len() * per_mille).div_ceil(1000);

@@ -2,13 +2,20 @@
 //!
 //! The seed is a public test parameter, so none of these keys is suitable for real funds.
 
+use std::sync::LazyLock;
+
 use bitcoin::hashes::{Hash, sha256};
+use bitcoin::secp256k1::{self as legacy_secp256k1, Secp256k1, SignOnly};
 use bitcoin::{ScriptBuf, WitnessProgram, WitnessVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Basepoint, MAX_COMMITMENT_NUMBER, PartyKeys};
 use lnquorum_crypto::Point;
 use secp256k1::musig::{PublicNonce, SecretNonce, SessionSecretRand, new_nonce_pair};
-use secp256k1::{Keypair, SecretKey};
+use secp256k1::{Keypair, Scalar, SecretKey};
+
+/// `secp256k1` 0.33 re-randomizes its context after each signature, which doubles the cost, and
+/// takes no other context. The version that `bitcoin` exports does.
+static SIGNING_CONTEXT: LazyLock<Secp256k1<SignOnly>> = LazyLock::new(Secp256k1::signing_only);
 
 /// The root of all secrets of a set of simulated peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,6 +102,21 @@ pub(crate) struct ChannelKeys {
     pub public_keys: PartyKeys,
     pub secrets: CommitmentSecrets,
     nonce_count: u64,
+    /// The point that was last announced, which the next commitment uses, with its number.
+    announced_point: Option<(u64, Point)>,
+}
+
+/// The peer's HTLC key for one commitment.
+pub(crate) struct HtlcSigner(legacy_secp256k1::Keypair);
+
+impl HtlcSigner {
+    /// Returns the BIP 340 signature on `sighash`.
+    pub fn sign_sighash(&self, sighash: [u8; 32]) -> [u8; 64] {
+        let message = legacy_secp256k1::Message::from_digest(sighash);
+        SIGNING_CONTEXT
+            .sign_schnorr_no_aux_rand(&message, &self.0)
+            .serialize()
+    }
 }
 
 /// Regenerates a secret nonce. Its holder must use it for one signature at most.
@@ -119,6 +141,7 @@ impl ChannelKeys {
             public_keys,
             secrets: CommitmentSecrets::new(seed, uses_shachain),
             nonce_count: 0,
+            announced_point: None,
         }
     }
 
@@ -127,7 +150,27 @@ impl ChannelKeys {
     }
 
     pub fn derive_commitment_point(&self, number: u64) -> Point {
-        self.secrets.derive_point(number)
+        match self.announced_point {
+            Some((announced_number, point)) if announced_number == number => point,
+            _ => self.secrets.derive_point(number),
+        }
+    }
+
+    /// Returns the point of commitment `number`, and caches it until that commitment is built.
+    pub fn announce_commitment_point(&mut self, number: u64) -> Point {
+        let point = self.derive_commitment_point(number);
+        self.announced_point = Some((number, point));
+        point
+    }
+
+    /// Returns the signer for the HTLC basepoint plus `tweak`, or `None` if that key is invalid.
+    pub fn derive_htlc_signer(&self, tweak: [u8; 32]) -> Option<HtlcSigner> {
+        let secret = (self.derive_basepoint_secret(Basepoint::Htlc))
+            .add_tweak(&Scalar::from_be_bytes(tweak).ok()?)
+            .ok()?;
+        legacy_secp256k1::Keypair::from_seckey_slice(&SIGNING_CONTEXT, &secret.to_secret_bytes())
+            .ok()
+            .map(HtlcSigner)
     }
 
     /// Returns a nonce that this channel has not used before.

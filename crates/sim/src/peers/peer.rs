@@ -9,6 +9,7 @@ use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut, Witness};
 use futures::FutureExt;
 use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::{ChannelId, ErrorMessage, Init, Message};
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::mpsc;
 
 use super::channel::{Negotiation, Outbox, PeerChannel, Violation};
@@ -84,7 +85,8 @@ impl Peer {
             self.flush_outputs().await;
             for channel_id in std::mem::take(&mut self.touched_ids) {
                 if let Some(channel) = self.channels.get_mut(&channel_id) {
-                    channel.send_due_messages(&mut self.outbox);
+                    let is_slow = channel.is_commitment_due() && channel.has_large_commitments();
+                    run_computation(is_slow, || channel.send_due_messages(&mut self.outbox));
                 }
             }
             self.flush_outputs().await;
@@ -221,7 +223,11 @@ impl Peer {
                 self.channels.remove(&channel_id);
                 return self.report_open_failure(Some(request_id), reason);
             }
-            channel.handle_message(message, &mut self.outbox);
+            let is_slow =
+                matches!(message, Message::CommitmentSigned(_)) && channel.has_large_commitments();
+            run_computation(is_slow, || {
+                channel.handle_message(message, &mut self.outbox)
+            });
             self.touched_ids.insert(channel_id);
         } else {
             let request_id = self
@@ -464,5 +470,15 @@ impl Peer {
             accepted_count += u32::from(is_accepted);
         }
         Ok(accepted_count)
+    }
+}
+
+/// Runs `work`. If it `is_slow`, another thread takes over this one's tasks and sockets meanwhile:
+/// the peers stand for separate machines, so one must not delay another.
+fn run_computation(is_slow: bool, work: impl FnOnce()) {
+    if is_slow && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        tokio::task::block_in_place(work);
+    } else {
+        work();
     }
 }

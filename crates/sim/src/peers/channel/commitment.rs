@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lnquorum_channel::wire::{
     CommitmentSigned, NextLocalNonces, PartialSignatureWithNonce, RevokeAndAck,
 };
-use lnquorum_channel::{Basepoint, Commitment, CommitmentContent, Side};
+use lnquorum_channel::{ChannelError, Commitment, CommitmentContent, Side};
 use lnquorum_crypto::Point;
 use rayon::prelude::*;
 use secp256k1::musig::{PartialSignature, PublicNonce};
@@ -21,11 +21,22 @@ use crate::peers::{Misbehavior, SkippedCommitments};
 const MIN_PARALLEL_SIGNATURE_COUNT: usize = 16;
 
 impl PeerChannel {
-    /// Sends `commitment_signed` if there are updates to sign and no revocation is outstanding.
-    pub(super) fn sign_updates(&mut self, outbox: &mut Outbox) -> Result<(), Violation> {
+    /// Tells whether building, signing or verifying a commitment can take milliseconds.
+    pub fn has_large_commitments(&self) -> bool {
+        self.local.state.htlcs.len() + self.local_log.len() + self.remote_log.len()
+            >= 2 * MIN_PARALLEL_SIGNATURE_COUNT
+    }
+
+    /// Tells whether there are updates to sign and no revocation is outstanding.
+    pub fn is_commitment_due(&self) -> bool {
         let has_updates = self.local_log.get_end_index() > self.remote.local_update_count
             || self.local.state.remote_update_count > self.remote.remote_update_count;
-        if has_updates && self.remote_pending.is_none() {
+        has_updates && self.remote_pending.is_none()
+    }
+
+    /// Sends `commitment_signed` if one is due.
+    pub(super) fn sign_updates(&mut self, outbox: &mut Outbox) -> Result<(), Violation> {
+        if self.is_commitment_due() {
             self.remote_pending = Some(self.build_next_remote_state()?);
             self.is_revocation_last = false;
             self.send_commitment_signed(outbox)?;
@@ -52,11 +63,11 @@ impl PeerChannel {
         }
         let mut htlc_signatures = Vec::new();
         if let Some(htlc_keys) = &commitment.htlc_keys {
-            let keypair = (htlc_keys.local.to_signing_key(Basepoint::Htlc))
-                .derive_keypair(&self.keys.derive_basepoint_secret(Basepoint::Htlc), None)?;
+            let signer = (self.keys.derive_htlc_signer(htlc_keys.local.tweak))
+                .ok_or(ChannelError::InvalidDerivedKey)?;
             htlc_signatures = (commitment.htlcs.par_iter())
                 .with_min_len(MIN_PARALLEL_SIGNATURE_COUNT)
-                .map(|htlc| schnorr::sign_no_aux_rand(&htlc.sighash, &keypair).to_byte_array())
+                .map(|htlc| signer.sign_sighash(htlc.sighash))
                 .collect();
         }
         let message = CommitmentSigned {
@@ -118,7 +129,7 @@ impl PeerChannel {
         let message = RevokeAndAck {
             channel_id: self.id,
             per_commitment_secret,
-            next_per_commitment_point: self.keys.derive_commitment_point(number + 1),
+            next_per_commitment_point: self.keys.announce_commitment_point(number + 1),
             next_local_nonces: self.build_nonce_list(),
         };
         outbox.messages.push(message.into());

@@ -51,6 +51,10 @@ impl UpdateLog {
         self.start_index + self.entries.len() as u64
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -224,9 +224,7 @@ impl Client {
             _ => false,
         };
         if is_status_old {
-            self.shared.links[usize::from(voter)]
-                .status_requested
-                .notify_one();
+            self.request_status(voter);
         }
         false
     }

@@ -12,6 +12,7 @@
 //! | watch and operate | [`Client::list_records`], [`Client::get_health`] |
 
 mod approvals;
+mod catch_up;
 mod certification;
 mod claims;
 mod client;

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{OutputRequest, Request, Response, Slot, VoterIndex, VoterStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -75,8 +74,6 @@ pub(crate) struct LinkState {
     pub nonces: NoncePool,
     /// Slots whose latest certified state the voter may lack.
     pub lagging_slots: BTreeSet<Slot>,
-    /// The voters whose reports are being relayed to this one.
-    pub relayed_reporters: DeviceSet,
     pub faults: FaultRecord,
 }
 

@@ -108,6 +108,11 @@ pub enum Request {
     GetRecord(Slot),
     /// Asks for the records that are newer than the sender's. A starting voter answers too.
     GetReport(ReportRequest),
+    /// Asks for the number of certified steps of each of [`REPORT_SLOT_COUNT`] slots.
+    GetStepCounts {
+        /// The first slot.
+        first_slot: Slot,
+    },
     /// Asks a starting voter what it still needs from one other voter.
     GetReportRequest(VoterIndex),
     /// Gives a starting voter the answer to its request.
@@ -193,6 +198,8 @@ pub enum Response {
     Record(Box<SlotReport>),
     /// To `GetReport`.
     Report(Arc<Attested<Report>>),
+    /// To `GetStepCounts`, in slot order. Missing entries are 0.
+    StepCounts(Vec<u64>),
     /// To `GetReportRequest`; `None` if the voter needs nothing more from that reporter.
     ReportRequest(Option<ReportRequest>),
     /// To `GetAmendments`, in version order.

@@ -43,6 +43,7 @@ impl Role {
             | Request::GetNonces { .. }
             | Request::VoteClose(_)
             | Request::SignClose(_)
+            | Request::GetStepCounts { .. }
             | Request::GetReportRequest(_)
             | Request::DeliverReport(_)
             | Request::History(_) => Self::Watchtower,

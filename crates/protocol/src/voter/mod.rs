@@ -224,6 +224,9 @@ impl Voter {
                 Response::OwnRecords(self.read_own_records(first_slot, &context.sender)?)
             }
             Request::GetReport(request) => return Ok(self.build_report(request)),
+            Request::GetStepCounts { first_slot } => {
+                Response::StepCounts(self.records.lock().list_step_counts(first_slot))
+            }
             Request::GetReportRequest(reporter) => {
                 Response::ReportRequest(self.build_report_request(reporter))
             }

@@ -15,7 +15,8 @@ use super::restart::Restart;
 use super::slot_record::{SlotRecord, VoteRecord};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
-    CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, Refusal, Settings, Slot,
+    CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, REPORT_SLOT_COUNT, Refusal,
+    Settings, Slot,
 };
 
 /// A page of own records ends with the slot that takes it past this size.
@@ -135,6 +136,17 @@ impl Records {
 
     pub fn count_steps(&self, slot: Slot) -> u64 {
         self.slots.get(&slot).map_or(0, SlotRecord::count_steps)
+    }
+
+    /// Returns the step counts of one report's slots from `first_slot` on, up to the last record.
+    pub fn list_step_counts(&self, first_slot: Slot) -> Vec<u64> {
+        let mut step_counts = Vec::new();
+        let slots = first_slot..first_slot.saturating_add(REPORT_SLOT_COUNT);
+        for (slot, record) in self.slots.range(slots) {
+            step_counts.resize((slot - first_slot) as usize, 0);
+            step_counts.push(record.count_steps());
+        }
+        step_counts
     }
 
     /// Returns the record of `slot` for a change to its votes.

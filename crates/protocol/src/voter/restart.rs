@@ -144,20 +144,12 @@ impl Voter {
         let first_slot = restart
             .get_next_slot(reporter)
             .filter(|_| restart.is_starting(&self.cluster) && reporter != self.index)?;
-        let mut step_counts = Vec::new();
-        for (slot, record) in records
-            .slots
-            .range(first_slot..first_slot.saturating_add(REPORT_SLOT_COUNT))
-        {
-            step_counts.resize((slot - first_slot) as usize, 0);
-            step_counts.push(record.count_steps());
-        }
         let settings_version = records.administration.get_current_settings().version;
         Some(ReportRequest {
             challenge: restart.challenge,
             settings_version,
             first_slot,
-            step_counts,
+            step_counts: records.list_step_counts(first_slot),
         })
     }
 

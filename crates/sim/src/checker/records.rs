@@ -49,6 +49,14 @@ pub struct ChannelQuery<'a> {
     pub funding_spend: Option<&'a Transaction>,
 }
 
+/// How far one voter has caught up.
+#[derive(Debug, Default, PartialEq)]
+struct Progress {
+    is_voting: bool,
+    step_count: u64,
+    missing_secret_count: u64,
+}
+
 impl RecordReader {
     /// Wraps a client that has no log.
     pub fn new(client: Client) -> Self {
@@ -62,8 +70,10 @@ impl RecordReader {
         while changed_at.elapsed() < idle_timeout {
             let progress =
                 try_join_all(self.list_voters().map(|voter| self.read_progress(voter))).await?;
-            if progress.iter().all(|(step_count, gap)| {
-                step_count.is_some() && *step_count == progress[0].0 && gap.is_none()
+            if progress.iter().all(|voter| {
+                voter.is_voting
+                    && voter.step_count == progress[0].step_count
+                    && voter.missing_secret_count == 0
             }) {
                 return Ok(true);
             }
@@ -129,29 +139,22 @@ impl RecordReader {
         0..self.client.cluster().voters().len() as VoterIndex
     }
 
-    /// Returns the voter's step count unless it is starting, and its first gap in the secrets.
-    async fn read_progress(
-        &self,
-        voter: VoterIndex,
-    ) -> Result<(Option<u64>, Option<(Slot, u64)>), RecordError> {
+    async fn read_progress(&self, voter: VoterIndex) -> Result<Progress, RecordError> {
         let status = call_voter(&self.client, voter, Request::GetStatus).await?;
-        let gaps = call_voter(
-            &self.client,
-            voter,
-            Request::History(HistoryRequest::ListGaps { first_slot: 0 }),
+        let request = Request::History(HistoryRequest::GetProgress);
+        Ok(
+            match (status, call_voter(&self.client, voter, request).await?) {
+                (
+                    Response::Status(status),
+                    Response::History(HistoryResponse::Progress(history)),
+                ) => Progress {
+                    is_voting: status.reporters.is_none(),
+                    step_count: status.step_count,
+                    missing_secret_count: history.missing_count,
+                },
+                _ => Progress::default(),
+            },
         )
-        .await?;
-        let step_count = match status {
-            Response::Status(status) if status.reporters.is_none() => Some(status.step_count),
-            _ => None,
-        };
-        let gap = match gaps {
-            Response::History(HistoryResponse::Gaps { gaps, .. }) => {
-                gaps.first().map(|gap| (gap.slot, gap.range.end))
-            }
-            _ => None,
-        };
-        Ok((step_count, gap))
     }
 
     /// Returns the index of the slot's channel in `queries`, and its record without the secrets.

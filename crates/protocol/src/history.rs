@@ -12,14 +12,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Attested, Cluster, Refusal, Statement, VoterIndex};
 
-/// The largest number of entries in a [`HistoryChunk`].
+/// The most entries that [`HistoryRequest::ReadRange`] returns.
 pub const MAX_CHUNK_ENTRY_COUNT: usize = 2_000;
 
-/// A chunk or HTLC page stops growing once it holds this many HTLC records.
+/// Such a chunk, or an HTLC page, stops growing once it holds this many HTLC records.
 pub const MAX_CHUNK_HTLC_COUNT: usize = 2_000;
 
+/// A batch of chunks stops growing once it holds this many items: entries and HTLC records.
+pub const MAX_BATCH_ITEM_COUNT: usize = 16_000;
+
+/// The most chunks in a batch.
+pub const MAX_BATCH_GAP_COUNT: usize = 250;
+
 /// The largest number of gaps in a [`HistoryResponse::Gaps`].
-pub const MAX_LISTED_GAP_COUNT: usize = 256;
+pub const MAX_LISTED_GAP_COUNT: usize = 4_096;
 
 /// The largest number of slots in a [`StoredPrefixes`].
 pub const MAX_PREFIX_COUNT: usize = 4_096;
@@ -124,6 +130,11 @@ impl HistoryChunk {
         }
     }
 
+    /// Returns the number of entries and HTLC records.
+    pub fn count_items(&self) -> usize {
+        self.entries.iter().map(|entry| 1 + entry.htlcs.len()).sum()
+    }
+
     /// Returns the head after the last entry. The chunk is authentic if that head is trusted.
     pub fn compute_end_head(&self) -> HistoryHead {
         self.entries
@@ -223,13 +234,16 @@ pub enum HistoryRequest {
         /// The lowest slot to list.
         first_slot: u32,
     },
-    /// Delivers a chunk that ends where a gap ends. The response is `Stored` or `Rejected`.
-    DeliverChunk {
-        /// The channel's key slot.
-        slot: u32,
-        /// The entries, which the voter verifies against the head at the end of the gap.
-        chunk: HistoryChunk,
+    /// Reads a suffix of each gap, in order, until the batch is full. The response is `Chunks`.
+    ReadGaps {
+        /// Another voter's gaps; at most [`MAX_BATCH_GAP_COUNT`].
+        gaps: Vec<HistoryGap>,
+        /// The size of the batch; at most [`MAX_BATCH_ITEM_COUNT`].
+        max_item_count: u32,
     },
+    /// Delivers a batch of chunks, each with its slot. The voter verifies each against the head at
+    /// the end of a gap. The response is `Delivered`.
+    DeliverChunks(Vec<(u32, HistoryChunk)>),
     /// Asks for the voter's totals. The response is `Progress`.
     GetProgress,
     /// Asks a voter to sign what it stores. The response is `Prefixes`, or `Missing` from a voter
@@ -276,8 +290,10 @@ pub enum HistoryResponse {
     },
     /// The request's effect is durable.
     Stored,
-    /// The delivered chunk does not hash to a head that the voter trusts.
-    Rejected,
+    /// A chunk for each of the first gaps, or `None` if the voter lacks the gap's last entry.
+    Chunks(Vec<Option<HistoryChunk>>),
+    /// For each delivered chunk, whether it hashes to a head that the voter trusts and is durable.
+    Delivered(Vec<bool>),
     /// The voter does not have the last requested entry; ask another voter.
     Missing,
 }

@@ -1,5 +1,6 @@
 //! The public handle, and the thread that moves journaled operations into the history.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -145,12 +146,30 @@ impl Store {
         }))
     }
 
-    /// Durably stores an untrusted `chunk` if it hashes to a head that the store knows, and
-    /// returns whether it does.
-    pub fn fill_gap(&self, slot: u32, chunk: HistoryChunk) -> Result<bool> {
-        let chunk = HashedChunk::new(chunk);
-        self.state
-            .access_channel(slot, |history| history.fill_gap(slot, &chunk))
+    /// Reads the longest stored suffix of each of `gaps`, in order, until the chunks hold
+    /// `max_item_count` entries and HTLC records. A gap whose last entry is not stored gives `None`.
+    pub fn read_gaps(
+        &self,
+        gaps: &[HistoryGap],
+        max_item_count: usize,
+    ) -> Result<Vec<Option<HistoryChunk>>> {
+        let slots = BTreeSet::from_iter(gaps.iter().map(|gap| gap.slot));
+        self.state.access_channels(
+            |slot| slots.contains(&slot),
+            |history| history.read_gaps(gaps, max_item_count),
+        )
+    }
+
+    /// Durably stores each untrusted chunk, given with its slot, that hashes to a head that the
+    /// store knows. Returns for each whether it does.
+    pub fn fill_gaps(&self, chunks: Vec<(u32, HistoryChunk)>) -> Result<Vec<bool>> {
+        let slots = BTreeSet::from_iter(chunks.iter().map(|(slot, _)| *slot));
+        let chunks = chunks.into_iter();
+        let chunks = Vec::from_iter(chunks.map(|(slot, chunk)| (slot, HashedChunk::new(chunk))));
+        self.state.access_channels(
+            |slot| slots.contains(&slot),
+            |history| history.fill_gaps(&chunks),
+        )
     }
 
     /// Durably stores a trusted `chunk` of any size, bypassing the journal.
@@ -238,11 +257,19 @@ impl StoreState {
         })
     }
 
-    /// Runs `operation` on a history that includes every finished commit to `slot`. The other
-    /// slots' operations stay queued, so that frequent reads do not cause small flushes.
     fn access_channel<T>(
         &self,
         slot: u32,
+        operation: impl FnOnce(&mut History) -> Result<T>,
+    ) -> Result<T> {
+        self.access_channels(|other| other == slot, operation)
+    }
+
+    /// Runs `operation` on a history that includes every finished commit to the selected slots.
+    /// The other slots' operations stay queued, so that frequent reads do not cause small flushes.
+    fn access_channels<T>(
+        &self,
+        is_selected: impl Fn(u32) -> bool,
         operation: impl FnOnce(&mut History) -> Result<T>,
     ) -> Result<T> {
         let mut history = self.history.lock();
@@ -250,7 +277,7 @@ impl StoreState {
             let mut queue = self.queue.lock();
             let operations = queue
                 .operations
-                .extract_if(.., |operation| operation.slot == slot)
+                .extract_if(.., |operation| is_selected(operation.slot))
                 .collect();
             drop(queue);
             history.apply_operations(operations)?;

@@ -173,8 +173,8 @@ fn wiped_voter_votes_before_it_has_copied_and_accepts_only_the_true_history() {
         panic!("voter 1 lacks the history");
     };
     chunk.entries[7].secret[0] ^= 1;
-    let response = fixture.call_voter(0, HistoryRequest::DeliverChunk { slot: SLOT, chunk });
-    assert_eq!(response, HistoryResponse::Rejected);
+    let response = fixture.call_voter(0, HistoryRequest::DeliverChunks(vec![(SLOT, chunk)]));
+    assert_eq!(response, HistoryResponse::Delivered(vec![false]));
 
     let _relay = fixture.start_relay();
     fixture.wait_for_whole_history(0);

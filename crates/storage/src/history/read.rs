@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use lnquorum_protocol::history::{
-    HistoryChunk, HistoryHead, HistoryRange, MAX_CHUNK_ENTRY_COUNT, MAX_CHUNK_HTLC_COUNT,
+    HistoryChunk, HistoryGap, HistoryHead, HistoryRange, MAX_CHUNK_ENTRY_COUNT,
+    MAX_CHUNK_HTLC_COUNT,
 };
 
 use super::History;
@@ -34,22 +35,69 @@ impl History {
     }
 
     pub fn read_chunk(&mut self, slot: u32, range: HistoryRange) -> Result<Option<HistoryChunk>> {
-        let max_entry_count = MAX_CHUNK_ENTRY_COUNT as u64;
-        let start = range.start.max(range.end.saturating_sub(max_entry_count));
+        self.read_suffix(slot, range, MAX_CHUNK_ENTRY_COUNT, |_, htlc_count| {
+            htlc_count < MAX_CHUNK_HTLC_COUNT
+        })
+    }
+
+    pub fn read_gaps(
+        &mut self,
+        gaps: &[HistoryGap],
+        max_item_count: usize,
+    ) -> Result<Vec<Option<HistoryChunk>>> {
+        let (mut chunks, mut free_count) = (Vec::new(), max_item_count);
+        for gap in gaps {
+            if free_count == 0 {
+                break;
+            }
+            // A chunk that starts at a page boundary leaves the receiver no incomplete page.
+            let first = gap.range.end.saturating_sub(free_count as u64);
+            let boundary = first
+                .div_ceil(SECRETS_PER_PAGE)
+                .saturating_mul(SECRETS_PER_PAGE);
+            let mut range = gap.range;
+            if range.start < first && boundary < range.end {
+                range.start = boundary;
+            }
+            let chunk =
+                self.read_suffix(gap.slot, range, free_count, |entry_count, htlc_count| {
+                    entry_count + htlc_count < free_count
+                })?;
+            free_count -= free_count.min(chunk.as_ref().map_or(0, HistoryChunk::count_items));
+            chunks.push(chunk);
+        }
+        Ok(chunks)
+    }
+
+    /// Reads at most `max_entry_count` entries backward from the end of `range`, for as long as
+    /// `has_capacity` holds for the numbers of entries and HTLC records so far.
+    fn read_suffix(
+        &mut self,
+        slot: u32,
+        range: HistoryRange,
+        max_entry_count: usize,
+        has_capacity: impl Fn(usize, usize) -> bool,
+    ) -> Result<Option<HistoryChunk>> {
+        let start = range
+            .start
+            .max(range.end.saturating_sub(max_entry_count as u64));
+        // The pages are read backward, which the kernel's read-ahead does not follow.
+        let pages = start / SECRETS_PER_PAGE..range.end / SECRETS_PER_PAGE;
+        self.secret_files.prefetch_pages(slot, pages);
         // Entries are collected newest first; `end` is the lowest number collected.
         let mut end = range.end;
         let mut entries = Vec::new();
         let mut htlc_count = 0;
         let mut previous = None;
         let mut runs = Vec::new();
-        while end > start && htlc_count < MAX_CHUNK_HTLC_COUNT {
+        while end > start && has_capacity(entries.len(), htlc_count) {
             if runs.is_empty() {
                 runs = self.read_runs(slot, start, end - 1)?;
             }
             let Some(mut run) = runs.pop() else { break };
             run.entries.truncate((end - run.previous.count) as usize);
             while end > start
-                && htlc_count < MAX_CHUNK_HTLC_COUNT
+                && has_capacity(entries.len(), htlc_count)
                 && let Some(entry) = run.entries.pop()
             {
                 htlc_count += entry.htlcs.len();

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -70,6 +71,17 @@ impl SecretFiles {
         }
         let sealed: Option<SealedPage> = decode_row(slot.into(), &bytes);
         Ok(sealed.filter(|sealed| sealed.previous.count == page * SECRETS_PER_PAGE))
+    }
+
+    /// Starts reading several `pages` into the page cache. A failure only makes the reads slower.
+    pub fn prefetch_pages(&self, slot: u32, pages: Range<u64>) {
+        let page_count = pages.end.saturating_sub(pages.start);
+        if page_count > 1
+            && let Some(offset_bytes) = pages.start.checked_mul(PAGE_SIZE_BYTES)
+            && let Ok(file) = File::open(self.get_path(slot))
+        {
+            advise_read(&file, offset_bytes, page_count * PAGE_SIZE_BYTES);
+        }
     }
 
     /// Durably writes complete `runs`.
@@ -143,3 +155,13 @@ fn punch_hole(file: &File, length_bytes: u64) -> io::Result<()> {
 fn punch_hole(_file: &File, _length_bytes: u64) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn advise_read(file: &File, offset_bytes: u64, length_bytes: u64) {
+    use rustix::fs::{Advice, fadvise};
+    let length_bytes = std::num::NonZero::new(length_bytes);
+    fadvise(file, offset_bytes, length_bytes, Advice::WillNeed).ok();
+}
+
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn advise_read(_file: &File, _offset_bytes: u64, _length_bytes: u64) {}

@@ -12,8 +12,10 @@ use super::page::{HashedChunk, Run, SECRETS_PER_PAGE, merge_runs};
 use crate::batch::{HistoryChange, HistoryOperation};
 use crate::error::Result;
 
-/// Small transactions keep the disk's queue short for the commit path.
-const CHANNELS_PER_TRANSACTION: usize = 32;
+/// Small transactions keep the disk's queue short for the commit path. This is 32 channels with
+/// new entries, or 512 with only a new head, as after a catch-up.
+const MAX_TRANSACTION_COST: usize = 512;
+const APPEND_COST: usize = 16;
 
 impl History {
     /// Durably applies journaled `operations`.
@@ -21,23 +23,33 @@ impl History {
         // The sort is stable, so each slot's operations keep their order.
         operations.sort_by_key(|operation| operation.slot);
         let groups = operations.chunk_by(|left, right| left.slot == right.slot);
-        for (index, group) in groups.enumerate() {
+        let mut cost = 0;
+        for group in groups {
             self.apply_channel_operations(group[0].slot, group)?;
-            if (index + 1) % CHANNELS_PER_TRANSACTION == 0 {
+            let is_head_only = (group.iter())
+                .all(|operation| matches!(operation.change, HistoryChange::Advance { .. }));
+            cost += if is_head_only { 1 } else { APPEND_COST };
+            if cost >= MAX_TRANSACTION_COST {
                 self.index.commit_writes()?;
+                cost = 0;
             }
         }
         self.index.commit_writes()
     }
 
-    /// Stores `chunk` if it ends at a trusted head, and returns whether it does.
-    pub fn fill_gap(&mut self, slot: u32, chunk: &HashedChunk) -> Result<bool> {
-        let end = chunk.get_end_head();
-        let is_authentic = self.read_head(slot, end.count)? == Some(end);
-        if is_authentic {
-            self.insert_chunk(slot, chunk)?;
-        }
-        Ok(is_authentic)
+    /// Stores each chunk that ends at a trusted head, in one transaction, and returns which do.
+    pub fn fill_gaps(&mut self, chunks: &[(u32, HashedChunk)]) -> Result<Vec<bool>> {
+        let fill_gap = |(slot, chunk): &(u32, HashedChunk)| {
+            let end = chunk.get_end_head();
+            let is_authentic = self.read_head(*slot, end.count)? == Some(end);
+            if is_authentic {
+                self.insert_runs(*slot, &chunk.runs)?;
+            }
+            Ok(is_authentic)
+        };
+        let are_stored = chunks.iter().map(fill_gap).collect::<Result<_>>()?;
+        self.index.commit_writes()?;
+        Ok(are_stored)
     }
 
     pub fn insert_chunk(&mut self, slot: u32, chunk: &HashedChunk) -> Result<()> {

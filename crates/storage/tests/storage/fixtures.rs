@@ -95,7 +95,7 @@ impl Reference {
         while let Some(gap) = list_gap_ranges(store).pop() {
             let start = gap.start.max(gap.end.saturating_sub(chunk_size));
             let chunk = self.build_chunk(start..gap.end);
-            assert!(store.fill_gap(SLOT, chunk).unwrap());
+            assert_eq!(store.fill_gaps(vec![(SLOT, chunk)]).unwrap(), [true]);
         }
     }
 }

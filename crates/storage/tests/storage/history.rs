@@ -1,7 +1,9 @@
 //! Gaps, corruption, shachains and space.
 #![allow(clippy::single_range_in_vec_init)]
 
-use lnquorum_protocol::history::{HistoryRange, MAX_CHUNK_HTLC_COUNT, MAX_LISTED_GAP_COUNT};
+use lnquorum_protocol::history::{
+    HistoryGap, HistoryRange, MAX_CHUNK_HTLC_COUNT, MAX_LISTED_GAP_COUNT,
+};
 use lnquorum_storage::{Batch, Store};
 
 use crate::fixtures::*;
@@ -37,12 +39,48 @@ fn forged_chunks_are_rejected() {
     chunks[3].previous.count = u64::MAX - 3;
     // This one is authentic, but no trusted head proves it.
     chunks.push(reference.build_chunk(100..199));
-    for chunk in chunks {
-        assert!(!store.fill_gap(SLOT, chunk).unwrap());
-    }
-    let chunk = reference.build_chunk(100..200);
-    assert!(!store.fill_gap(SLOT + 1, chunk).unwrap());
+    let mut batch = Vec::from_iter(chunks.into_iter().map(|chunk| (SLOT, chunk)));
+    batch.push((SLOT + 1, reference.build_chunk(100..200)));
+    assert_eq!(store.fill_gaps(batch.clone()).unwrap(), [false; 6]);
     assert_eq!(list_gap_ranges(&store), [0..200]);
+
+    // A forged chunk does not keep the others of its batch from being stored.
+    batch.truncate(1);
+    batch.push((SLOT, reference.build_chunk(100..200)));
+    assert_eq!(store.fill_gaps(batch).unwrap(), [false, true]);
+    reference.assert_stored(&store, 100..300);
+}
+
+#[test]
+fn batch_of_gaps_is_read_up_to_its_item_count() {
+    let (_directory, store) = create_store();
+    let reference = Reference::generate(700, 0, 1);
+    reference.append_range(&store, 0..700);
+    let build_gap = |slot, start, end| HistoryGap {
+        slot,
+        range: HistoryRange { start, end },
+    };
+    let gaps = [
+        build_gap(SLOT, 690, 700),
+        build_gap(SLOT + 1, 0, 5),
+        build_gap(SLOT, u64::MAX - 1, u64::MAX),
+        build_gap(SLOT, 0, 600),
+        build_gap(SLOT, 600, 610),
+    ];
+    let build_chunk = |range| Some(reference.build_chunk(range));
+    let expected = [
+        build_chunk(690..700),
+        None,
+        None,
+        build_chunk(0..600),
+        build_chunk(600..610),
+    ];
+    assert_eq!(store.read_gaps(&gaps, 10_000).unwrap(), expected);
+
+    let item_count = [690..700, 400..600].map(|range| reference.build_chunk(range).count_items());
+    let chunks = store.read_gaps(&gaps, item_count.iter().sum()).unwrap();
+    assert_eq!(chunks[..3], expected[..3]);
+    assert_eq!(chunks[3..], [build_chunk(400..600)]);
 }
 
 #[test]
@@ -191,7 +229,7 @@ fn gap_list_is_paged() {
     let (_directory, store) = create_store();
     let reference = Reference::generate(1, 0, 1);
     let mut batch = Batch::default();
-    for slot in 0..300 {
+    for slot in 0..5_000 {
         batch.advance_history(slot, reference.heads[1]);
     }
     store.commit(batch).unwrap();
@@ -201,6 +239,6 @@ fn gap_list_is_paged() {
     let (second_page, next_slot) = store.list_gaps(next_slot.unwrap());
     assert_eq!(
         (first_page.len() + second_page.len(), next_slot),
-        (300, None)
+        (5_000, None)
     );
 }

@@ -64,7 +64,7 @@ proptest! {
                     if let Some(gap) = list_gap_ranges(&store).pop() {
                         let range = gap.end.saturating_sub(size)..gap.end;
                         let chunk = reference.build_chunk(range.clone());
-                        assert!(store.fill_gap(SLOT, chunk).unwrap());
+                        assert_eq!(store.fill_gaps(vec![(SLOT, chunk)]).unwrap(), [true]);
                         stored.extend(range);
                     }
                 }

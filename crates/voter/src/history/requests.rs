@@ -1,7 +1,8 @@
 //! Serves [`HistoryRequest`] from the store.
 
 use lnquorum_protocol::history::{
-    HistoryRequest, HistoryResponse, MAX_CHUNK_ENTRY_COUNT, MAX_PREFIX_COUNT, StoredPrefixes,
+    HistoryRequest, HistoryResponse, MAX_BATCH_GAP_COUNT, MAX_BATCH_ITEM_COUNT, MAX_PREFIX_COUNT,
+    StoredPrefixes,
 };
 use lnquorum_protocol::{Attested, Refusal, Response, Slot, Vote};
 use lnquorum_storage::{HistorySummary, SECRETS_PER_PAGE, StorageError};
@@ -30,18 +31,21 @@ pub(crate) fn serve_history(
                 has_prunable_entries: !list_prunable_ends(service).is_empty(),
             }
         }
-        HistoryRequest::DeliverChunk { slot, ref chunk } => {
-            let entry_count = chunk.entries.len();
-            if entry_count > MAX_CHUNK_ENTRY_COUNT {
-                return Ok(Response::Refused(Refusal::Invalid(format!(
-                    "a chunk has at most {MAX_CHUNK_ENTRY_COUNT} entries, got {entry_count}"
-                ))));
+        HistoryRequest::ReadGaps {
+            ref gaps,
+            max_item_count,
+        } => {
+            if let Err(refusal) = check_batch_size(gaps.len(), max_item_count as usize) {
+                return Ok(Response::Refused(refusal));
             }
-            if store.fill_gap(slot, chunk.clone())? {
-                HistoryResponse::Stored
-            } else {
-                HistoryResponse::Rejected
+            HistoryResponse::Chunks(store.read_gaps(gaps, max_item_count as usize)?)
+        }
+        HistoryRequest::DeliverChunks(ref chunks) => {
+            let entry_count = chunks.iter().map(|(_, chunk)| chunk.entries.len()).sum();
+            if let Err(refusal) = check_batch_size(chunks.len(), entry_count) {
+                return Ok(Response::Refused(refusal));
             }
+            HistoryResponse::Delivered(store.fill_gaps(chunks.clone())?)
         }
         HistoryRequest::GetProgress => {
             store.flush_history()?;
@@ -55,6 +59,15 @@ pub(crate) fn serve_history(
         HistoryRequest::Prune(ref statements) => return prune_histories(service, statements),
     };
     Ok(Response::History(response))
+}
+
+fn check_batch_size(chunk_count: usize, item_count: usize) -> Result<(), Refusal> {
+    if chunk_count > MAX_BATCH_GAP_COUNT || item_count > MAX_BATCH_ITEM_COUNT {
+        return Err(Refusal::Invalid(format!(
+            "expected at most {MAX_BATCH_GAP_COUNT} chunks and {MAX_BATCH_ITEM_COUNT} items, got {chunk_count} and {item_count}"
+        )));
+    }
+    Ok(())
 }
 
 fn attest_prefixes(service: &Service, first_slot: Slot) -> HistoryResponse {

@@ -67,17 +67,16 @@ impl Client {
         step: Arc<SignedStep>,
         state: &Arc<SlotState>,
         mut outputs: BTreeMap<VoterIndex, OutputRequest>,
-        mut standby: Option<Standby>,
+        mut standby: Standby,
     ) -> Result<(Exchange, LockedOutputs)> {
         let (header, cluster) = (step.step.header, self.cluster());
         let build_request = |voter| Request::Propose {
             step: step.clone(),
             outputs: outputs.remove(&voter),
         };
-        let asked = self
-            .list_voters()
-            .difference(standby.map_or(DeviceSet::EMPTY, |standby| standby.devices));
+        let asked = self.list_voters().difference(standby.list_devices());
         let mut exchange = Exchange::start_each(self, asked, build_request);
+        let expected = standby.get_expected_voters();
         let digest = cluster.hash_statement(&header);
         let mut votes = VoteCollector::new(digest, cluster.quorums().update);
         let mut locked = LockedOutputs::new(digest);
@@ -85,14 +84,13 @@ impl Client {
         let mut is_blocked_by_close = false;
         while !votes.has_quorum() {
             let check_at = Instant::now() + PROGRESS_CHECK_INTERVAL;
-            match exchange
-                .receive(standby.map_or(check_at, |standby| standby.late_at.min(check_at)))
-                .await
-            {
+            let late_at = standby.get_late_time().unwrap_or(check_at);
+            match exchange.receive(late_at.min(check_at)).await {
                 Some((voter, Response::StepVote(response))) => {
                     refusals.remove(voter);
                     if votes.add_vote(cluster, voter, &response.vote) {
                         locked.add_vote(voter, *response);
+                        standby.record_votes(votes.votes.len());
                         continue;
                     }
                     self.report_fault(voter, "invalid vote on a step");
@@ -106,21 +104,17 @@ impl Client {
                 }
                 None => {}
             }
-            let has_failure = asked.iter().any(|voter| exchange.has_failed(voter));
-            if let Some(standby) =
-                standby.take_if(|standby| has_failure || standby.late_at <= Instant::now())
-            {
-                standby
-                    .devices
-                    .iter()
-                    .for_each(|device| exchange.send(device));
+            let has_failure = expected.iter().any(|voter| exchange.has_failed(voter));
+            let missing_count = votes.quorum - votes.votes.len();
+            for device in standby.take_due_devices(has_failure, missing_count) {
+                exchange.send(device);
             }
             let data = entry.data.lock();
             match &data.certified {
                 Some(certified) if certified.certificate.header == header => {
                     let certified = certified.clone();
                     drop(data);
-                    self.announce_certificate(&certified, &step, &exchange, standby);
+                    self.announce_certificate(&certified, &step, &exchange, standby.list_devices());
                     return Ok((exchange, locked));
                 }
                 Some(certified) if certified.state.sequence >= header.sequence => {
@@ -148,7 +142,7 @@ impl Client {
             state: state.clone(),
         });
         self.install_state(certified.clone());
-        self.announce_certificate(&certified, &step, &exchange, standby);
+        self.announce_certificate(&certified, &step, &exchange, standby.list_devices());
         Ok((exchange, locked))
     }
 
@@ -183,14 +177,14 @@ impl Client {
         certified: &CertifiedState,
         step: &Arc<SignedStep>,
         proposal: &Exchange,
-        standby: Option<Standby>,
+        standby_devices: DeviceSet,
     ) {
         let slot = certified.state.slot;
         let certificate = Arc::new(certified.certificate.clone());
         for voter in self.list_voters().iter() {
             if proposal.is_awaiting_retry(voter) {
                 self.lock_link(voter).lagging_slots.insert(slot);
-            } else if standby.is_some_and(|standby| standby.devices.contains(voter)) {
+            } else if standby_devices.contains(voter) {
                 self.send(
                     voter,
                     Request::Apply {

@@ -23,7 +23,7 @@ use crate::link::Link;
 use crate::log::LogQueue;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
-use crate::standby::StepRate;
+use crate::step_rate::StepRate;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
 const MAX_ACTIVE_STEP_COUNT: usize = 4096;

@@ -100,6 +100,11 @@ impl Ranking {
         )
     }
 
+    /// Lists the candidates, best first.
+    pub fn iter_devices(&self) -> impl Iterator<Item = VoterIndex> {
+        self.0.iter().map(|candidate| candidate.device)
+    }
+
     /// Returns the latency of the slowest of `devices`.
     pub fn get_latency(&self, devices: DeviceSet) -> Duration {
         let members = self

@@ -35,6 +35,7 @@ mod slot_pool;
 mod slots;
 mod standby;
 mod step;
+mod step_rate;
 mod store_log;
 mod supervisor;
 mod tls;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lnquorum_crypto::{Digest, PublicNonce};
+use lnquorum_crypto::{DeviceSet, Digest, PublicNonce};
 use lnquorum_protocol::{
     CertifiedState, CloseCertificate, CloseRequest, SignatureProof, Slot, SlotState, StateSource,
     Step, StepHeader, VoterIndex,
@@ -40,6 +40,8 @@ pub(crate) struct SlotData {
     pub note: Option<(StepHeader, Vec<u8>)>,
     /// Our last signature on a commitment of the peer, with the digest of its content.
     pub proof: Option<(Digest, Box<SignatureProof>)>,
+    /// The devices that were asked to sign that commitment.
+    pub last_signers: DeviceSet,
     pub points: PointQueue,
     pub close_request: Option<Arc<CloseRequest>>,
     /// The certificate under which this client signed our commitment.

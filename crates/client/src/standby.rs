@@ -4,69 +4,115 @@
 //! operation. The price is a timeout if a member of the quorum stalls, so under ordinary load every
 //! voter gets every step. See `journal/standby-devices.md`.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::VoterIndex;
 use tokio::time::Instant;
 
 use crate::Client;
 
-const RATE_WINDOW: Duration = Duration::from_millis(250);
+/// A vote is late after this many times the duration of the first votes, plus [`LATE_MARGIN`].
+const LATE_FACTOR: u32 = 2;
+const LATE_MARGIN: Duration = Duration::from_millis(10);
 
-/// The devices that are asked for a vote only if the others fail or are late.
-#[derive(Clone, Copy)]
+/// The devices that are asked for a vote on one step only if others fail or are late.
 pub(crate) struct Standby {
-    pub devices: DeviceSet,
-    pub late_at: Instant,
+    /// The devices that have not been asked, fastest first.
+    devices: Vec<VoterIndex>,
+    /// The voters whose votes are to form the quorum.
+    expected_voters: DeviceSet,
+    started_at: Instant,
+    /// The number of votes that arrive even if K-1 voters stall.
+    reference_vote_count: usize,
+    late_at: Option<Instant>,
 }
 
-/// Counts steps in consecutive windows.
-#[derive(Default)]
-pub(crate) struct StepRate {
-    window: Option<(Instant, u32)>,
-    steps_per_s: f64,
-}
-
-impl StepRate {
-    /// Counts one step, and returns the rate in the last complete window.
-    fn count_step(&mut self, now: Instant) -> f64 {
-        let (start, step_count) = self.window.get_or_insert((now, 0));
-        *step_count += 1;
-        if now - *start >= RATE_WINDOW {
-            self.steps_per_s = f64::from(*step_count) / (now - *start).as_secs_f64();
-            self.window = None;
+impl Standby {
+    /// Returns a value without devices, for a step that goes to all voters.
+    pub fn new_empty() -> Self {
+        Self {
+            devices: Vec::new(),
+            expected_voters: DeviceSet::EMPTY,
+            started_at: Instant::now(),
+            reference_vote_count: 0,
+            late_at: None,
         }
-        self.steps_per_s
+    }
+
+    pub fn get_expected_voters(&self) -> DeviceSet {
+        self.expected_voters
+    }
+
+    pub fn list_devices(&self) -> DeviceSet {
+        self.devices.iter().copied().collect()
+    }
+
+    /// Returns when the missing votes are late. That is relative to the first votes on this step,
+    /// because asking more devices when all are overloaded would only add to the load.
+    pub fn get_late_time(&self) -> Option<Instant> {
+        self.late_at.filter(|_| !self.devices.is_empty())
+    }
+
+    /// Records that the step has `vote_count` votes.
+    pub fn record_votes(&mut self, vote_count: usize) {
+        if vote_count >= self.reference_vote_count && self.late_at.is_none() {
+            self.restart_timeout();
+        }
+    }
+
+    /// Removes the devices to ask now: all after a failure, and one for each late vote.
+    pub fn take_due_devices(&mut self, has_failure: bool, missing_count: usize) -> Vec<VoterIndex> {
+        if has_failure {
+            return std::mem::take(&mut self.devices);
+        }
+        if self.late_at.is_none_or(|late_at| Instant::now() < late_at) {
+            return Vec::new();
+        }
+        self.restart_timeout();
+        let count = missing_count.min(self.devices.len());
+        self.devices.drain(..count).collect()
+    }
+
+    fn restart_timeout(&mut self) {
+        self.late_at =
+            Some(self.started_at + self.started_at.elapsed() * LATE_FACTOR + LATE_MARGIN);
     }
 }
 
 impl Client {
-    /// Chooses the devices that stand by for one step. `signers` are those that its outputs need.
-    pub(crate) fn plan_standby(
-        &self,
-        signers: Option<DeviceSet>,
-        job_count: usize,
-    ) -> Option<Standby> {
-        let now = Instant::now();
-        let witnesses = self.list_voters().difference(self.list_devices());
-        if self.shared.step_rate.lock().count_step(now) < self.shared.options.standby_steps_per_s
-            || witnesses.len() + self.get_signer_count() < self.cluster().quorums().update
-        {
+    /// Chooses the devices that stand by for one step. The outputs of the step need `signers`.
+    /// `preferred` devices are asked unless they are slow.
+    /// Returns `None` if the step goes to all voters.
+    pub(crate) fn plan_standby(&self, signers: DeviceSet, preferred: DeviceSet) -> Option<Standby> {
+        if !self.is_load_high() {
             return None;
         }
-        let (fastest, timeout) = self.select_signers(
-            signers.map_or(DeviceSet::EMPTY, |signers| {
-                self.list_devices().difference(signers)
-            }),
-            job_count,
-        )?;
-        let is_prompt = |witness| {
-            self.is_responding(witness)
-                && self.lock_link(witness).latency.estimate_latency(now) < timeout / 2
+        let (ranking, now) = (self.rank_devices(), Instant::now());
+        let fastest = ranking.select_signers(self.get_signer_count(), DeviceSet::EMPTY, 0)?;
+        let max_latency = ranking.get_latency(fastest) * LATE_FACTOR + LATE_MARGIN;
+        let is_prompt = |voter: &VoterIndex| {
+            self.is_responding(*voter)
+                && self.lock_link(*voter).latency.estimate_latency(now) <= max_latency
         };
-        witnesses.iter().all(is_prompt).then(|| Standby {
-            devices: self.list_devices().difference(fastest),
-            late_at: now + timeout,
+        let witnesses = self.list_voters().difference(self.list_devices());
+        let optional = witnesses.iter().chain(preferred.iter());
+        let mut asked: DeviceSet = optional.filter(is_prompt).chain(signers.iter()).collect();
+        let quorum = self.cluster().quorums().update;
+        let missing_count = quorum.saturating_sub(asked.len());
+        if missing_count > 0 {
+            let rotation = self.shared.signer_rotation.fetch_add(1, Ordering::Relaxed);
+            asked.0 |= ranking.select_signers(missing_count, asked, rotation)?.0;
+        }
+        // Slow witnesses, and devices that are down or starting, are proposed to as usual.
+        let others = ranking.iter_devices();
+        Some(Standby {
+            devices: others.filter(|device| !asked.contains(*device)).collect(),
+            expected_voters: asked,
+            started_at: now,
+            reference_vote_count: quorum + 1 - self.get_signer_count(),
+            late_at: None,
         })
     }
 }

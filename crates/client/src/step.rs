@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join;
-use lnquorum_crypto::PublicNonce;
+use lnquorum_crypto::{DeviceSet, PublicNonce};
 use lnquorum_protocol::{
     CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, Settings,
     SignedStep, Slot, SlotState, Statement, Step, Transition,
 };
+use tokio::time::Instant;
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::outputs::{build_placeholder_proof, get_newest_remote_commitment};
 use crate::slots::SlotEntry;
+use crate::standby::Standby;
+use crate::vote_lock::PlannedSession;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
 
 /// The largest note.
@@ -171,6 +174,7 @@ impl Client {
                 .await?;
         }
         self.prefetch_points(slot);
+        self.shared.step_rate.lock().count_step(Instant::now());
         let _permit = self.shared.step_permits.acquire().await;
         let checked = self.compute(count_peer_signatures(&operations), move |client| {
             let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
@@ -205,14 +209,11 @@ impl Client {
                 .as_ref()
                 .and_then(|(jobs, planned)| jobs.as_ref().ok().zip(planned.as_ref())),
         );
+        let step = step?;
         let planned = signing.as_ref().and_then(|(_, planned)| planned.as_ref());
-        let htlc_count = state
-            .channel
-            .as_ref()
-            .map_or(0, |channel| channel.htlcs.len());
-        let standby = self.plan_standby(planned.map(|planned| planned.signers()), htlc_count);
+        let standby = self.plan_step_standby(entry, &step.step, planned);
         let (proposal, locked) = self
-            .certify_step(entry, step?, &state, outputs, standby)
+            .certify_step(entry, step, &state, outputs, standby)
             .await?;
 
         let secret = effects.revoked_number.map(|_| {
@@ -237,6 +238,32 @@ impl Client {
             secret,
             signatures,
         })
+    }
+
+    /// Prefers the devices that signed a commitment for the step that proves that signature,
+    /// because they need not verify it.
+    fn plan_step_standby(
+        &self,
+        entry: &SlotEntry,
+        step: &Step,
+        planned: Option<&PlannedSession>,
+    ) -> Standby {
+        let has_proof = step.operations.iter().any(|operation| {
+            matches!(
+                operation,
+                Operation::StoreRemoteSecret { proof: Some(_), .. }
+            )
+        });
+        let (signers, preferred) = match planned {
+            Some(planned) => {
+                entry.data.lock().last_signers = planned.signers();
+                (planned.signers(), DeviceSet::EMPTY)
+            }
+            None if has_proof => (DeviceSet::EMPTY, entry.data.lock().last_signers),
+            None => (DeviceSet::EMPTY, DeviceSet::EMPTY),
+        };
+        self.plan_standby(signers, preferred)
+            .unwrap_or_else(Standby::new_empty)
     }
 
     /// Certifies the steps that the log or the voters hold, and returns whether there were any.
@@ -293,7 +320,7 @@ impl Client {
                     Arc::new(SignedStep { step, signature }),
                     &state,
                     BTreeMap::new(),
-                    None,
+                    Standby::new_empty(),
                 )
                 .await
             {

@@ -9,5 +9,6 @@ mod faults;
 mod liars;
 mod measurements;
 mod recovery;
+mod standby;
 mod updates;
 mod vote_lock;

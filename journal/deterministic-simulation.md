@@ -88,5 +88,6 @@ build directory.
 - A starting voter adopts steps and close requests signed by any key that was ever a coordinator's,
   because it may have voted for them. So a replaced node key and one lying voter can stop a voter's
   revocations after its next restart. No funds are at risk, but the channels may have to close.
+  Fixed later: see [replaced keys and expired amendments](amendments.md).
 - Liars send wrong term points only in runs where all other devices respond. With the rest of a
   group absent or marked slow, a wrong term stalls the channel, which the design accepts.

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, Approval, CertifiedState, Cluster, REPORT_SLOT_COUNT, ReportRequest, Request, Response,
-    Settings, Slot, VoterIndex,
+    Act, Approval, Attested, CertifiedState, Cluster, REPORT_SLOT_COUNT, Report, ReportRequest,
+    Request, Response, Settings, Slot, VoterIndex, list_recorded_amendments,
 };
 use lnquorum_setup::{
     CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile, VoterDirectory,
@@ -125,28 +125,53 @@ impl Operator {
         VoterLink::connect(&self.identity, &self.cluster.voters()[index], address).await
     }
 
-    /// Returns the longest verified list of amendments. A close quorum must answer, so the list
-    /// has every amendment whose submission succeeded.
+    /// Returns the longest verified list of amendments that any voter has. A close quorum must
+    /// answer, so the list has every amendment whose submission succeeded.
     pub async fn read_amendments(&self) -> Result<Vec<Arc<Approval>>, AdminError> {
+        let reports = self.read_amendment_reports().await?;
+        let lists = reports.iter().map(|report| &report.statement.amendments);
+        Ok(lists
+            .max_by_key(|list| list.len())
+            .cloned()
+            .unwrap_or_default())
+    }
+
+    /// Returns the amendments that every voter can still adopt: those that K voters have recorded,
+    /// and unexpired ones after them.
+    async fn read_adoptable_amendments(&self) -> Result<Vec<Arc<Approval>>, AdminError> {
+        let reports = self.read_amendment_reports().await?;
+        let mut amendments = list_recorded_amendments(&self.cluster, &reports, 0);
+        let now_s = get_unix_time_s();
+        while let Some(next) = (reports.iter())
+            .filter_map(|report| report.statement.amendments.get(amendments.len()))
+            .find(|approval| now_s < approval.proposal.expires_at_s)
+        {
+            amendments.push(next.clone());
+        }
+        Ok(amendments)
+    }
+
+    /// Returns the reports of at least a close quorum, each with all amendments of its voter.
+    async fn read_amendment_reports(&self) -> Result<Vec<Arc<Attested<Report>>>, AdminError> {
         let results = join_all(
             self.iter_voters()
-                .map(|voter| self.read_voter_amendments(voter)),
+                .map(|voter| self.read_amendment_report(voter)),
         )
         .await;
-        let (mut lists, mut failures) = (Vec::new(), String::new());
+        let (mut reports, mut failures) = (Vec::new(), String::new());
         for (voter, result) in self.iter_voters().zip(results) {
             match result {
-                Ok(list) => lists.push(list),
+                Ok(report) => reports.push(report),
                 Err(error) => failures += &format!("\n  {}: {error}", self.get_name(voter)),
             }
         }
-        let (answer_count, required_count) = (lists.len(), self.cluster.quorums().close);
+        let (answer_count, required_count) = (reports.len(), self.cluster.quorums().close);
         if answer_count < required_count {
             return Err(AdminError::Unavailable(format!(
                 "{answer_count} voters reported their settings, expected at least {required_count}:{failures}"
             )));
         }
-        Ok(lists.into_iter().max_by_key(Vec::len).unwrap_or_default())
+        Ok(reports)
     }
 
     /// Returns the next version of the settings with `edit` applied, and the amendments before it.
@@ -154,7 +179,7 @@ impl Operator {
         &self,
         edit: impl FnOnce(&mut Settings) -> Result<(), AdminError>,
     ) -> Result<(Act, Vec<Arc<Approval>>), AdminError> {
-        let amendments = self.read_amendments().await?;
+        let amendments = self.read_adoptable_amendments().await?;
         let mut settings = Settings::from_amendments(&self.cluster, &amendments)
             .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
         settings.version += 1;
@@ -238,6 +263,12 @@ impl Operator {
     ) -> Result<(), AdminError> {
         let mut link = self.connect_voter(voter).await?;
         let version = link.read_status().await?.settings_version;
+        // The earlier amendments may have expired. If too few voters answer, the voter decides.
+        if (version as usize) < file.amendments.len()
+            && let Ok(reports) = self.read_amendment_reports().await
+        {
+            link.send_request(Request::AdoptAmendments(reports)).await?;
+        }
         let missing = file.amendments.iter().skip(version as usize).cloned();
         for approval in missing.chain([Arc::new(file.approval.clone())]) {
             if link.send_request(Request::SubmitApproval(approval)).await? != Response::Recorded {
@@ -247,22 +278,18 @@ impl Operator {
         Ok(())
     }
 
-    async fn read_voter_amendments(
+    async fn read_amendment_report(
         &self,
         voter: VoterIndex,
-    ) -> Result<Vec<Arc<Approval>>, AdminError> {
-        let request = Request::GetAmendments { after_version: 0 };
-        let Response::Amendments(amendments) = self
-            .connect_voter(voter)
-            .await?
-            .send_request(request)
-            .await?
-        else {
-            return Err(build_response_error("Amendments"));
+    ) -> Result<Arc<Attested<Report>>, AdminError> {
+        let request = Request::GetReport(ReportRequest::for_amendments(0));
+        let mut link = self.connect_voter(voter).await?;
+        let Response::Report(report) = link.send_request(request).await? else {
+            return Err(build_response_error("Report"));
         };
-        Settings::from_amendments(&self.cluster, &amendments)
+        Settings::from_amendments(&self.cluster, &report.statement.amendments)
             .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
-        Ok(amendments)
+        Ok(report)
     }
 
     fn iter_voters(&self) -> impl Iterator<Item = VoterIndex> + use<> {

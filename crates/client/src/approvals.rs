@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lnquorum_crypto::PublicIdentity;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, RecoveryPlan, Refusal, Request, Response, Settings, VoterIndex,
+    Act, Approval, Attested, Cluster, RecoveryPlan, Report, ReportRequest, Request, Response,
+    Settings, VoterIndex, list_recorded_amendments,
 };
 use tokio::time::Instant;
 
@@ -21,6 +24,8 @@ pub(crate) struct Approvals {
     versions: Vec<Arc<Settings>>,
     /// The amendments, from the one that made version 1.
     amendments: Vec<Arc<Approval>>,
+    /// The node keys of expired amendments that fewer than K voters have reported.
+    unconfirmed_node_keys: Vec<PublicIdentity>,
     pub recovery_plan: Option<Arc<RecoveryPlan>>,
     /// The key that an approved freeze lets close channels.
     recovery_key: Option<PublicIdentity>,
@@ -32,6 +37,7 @@ impl Approvals {
         Self {
             versions,
             amendments: Vec::new(),
+            unconfirmed_node_keys: Vec::new(),
             recovery_plan: None,
             recovery_key: None,
         }
@@ -41,20 +47,18 @@ impl Approvals {
         self.versions.get(version as usize).cloned()
     }
 
-    /// Tells whether `key` is the node's in `version` or a later one.
+    /// Tells whether `key` is, or may be, the node's in `version` or a later one.
     pub fn is_node_key_since(&self, version: u32, key: &PublicIdentity) -> bool {
         self.versions
             .iter()
             .skip(version as usize)
             .any(|settings| settings.node_key == *key)
+            || self.unconfirmed_node_keys.contains(key)
     }
 
     /// Tells whether `key` may request a force close now.
     pub fn is_coordinator_key(&self, key: &PublicIdentity) -> bool {
-        let settings = self.get_latest();
-        settings.node_key == *key
-            || settings.watchtower_keys.contains(key)
-            || self.recovery_key == Some(*key)
+        self.get_latest().has_coordinator(key) || self.recovery_key == Some(*key)
     }
 
     fn get_latest(&self) -> &Arc<Settings> {
@@ -94,7 +98,7 @@ impl Client {
             }
             refusals.check_count((voters.len() + 1).saturating_sub(required_count))?;
         }
-        self.apply_approval(&approval)?;
+        self.apply_approval(&approval);
         let deadline = Instant::now() + APPROVAL_GRACE_PERIOD;
         while recorded_count < voters.len()
             && let Some((_, response)) = exchange.receive(deadline).await
@@ -107,16 +111,41 @@ impl Client {
         Ok(recorded_count)
     }
 
-    /// Applies the amendments that `voter` sent. Returns whether all are valid.
-    pub(crate) fn apply_amendments(&self, voter: VoterIndex, amendments: &[Arc<Approval>]) -> bool {
-        let result = amendments
-            .iter()
-            .filter(|approval| matches!(approval.proposal.act, Act::Amend(_)))
-            .try_for_each(|approval| self.apply_approval(approval));
-        if let Err(refusal) = &result {
-            self.report_fault(voter, format_args!("invalid amendment: {refusal}"));
+    /// Applies the amendments that `voter` sent: an expired one only if K voters have recorded it.
+    /// Returns whether all are valid.
+    pub(crate) async fn apply_amendments(
+        &self,
+        voter: VoterIndex,
+        amendments: &[Arc<Approval>],
+    ) -> bool {
+        let mut expired_version = None;
+        for approval in amendments {
+            let settings = match approval.verify(self.cluster()) {
+                Ok(Act::Amend(settings)) => settings,
+                Ok(_) => continue,
+                Err(refusal) => {
+                    self.report_fault(voter, format_args!("invalid amendment: {refusal}"));
+                    return false;
+                }
+            };
+            if expired_version.is_none() && self.get_time_s() < approval.proposal.expires_at_s {
+                self.apply_approval(approval);
+            } else if settings.version > self.get_settings().version {
+                expired_version = Some(settings.version);
+                let keys = &mut self.shared.approvals.write().unconfirmed_node_keys;
+                if !keys.contains(&settings.node_key) {
+                    keys.push(settings.node_key);
+                }
+            }
         }
-        result.is_ok()
+        if let Some(last_version) = expired_version {
+            let version = self.get_settings().version;
+            let reports = self.collect_amendment_reports(version, last_version).await;
+            for approval in list_recorded_amendments(self.cluster(), &reports, version) {
+                self.apply_approval(&approval);
+            }
+        }
+        true
     }
 
     /// Brings the client and a `voter` that is at `version` to the later of their versions.
@@ -127,7 +156,7 @@ impl Client {
                 .call(voter, Request::GetAmendments { after_version })
                 .await
         {
-            self.apply_amendments(voter, &amendments);
+            self.apply_amendments(voter, &amendments).await;
         }
         let missing: Vec<_> = self
             .shared
@@ -139,14 +168,44 @@ impl Client {
             .cloned()
             .collect();
         for amendment in missing {
-            self.call(voter, Request::SubmitApproval(amendment)).await;
+            let response = self.call(voter, Request::SubmitApproval(amendment)).await;
+            if matches!(response, Some(Response::Refused(_))) {
+                let last_version = self.get_settings().version;
+                let reports = self.collect_amendment_reports(version, last_version).await;
+                self.call(voter, Request::AdoptAmendments(reports)).await;
+                return;
+            }
         }
     }
 
-    fn apply_approval(&self, approval: &Arc<Approval>) -> Result<(), Refusal> {
-        let act = approval.verify(self.cluster())?;
+    /// Collects reports until they prove the amendments after `version` up to `last_version`, or
+    /// until every call has ended.
+    async fn collect_amendment_reports(
+        &self,
+        version: u32,
+        last_version: u32,
+    ) -> Vec<Arc<Attested<Report>>> {
+        let request = Request::GetReport(ReportRequest::for_amendments(version));
+        let mut calls: FuturesUnordered<_> = (self.list_voters().iter())
+            .map(|voter| self.call(voter, request.clone()))
+            .collect();
+        let mut reports = Vec::new();
+        while let Some(response) = calls.next().await {
+            if let Some(Response::Report(report)) = response {
+                reports.push(report);
+                let recorded = list_recorded_amendments(self.cluster(), &reports, version);
+                if version + recorded.len() as u32 >= last_version {
+                    break;
+                }
+            }
+        }
+        reports
+    }
+
+    /// `approval` is verified.
+    fn apply_approval(&self, approval: &Arc<Approval>) {
         let mut approvals = self.shared.approvals.write();
-        match act {
+        match &approval.proposal.act {
             Act::Amend(settings) if settings.version as usize == approvals.versions.len() => {
                 approvals.versions.push(Arc::new(settings.clone()));
                 approvals.amendments.push(approval.clone());
@@ -155,6 +214,5 @@ impl Client {
             Act::Recover(plan) => approvals.recovery_plan = Some(Arc::new(plan.clone())),
             _ => {}
         }
-        Ok(())
     }
 }

@@ -162,12 +162,7 @@ impl Client {
 
     /// Calls `check` with what the client knows, under `settings`.
     pub(crate) fn with_facts<T>(&self, settings: &Settings, check: impl FnOnce(&Facts) -> T) -> T {
-        let Shared {
-            options,
-            started_at,
-            slots,
-            ..
-        } = &*self.shared;
+        let Shared { options, slots, .. } = &*self.shared;
         let recovery_plan = self.shared.approvals.read().recovery_plan.clone();
         check(&Facts {
             cluster: &options.cluster,
@@ -175,8 +170,13 @@ impl Client {
             recovery_plan: recovery_plan.as_deref(),
             states: slots,
             ledger: &*options.ledger,
-            now_s: options.start_time_s + started_at.elapsed().as_secs(),
+            now_s: self.get_time_s(),
         })
+    }
+
+    /// Returns the Unix time.
+    pub(crate) fn get_time_s(&self) -> u64 {
+        self.shared.options.start_time_s + self.shared.started_at.elapsed().as_secs()
     }
 
     /// Returns a clone that does not keep the client running.

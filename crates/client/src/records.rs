@@ -253,18 +253,16 @@ impl Client {
         else {
             return None;
         };
+        let amendments = &report.statement.amendments;
+        (self.apply_amendments(voter, amendments).await).then_some(())?;
         self.compute(4 * report.statement.slots.len(), move |client| {
             if !client.is_valid_page(voter, &request, &report) {
                 client.report_fault(voter, "invalid report");
                 return None;
             }
             let Report {
-                amendments,
-                slots,
-                next_slot,
-                ..
+                slots, next_slot, ..
             } = Arc::unwrap_or_clone(report).statement;
-            client.apply_amendments(voter, &amendments).then_some(())?;
             let min_length = if client.shared.options.offload_computation {
                 16
             } else {

@@ -7,7 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity};
 
-use crate::{Cluster, Refusal, Rule, Settings, Slot, Statement, Violation, Vote, VoterIndex};
+use crate::{
+    Attested, Cluster, Refusal, Report, Rule, Settings, Slot, Statement, Violation, Vote,
+    VoterIndex,
+};
 
 /// An act that the operator is asked to approve.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -25,8 +28,8 @@ impl Statement for Proposal {
 /// What K consoles can authorize.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Act {
-    /// Changes limits, suspension or coordinator keys. Once approved by K consoles it never
-    /// expires, because a voter that was down must be able to adopt it later.
+    /// Changes limits, suspension or coordinator keys. After its expiry it spreads only as
+    /// [`list_recorded_amendments`] allows.
     Amend(Settings),
     /// Allows a payment, with its retries and parts.
     Pay(Payment),
@@ -162,6 +165,45 @@ pub fn check_expiry(expires_at_s: u64, now_s: u64) -> Result<(), Violation> {
         format_args!("a Unix time before {expires_at_s}"),
         now_s,
     )
+}
+
+/// Returns the consecutive amendments after `version` that K voters state in `reports` that they
+/// have recorded. One of those voters is honest, so an honest voter recorded each before its expiry.
+/// Reports with an invalid signature, and those beyond the number of voters, are ignored.
+pub fn list_recorded_amendments(
+    cluster: &Cluster,
+    reports: &[Arc<Attested<Report>>],
+    version: u32,
+) -> Vec<Arc<Approval>> {
+    let reports: Vec<_> = (reports.iter().take(cluster.voters().len()))
+        .filter(|report| cluster.verify_attested(report).is_ok())
+        .collect();
+    let find_recorded = |version: u32| {
+        let stated = reports.iter().filter_map(|report| {
+            let Report {
+                request,
+                amendments,
+                ..
+            } = &report.statement;
+            let index = version
+                .checked_sub(request.settings_version)?
+                .checked_sub(1)?;
+            Some((report.vote.voter, amendments.get(index as usize)?))
+        });
+        // A change that was approved again has several approvals, so only the acts are compared.
+        let mut approvals = stated.clone().map(|(_, approval)| approval);
+        approvals.find(|approval| {
+            let act = &approval.proposal.act;
+            let agreeing = stated
+                .clone()
+                .filter(|(_, other)| other.proposal.act == *act);
+            let voters: DeviceSet = agreeing.map(|(voter, _)| voter).collect();
+            voters.len() >= cluster.threshold().k().into()
+                && matches!(act, Act::Amend(settings) if settings.version == version)
+                && approval.verify(cluster).is_ok()
+        })
+    };
+    (version + 1..).map_while(find_recorded).cloned().collect()
 }
 
 impl Settings {

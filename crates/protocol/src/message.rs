@@ -117,7 +117,7 @@ pub enum Request {
     GetReportRequest(VoterIndex),
     /// Gives a starting voter the answer to its request.
     DeliverReport(Arc<Attested<Report>>),
-    /// Submits an approved amendment, freeze or recovery plan. Amendments come in version order.
+    /// Submits an unexpired amendment, freeze or recovery plan. Amendments come in version order.
     SubmitApproval(Arc<Approval>),
     /// Asks for the approved amendments after a version.
     GetAmendments {
@@ -140,6 +140,8 @@ pub enum Request {
         /// Its certificate.
         certificate: Arc<Certificate>,
     },
+    /// Brings the voter the amendments that K of these reports have, even if they have expired.
+    AdoptAmendments(Vec<Arc<Attested<Report>>>),
 }
 
 impl Request {
@@ -289,6 +291,19 @@ pub struct ReportRequest {
     pub first_slot: Slot,
     /// For each slot from `first_slot`, the number of certified steps. Missing entries are 0.
     pub step_counts: Vec<u64>,
+}
+
+impl ReportRequest {
+    /// Asks for the amendments after `settings_version` and for no slot. A recorded amendment stays
+    /// recorded, so the report need not be fresh.
+    pub fn for_amendments(settings_version: u32) -> Self {
+        Self {
+            challenge: [0; 32],
+            settings_version,
+            first_slot: Slot::MAX,
+            step_counts: Vec::new(),
+        }
+    }
 }
 
 /// One page of a voter's records.

@@ -19,6 +19,13 @@ pub struct Settings {
     pub limits: Limits,
 }
 
+impl Settings {
+    /// Tells whether `key` is the node's or a watchtower's.
+    pub fn has_coordinator(&self, key: &PublicIdentity) -> bool {
+        self.node_key == *key || self.watchtower_keys.contains(key)
+    }
+}
+
 /// The limits of the policy rules.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -30,7 +30,9 @@ pub(crate) fn run_committer(
         if jobs.iter().any(|job| {
             matches!(
                 job.request,
-                Request::SubmitApproval(_) | Request::DeliverReport(_)
+                Request::SubmitApproval(_)
+                    | Request::AdoptAmendments(_)
+                    | Request::DeliverReport(_)
             )
         }) {
             service.update_allowed_keys();

@@ -14,7 +14,7 @@ use lnquorum_crypto::{
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
     Act, Approval, Cluster, Context, Limits, Manifest, Proposal, Request, Response, Roster,
-    Settings, Slot, StateSource, Voter, VoterKeys,
+    Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -46,6 +46,7 @@ pub struct TestCluster {
 pub struct Host {
     voter: Voter,
     rng: StdRng,
+    now_s: u64,
     disk: BTreeMap<Vec<u8>, Vec<u8>>,
     connections: Vec<AbortHandle>,
     pub round_trip: Duration,
@@ -90,7 +91,7 @@ impl Host {
         });
         let mut context = Context {
             sender,
-            now_s: NOW_S,
+            now_s: self.now_s,
             ledger,
             rng: &mut self.rng,
         };
@@ -159,6 +160,7 @@ impl TestCluster {
             let host = Host {
                 voter: cluster.build_voter(voter),
                 rng: StdRng::seed_from_u64(100 + u64::from(voter)),
+                now_s: NOW_S,
                 disk: BTreeMap::new(),
                 connections: Vec::new(),
                 round_trip: Duration::from_millis(10 + 5 * u64::from(voter)),
@@ -256,14 +258,58 @@ impl TestCluster {
 
     /// Returns `act` with the votes of devices 0 to 2.
     pub fn approve_act(&self, act: Act) -> Arc<Approval> {
-        let mut approval = Approval::new(Proposal {
-            expires_at_s: NOW_S + 3600,
-            act,
-        });
+        self.approve_act_until(act, NOW_S + 3600)
+    }
+
+    pub fn approve_act_until(&self, act: Act, expires_at_s: u64) -> Arc<Approval> {
+        let mut approval = Approval::new(Proposal { expires_at_s, act });
         (0..3).for_each(|device| {
             approval.add_vote(&self.cluster, device, &self.get_identity(device))
         });
         Arc::new(approval)
+    }
+
+    /// Has `voter` record `approval` while its clock shows `now_s`.
+    pub fn submit_approval_at(&self, voter: u8, approval: &Arc<Approval>, now_s: u64) {
+        self.lock_host(voter).now_s = now_s;
+        let response = self.call_voter(voter, Request::SubmitApproval(approval.clone()));
+        assert_eq!(response, Response::Recorded);
+        self.lock_host(voter).now_s = NOW_S;
+    }
+
+    /// Gives the starting `voter` the report of `reporter`, which has one page.
+    pub fn relay_report(&self, reporter: u8, voter: u8) {
+        let Response::ReportRequest(Some(request)) =
+            self.call_voter(voter, Request::GetReportRequest(reporter))
+        else {
+            panic!("voter {voter} requests no report of voter {reporter}")
+        };
+        let Response::Report(report) = self.call_voter(reporter, Request::GetReport(request))
+        else {
+            panic!("voter {reporter} gave no report")
+        };
+        let response = self.call_voter(voter, Request::DeliverReport(report));
+        assert_eq!(response, Response::Recorded);
+    }
+
+    pub fn read_record(&self, voter: u8, slot: Slot) -> SlotReport {
+        match self.call_voter(voter, Request::GetRecord(slot)) {
+            Response::Record(report) => *report,
+            response => panic!("expected a record, got {response:?}"),
+        }
+    }
+
+    pub fn get_settings_version(&self, voter: u8) -> u32 {
+        self.lock_host(voter).voter.get_settings().version
+    }
+
+    /// Serves `request` with the watchtower's key, without a link.
+    fn call_voter(&self, voter: u8, request: Request) -> Response {
+        let sender = self.watchtower_key.public_identity();
+        (self
+            .lock_host(voter)
+            .serve_request(request, sender, &self.ledger))
+        .unwrap()
     }
 
     fn build_voter(&self, voter: u8) -> Voter {

@@ -1,6 +1,7 @@
 //! The client against real voter state machines, over in-memory links on a paused clock.
 #![allow(clippy::unwrap_used)]
 
+mod amendments;
 mod catch_up;
 mod channel;
 mod closing;

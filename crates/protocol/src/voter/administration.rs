@@ -9,8 +9,9 @@ use super::Voter;
 use super::records::RecordKey;
 use crate::history::HistoryRequest;
 use crate::{
-    Act, Approval, Cluster, CoordinatorSignature, Freeze, Missing, RecoveryPlan, Refusal, Request,
-    Response, Rule, Settings, Statement, Subject, check_expiry,
+    Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, Missing, RecoveryPlan, Refusal,
+    Report, Request, Response, Rule, Settings, Statement, Subject, check_expiry,
+    list_recorded_amendments,
 };
 
 /// What a key may do. Each role includes the ones before it.
@@ -31,6 +32,7 @@ impl Role {
             | Request::GetOverview
             | Request::GetAmendments { .. }
             | Request::SubmitApproval(_)
+            | Request::AdoptAmendments(_)
             | Request::GetRecord(_)
             | Request::GetOwnRecords(_)
             | Request::GetReport(_) => Self::Console,
@@ -102,6 +104,11 @@ impl Administration {
             .collect()
     }
 
+    fn push_amendment(&mut self, settings: &Settings, approval: &Arc<Approval>) {
+        self.settings.push(Arc::new(settings.clone()));
+        self.amendments.push(approval.clone());
+    }
+
     pub(super) fn find_role(&self, cluster: &Cluster, key: &PublicIdentity) -> Option<Role> {
         let settings = &self.settings[self.amendments.len()];
         if settings.node_key == *key {
@@ -113,6 +120,12 @@ impl Administration {
         }
     }
 
+    /// Tells whether `key` is a coordinator's now.
+    pub(super) fn is_coordinator(&self, key: &PublicIdentity) -> bool {
+        self.settings[self.amendments.len()].has_coordinator(key)
+            || self.is_recovery_coordinator(key)
+    }
+
     fn is_recovery_coordinator(&self, key: &PublicIdentity) -> bool {
         self.freeze
             .as_ref()
@@ -121,7 +134,7 @@ impl Administration {
 }
 
 impl Voter {
-    /// Lists the keys that may connect. It changes with `SubmitApproval` and `DeliverReport`.
+    /// Lists the keys that may connect. It changes with approvals and reports.
     pub fn list_allowed_keys(&self) -> Vec<PublicIdentity> {
         let administration = &self.records.lock().administration;
         let settings = administration.get_current_settings();
@@ -149,16 +162,29 @@ impl Voter {
         let key = &signature.key;
         let is_coordinator = {
             let administration = &self.records.lock().administration;
-            let has_key = |settings: &Arc<Settings>| {
-                settings.node_key == *key || settings.watchtower_keys.contains(key)
-            };
-            administration.settings.iter().any(has_key)
+            (administration.settings.iter()).any(|settings| settings.has_coordinator(key))
                 || administration.is_recovery_coordinator(key)
         };
         if !is_coordinator {
             return Err(Refusal::Unauthorized);
         }
         signature.verify(&self.cluster, statement)
+    }
+
+    /// Adopts the amendments that K of `reports` have, even if they have expired.
+    pub(super) fn adopt_amendments(&self, reports: &[Arc<Attested<Report>>]) -> Response {
+        for approval in
+            list_recorded_amendments(&self.cluster, reports, self.get_settings().version)
+        {
+            let mut records = self.records.lock();
+            if let Act::Amend(settings) = &approval.proposal.act
+                && settings.version as usize == records.administration.settings.len()
+            {
+                records.administration.push_amendment(settings, &approval);
+                records.dirty_keys.insert(RecordKey::Administration);
+            }
+        }
+        Response::Recorded
     }
 
     pub(super) fn apply_approval(
@@ -184,8 +210,8 @@ impl Voter {
                 if settings.version > next_version {
                     return Err(Missing::Settings(next_version).into());
                 }
-                administration.settings.push(Arc::new(settings.clone()));
-                administration.amendments.push(approval.clone());
+                check_expiry(approval.proposal.expires_at_s, now_s)?;
+                administration.push_amendment(settings, approval);
             }
             Act::Freeze(freeze) if administration.freeze.as_ref() != Some(freeze) => {
                 check_expiry(approval.proposal.expires_at_s, now_s)?;

@@ -13,6 +13,7 @@ mod overview;
 mod points;
 mod records;
 mod reply;
+mod reported_votes;
 mod restart;
 mod signing;
 mod slot_record;
@@ -232,6 +233,7 @@ impl Voter {
             }
             Request::DeliverReport(report) => self.adopt_report(&report, context)?,
             Request::SubmitApproval(approval) => self.apply_approval(&approval, context.now_s)?,
+            Request::AdoptAmendments(reports) => self.adopt_amendments(&reports),
             Request::GetAmendments { after_version } => Response::Amendments(
                 self.records
                     .lock()

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use rand::CryptoRng;
 use rayon::prelude::*;
 
+use super::reported_votes::{ReportedVotes, SlotVotes};
 use super::slot_record::SlotRecord;
 use super::{Context, Reply, Voter};
 use crate::{
-    Attested, Cluster, REPORT_SLOT_COUNT, Refusal, Report, ReportRequest, Response, SignedStep,
-    Slot, SlotReport, StateSource, VoterIndex,
+    Attested, Cluster, REPORT_SLOT_COUNT, Refusal, Report, ReportRequest, Response, Slot,
+    SlotReport, VoterIndex,
 };
 
 /// A report ends with the slot that takes it past this size.
@@ -24,6 +25,7 @@ pub(super) struct Restart {
     pub challenge: [u8; 32],
     /// For each reporter, the start of its next page, or `None` after its last.
     next_slots: BTreeMap<VoterIndex, Option<Slot>>,
+    votes: ReportedVotes,
 }
 
 impl Restart {
@@ -33,6 +35,7 @@ impl Restart {
         Self {
             challenge,
             next_slots: BTreeMap::new(),
+            votes: ReportedVotes::new(),
         }
     }
 
@@ -168,17 +171,31 @@ impl Voter {
                 self.apply_approval(amendment, context.now_s)?;
             }
         }
-        report
+        let votes: Vec<_> = report
             .slots
             .par_iter()
             .with_min_len(SLOTS_PER_TASK)
-            .try_for_each(|slot_report| self.adopt_slot_report(slot_report))?;
+            .filter_map(|slot_report| self.adopt_slot_report(slot_report).transpose())
+            .collect::<Result<_, _>>()?;
 
-        let restart = &mut self.records.lock().restart;
+        let mut records = self.records.lock();
+        let restart = &mut records.restart;
         if restart.challenge == report.request.challenge
+            && restart.is_starting(&self.cluster)
             && restart.get_next_slot(reporter) == Some(report.request.first_slot)
         {
             restart.next_slots.insert(reporter, report.next_slot);
+            for (slot, votes) in votes {
+                restart
+                    .votes
+                    .entry(slot)
+                    .or_default()
+                    .insert(reporter, votes);
+            }
+            if !restart.is_starting(&self.cluster) {
+                let votes = std::mem::take(&mut restart.votes);
+                records.adopt_reported_votes(&self.cluster, votes);
+            }
         }
         Ok(Response::Recorded)
     }
@@ -206,57 +223,11 @@ impl Voter {
             && records.restart.get_next_slot(reporter) == Some(request.first_slot))
     }
 
-    /// Assumes that this voter cast every vote that the reporter did.
-    fn adopt_slot_report(&self, report: &SlotReport) -> Result<(), Refusal> {
+    /// Adopts the certified state of `report`, and returns its valid votes.
+    fn adopt_slot_report(&self, report: &SlotReport) -> Result<Option<(Slot, SlotVotes)>, Refusal> {
         if let Some(certified) = &report.certified {
             self.adopt_state(certified.clone())?;
         }
-        for signed in report.pending.iter().take(2) {
-            // An honest witness may be locked on a step that devices refuse, so that is no lie.
-            let _ = self.adopt_pending_step(signed);
-        }
-        if let Some(request) = &report.close_request
-            && self
-                .verify_coordinator_signature(&request.signature, &request.commitment)
-                .is_ok()
-        {
-            self.records
-                .lock()
-                .modify_votes(request.commitment.slot)
-                .votes
-                .record_close_request(request.clone());
-        }
-        Ok(())
-    }
-
-    /// Locks on a valid step. The checks that span slots can only say "not yet", so they are left
-    /// for the vote.
-    fn adopt_pending_step(&self, signed: &Arc<SignedStep>) -> Result<(), Refusal> {
-        let header = &signed.step.header;
-        let is_locked = |record: &SlotRecord| {
-            record
-                .votes
-                .pending
-                .iter()
-                .any(|locked| locked.step.header == *header)
-        };
-        if self
-            .records
-            .lock()
-            .slots
-            .get(&header.slot)
-            .is_some_and(|record| is_locked(record) || record.count_steps() > header.sequence)
-        {
-            return Ok(());
-        }
-        self.verify_coordinator_signature(&signed.signature, header)?;
-        let transition =
-            self.compute_transition(&signed.step, self.get_certified(header.slot).as_deref())?;
-        self.check_cryptography(&transition)?;
-        let mut records = self.records.lock();
-        if records.count_steps(header.slot) == header.sequence {
-            records.lock_on_step(signed.clone(), &transition);
-        }
-        Ok(())
+        Ok((self.validate_reported_votes(report)).map(|votes| (report.slot, votes)))
     }
 }

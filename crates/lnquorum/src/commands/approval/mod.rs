@@ -110,7 +110,7 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
         })?;
         ensure!(
             amendments.len() < version as usize,
-            "the voters already have settings version {version}; propose the change again"
+            "some voters already have settings version {version}; propose the change again, or if that amendment expired before K voters had it, approve it again first"
         );
         console.discard_expired_amendment(version, now_s)?;
     }

@@ -1,12 +1,14 @@
 //! What a console shows and refuses, on clusters without a node.
 
-use lnquorum_protocol::{Act, Cluster, Proposal, Settings};
+use std::ops::Range;
+
+use lnquorum_protocol::{Act, Cluster, Proposal, Request, Settings};
 use lnquorum_setup::{Console, ProposalFile, get_unix_time_s};
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
 use tempfile::TempDir;
 
 use super::*;
-use crate::command::EXECUTABLE;
+use crate::command::{EXECUTABLE, wait_until};
 
 fn launch_cluster() -> (LocalCluster, TempDir) {
     let directory = TempDir::new().unwrap();
@@ -246,28 +248,57 @@ fn a_console_approves_one_amendment_for_a_version_until_that_expires_unsubmitted
     );
 }
 
+/// Has `voters` record a suspension, and returns once it has expired.
+async fn record_expiring_suspension(directory: &Path, voters: Range<u8>) {
+    let operator = lnquorum_admin::Operator::load(directory).unwrap();
+    // On a loaded machine a short lifetime can end before the submission.
+    for lifetime_s in [2, 8, 32] {
+        let (now_s, mut is_recorded) = (get_unix_time_s(), true);
+        let mut file = build_amendment(operator.cluster(), now_s + lifetime_s, |settings| {
+            settings.suspended = true
+        });
+        for device in 0..3 {
+            (open_console(directory, device).approve_proposal(&mut file, now_s)).unwrap();
+        }
+        let request = Request::SubmitApproval(file.approval.into());
+        for voter in voters.clone() {
+            let mut link = operator.connect_voter(voter).await.unwrap();
+            is_recorded &= link.send_request(request.clone()).await.is_ok();
+        }
+        if is_recorded {
+            wait_until("the amendment has expired", || {
+                get_unix_time_s() >= now_s + lifetime_s
+            });
+            return;
+        }
+    }
+    panic!("voters {voters:?} did not record the amendment");
+}
+
 #[tokio::test]
-async fn an_expired_amendment_that_a_voter_recorded_keeps_its_version() {
+async fn an_expired_amendment_that_a_voter_recorded_keeps_its_version_until_it_is_approved_again() {
     let (_cluster, directory) = launch_cluster();
     let directory = directory.path();
+    record_expiring_suspension(directory, 5..6).await;
     run_command(
         directory,
         "approval propose --dir . --output other limits daily_spending_limit_sat=1",
     );
-    let request = lnquorum_protocol::Request::SubmitApproval(
-        write_expired_suspension(directory).approval.into(),
-    );
-    let operator = lnquorum_admin::Operator::load(directory).unwrap();
-    operator
-        .connect_voter(5)
-        .await
-        .unwrap()
-        .send_request(request)
-        .await
-        .unwrap();
     assert_command_fails(
         directory,
         "approval approve --dir device0 --yes other",
         "already have settings version 1",
     );
+    amend_settings(directory, "again", "suspend");
+}
+
+#[tokio::test]
+async fn a_submission_brings_a_voter_the_expired_amendment_that_it_missed() {
+    let (_cluster, directory) = launch_cluster();
+    let directory = directory.path();
+    record_expiring_suspension(directory, 0..3).await;
+    amend_settings(directory, "resume", "resume");
+    let operator = lnquorum_admin::Operator::load(directory).unwrap();
+    let mut link = operator.connect_voter(6).await.unwrap();
+    assert_eq!(link.read_status().await.unwrap().settings_version, 2);
 }

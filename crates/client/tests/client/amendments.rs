@@ -1,0 +1,166 @@
+//! Expired amendments, and what a replaced node key can still do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_client::Client;
+use lnquorum_crypto::IdentityKey;
+use lnquorum_protocol::{
+    Act, Approval, CloseRequest, CoordinatorSignature, Operation, Response, Rule, Settings,
+    SignedStep, SlotReport, Step, Transition, VoterIndex,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::channel::{TestChannel, start_with_channel};
+use crate::cluster::{NOW_S, TestCluster, wait_until};
+
+/// Returns an amendment to version 1 that has expired at [`NOW_S`].
+fn approve_expired_amendment(cluster: &TestCluster) -> Arc<Approval> {
+    let mut settings = cluster.cluster.manifest().settings.clone();
+    settings.version = 1;
+    settings.limits.daily_spending_limit_sat += 1;
+    cluster.approve_act_until(Act::Amend(settings), NOW_S)
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_amendment_is_refused() {
+    let cluster = TestCluster::new(2);
+    let watchtower = cluster.start_watchtower().await;
+    let result = (watchtower.submit_approval(approve_expired_amendment(&cluster))).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains(Rule::ConsoleApproval.name()), "{error}");
+    assert!((0..7).all(|voter| cluster.get_settings_version(voter) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_amendment_of_two_voters_spreads_only_when_it_is_approved_again() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let approval = approve_expired_amendment(&cluster);
+    for voter in [0, 1] {
+        cluster.submit_approval_at(voter, &approval, NOW_S - 1);
+    }
+    cluster.crash_voter(2, true);
+    cluster.connect_node(&channel.client, 2);
+    sleep(Duration::from_secs(5)).await;
+    channel.run_update().await;
+    assert_eq!(channel.client.get_settings().version, 0);
+    assert!((2..7).all(|voter| cluster.get_settings_version(voter) == 0));
+
+    let renewed = cluster.approve_act(approval.proposal.act.clone());
+    assert_eq!(channel.client.submit_approval(renewed).await.unwrap(), 7);
+    channel.run_update().await;
+    assert_eq!(channel.get_state().settings_version, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_amendment_of_three_voters_reaches_the_node_and_the_other_voters() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let approval = approve_expired_amendment(&cluster);
+    for voter in [1, 4, 6] {
+        cluster.submit_approval_at(voter, &approval, NOW_S - 1);
+    }
+    cluster.crash_voter(2, false);
+    cluster.connect_node(&channel.client, 2);
+    wait_until(|| (0..7).all(|voter| cluster.get_settings_version(voter) == 1)).await;
+    channel.run_update().await;
+    assert_eq!(channel.get_state().settings_version, 1);
+}
+
+/// Returns a record of `channel` with a step and a close request that `key` has signed.
+fn build_conflicting_report(channel: &TestChannel, key: &IdentityKey) -> SlotReport {
+    let (cluster, state) = (channel.client.cluster(), channel.get_state());
+    let (settings, operations) = (&cluster.manifest().settings, vec![Operation::Shutdown]);
+    let parent = Some((&*state, state.compute_digest()));
+    let transition = Transition::compute(cluster, settings, channel.slot, parent, &operations);
+    let header = transition.unwrap().header;
+    let commitment = state.get_newest_local_commitment().unwrap().compute_id();
+    let sign_request = |digest| CoordinatorSignature {
+        key: key.public_identity(),
+        attestation: key.attest(&digest),
+    };
+    SlotReport {
+        slot: channel.slot,
+        certified: None,
+        pending: vec![Arc::new(SignedStep {
+            step: Step { header, operations },
+            signature: sign_request(cluster.hash_request(&header)),
+        })],
+        close_request: Some(Arc::new(CloseRequest {
+            commitment,
+            signature: sign_request(cluster.hash_request(&commitment)),
+        })),
+        close_certificates: Vec::new(),
+    }
+}
+
+/// Has `voters` put `slot_report` in their reports to a starting voter, and leave out amendments.
+fn forge_reports(cluster: &TestCluster, voters: &[VoterIndex], slot_report: &SlotReport) {
+    for &voter in voters {
+        let (identity, shared) = (cluster.get_identity(voter), cluster.cluster.clone());
+        let slot_report = slot_report.clone();
+        cluster.set_hook(voter, move |_, mut response| {
+            if let Response::Report(report) = &mut response {
+                let report = Arc::make_mut(report);
+                report.statement.slots = vec![slot_report.clone()];
+                report.statement.amendments.clear();
+                report.vote.attestation =
+                    identity.attest(&shared.hash_statement(&report.statement));
+            }
+            Some(response)
+        });
+    }
+}
+
+/// Replaces the node's key while voter 6 is down, and returns the old key and the new node.
+async fn replace_node_key(cluster: &mut TestCluster, old_node: &Client) -> (IdentityKey, Client) {
+    sleep(Duration::from_secs(2)).await;
+    old_node.shut_down().await;
+    cluster.lock_host(6).drops_requests = true;
+    let old_key = std::mem::replace(&mut cluster.node_key, IdentityKey::from_seed(&[3; 32]));
+    let settings = Settings {
+        version: 1,
+        node_key: cluster.node_key.public_identity(),
+        ..cluster.cluster.manifest().settings.clone()
+    };
+    let approval = cluster.approve_act(Act::Amend(settings));
+    (0..6).for_each(|voter| cluster.submit_approval_at(voter, &approval, NOW_S));
+    (old_key, cluster.start_node(&Arc::default()).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_node_key_and_two_liars_do_not_stall_a_restarted_voter() {
+    let (mut cluster, _, channel) = start_with_channel(2).await;
+    let (old_key, client) = replace_node_key(&mut cluster, &channel.client).await;
+    let channel = TestChannel { client, ..channel };
+    let forged = build_conflicting_report(&channel, &old_key);
+    forge_reports(&cluster, &[0, 1], &forged);
+
+    // Voter 5 knows that the key is replaced. Voter 6 learns it only after the liars' reports.
+    cluster.crash_voter(5, true);
+    cluster.connect_node(&channel.client, 5);
+    cluster.crash_voter(6, true);
+    cluster.lock_host(6).drops_requests = false;
+    (0..4).for_each(|reporter| cluster.relay_report(reporter, 6));
+    cluster.connect_node(&channel.client, 6);
+    sleep(Duration::from_secs(2)).await;
+
+    (0..2).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    let update = timeout(Duration::from_secs(10), channel.run_update());
+    update
+        .await
+        .expect("the five honest voters certify each step");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_voter_takes_over_what_three_voters_have_from_a_replaced_key() {
+    let (mut cluster, _, channel) = start_with_channel(2).await;
+    let (old_key, client) = replace_node_key(&mut cluster, &channel.client).await;
+    let channel = TestChannel { client, ..channel };
+    let reported = build_conflicting_report(&channel, &old_key);
+    forge_reports(&cluster, &[0, 1, 2], &reported);
+    cluster.crash_voter(5, true);
+    (0..4).for_each(|reporter| cluster.relay_report(reporter, 5));
+    let record = cluster.read_record(5, channel.slot);
+    assert_eq!(record.pending, reported.pending);
+    assert_eq!(record.close_request, reported.close_request);
+}

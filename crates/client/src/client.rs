@@ -21,6 +21,7 @@ use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::error::{ClientError, Result};
 use crate::link::Link;
 use crate::log::LogQueue;
+use crate::points::PointFetcher;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
 use crate::step_rate::StepRate;
@@ -46,6 +47,7 @@ pub(crate) struct Shared {
     pub links: Vec<Link>,
     pub slots: SlotTable,
     pub slot_pool: SlotPool,
+    pub point_fetcher: PointFetcher,
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
     pub claims: mpsc::Sender<QueuedClaim>,
@@ -79,6 +81,7 @@ impl Client {
                     .collect(),
                 slots: SlotTable::default(),
                 slot_pool: SlotPool::default(),
+                point_fetcher: PointFetcher::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),
                 claims,
@@ -104,6 +107,7 @@ impl Client {
             client.shared.recovered.cancel();
         }
         client.spawn(|client| client.run_claim_batcher(claim_receiver));
+        client.spawn(Self::run_point_fetcher);
         client.spawn(Self::run_monitor);
         Ok(client)
     }

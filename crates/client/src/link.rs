@@ -188,7 +188,11 @@ impl LinkState {
                 ..
             }
             | Request::Sign { plan, .. } => plan.nonce_ids.len() < LARGE_JOB_COUNT,
-            Request::Propose { .. } | Request::GetStatus | Request::GetTermPoints { .. } => true,
+            Request::Propose { .. }
+            | Request::GetStatus
+            | Request::GetTermPoints(_)
+            | Request::GetSharePoints(_)
+            | Request::EndorsePoints(_) => true,
             _ => false,
         };
         let id = self.next_request_id;

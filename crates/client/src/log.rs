@@ -99,6 +99,16 @@ enum Record {
         slot: Slot,
         statements: Vec<Attested<SlotStatement>>,
     },
+    /// Its points may have a Shamir sharing.
+    CheckpointV2 {
+        certified: Arc<CertifiedState>,
+        proof: Option<(Digest, Box<SignatureProof>)>,
+    },
+    /// Its points may have a Shamir sharing.
+    StepV2 {
+        step: Step,
+        note: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -175,7 +185,7 @@ impl Client {
     pub(crate) async fn log_step(&self, step: Step, note: Vec<u8>) -> Result<Arc<SignedStep>> {
         let log = self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
         let header = step.header;
-        let record = Record::StepV1 {
+        let record = Record::StepV2 {
             step: step.clone(),
             note,
         };
@@ -313,7 +323,7 @@ impl Client {
         let entry = self.shared.slots.find_entry(slot)?;
         let mut data = entry.data.lock();
         data.is_checkpoint_scheduled = false;
-        Some(Record::CheckpointV1 {
+        Some(Record::CheckpointV2 {
             certified: data.certified.clone()?,
             proof: data.proof.clone(),
         })
@@ -322,7 +332,8 @@ impl Client {
     fn load_record(&self, record: Record) {
         let slots = &self.shared.slots;
         match record {
-            Record::CheckpointV1 { certified, proof } => {
+            Record::CheckpointV1 { certified, proof }
+            | Record::CheckpointV2 { certified, proof } => {
                 slots
                     .get_or_insert_entry(certified.state.slot)
                     .data
@@ -330,7 +341,7 @@ impl Client {
                     .proof = proof;
                 slots.insert_state(certified);
             }
-            Record::StepV1 { step, note } => {
+            Record::StepV1 { step, note } | Record::StepV2 { step, note } => {
                 let entry = slots.get_or_insert_entry(step.header.slot);
                 let mut data = entry.data.lock();
                 data.note = Some((step.header, note));

@@ -177,23 +177,18 @@ impl Client {
             .get_point(number)
             .ok_or_else(|| ClientError::from_invalid("the state lacks the revoked point"))?;
         let pairs = terms.iter().map(|(device, terms)| (*device, terms));
-        let (secret, culprits) = match point.terms.assemble_secret(
-            self.cluster().threshold(),
-            state.slot,
-            number,
-            &point.point,
-            pairs,
-        ) {
-            Ok(assembled) => (
-                Some(RevocationSecret {
-                    number,
-                    secret: assembled.secret,
-                }),
-                assembled.culprits,
-            ),
-            Err(CryptoError::MissingTerms { culprits }) => (None, culprits),
-            Err(error) => return Err(error.into()),
-        };
+        let (secret, culprits) =
+            match point.assemble_secret(self.cluster().threshold(), state.slot, pairs) {
+                Ok(assembled) => (
+                    Some(RevocationSecret {
+                        number,
+                        secret: assembled.secret,
+                    }),
+                    assembled.culprits,
+                ),
+                Err(CryptoError::MissingTerms { culprits }) => (None, culprits),
+                Err(error) => return Err(error.into()),
+            };
         culprits
             .iter()
             .for_each(|device| self.report_fault(device, "terms that do not match their points"));

@@ -314,10 +314,8 @@ impl Client {
         share_points: Statements,
     ) -> Result<Arc<SlotState>> {
         let permit = self.shared.step_permits.acquire().await;
-        let mut proposals = self.fetch_points(slot, 0..3).await?;
+        let points = self.fetch_first_points(slot).await?;
         drop(permit);
-        let ahead = proposals.split_off(2);
-        let points = proposals.try_into().expect("two proposals remain");
         let reservation = Reservation {
             share_points,
             nonce_salt: self.generate_randomness(),
@@ -335,7 +333,6 @@ impl Client {
                 },
             )
             .await?;
-        entry.data.lock().points.extend(ahead);
         Ok(step.state)
     }
 }

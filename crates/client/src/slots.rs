@@ -26,8 +26,8 @@ pub(crate) struct SlotTable {
 pub(crate) struct SlotEntry {
     /// Held while a step is prepared, logged and certified.
     pub step_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Held while term points are fetched.
-    pub point_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Signalled when the request for one of the slot's points ends.
+    pub points_changed: tokio::sync::Notify,
     pub data: Mutex<SlotData>,
 }
 

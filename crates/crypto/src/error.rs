@@ -6,9 +6,9 @@ use crate::DeviceSet;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CryptoError {
     /// Too few valid terms; retry with the terms of more devices.
-    #[error("a group has no valid term (devices with invalid terms: {culprits:?})")]
+    #[error("too few valid terms (devices with invalid terms: {culprits:?})")]
     MissingTerms {
-        /// Devices whose terms do not match the list.
+        /// Devices whose terms do not match their points.
         culprits: DeviceSet,
     },
     /// Too few valid vote masks; retry with the masks of more voters.
@@ -37,6 +37,9 @@ pub enum CryptoError {
     /// The share points of a secret do not lie on one polynomial of degree K-1.
     #[error("the share points do not lie on one polynomial of degree K-1")]
     InconsistentSharePoints,
+    /// The shares of an endorsement are inconsistent, or this device's share is not among them.
+    #[error("the endorsement of the share points is invalid")]
+    InvalidEndorsement,
     /// A key generation contribution has an invalid signature, length or ciphertext.
     #[error("the key generation contribution of device {device} is invalid")]
     InvalidContribution {

@@ -1,4 +1,4 @@
-//! Threshold cryptography: group keys, key slots, weighted terms, FROST and nested MuSig2.
+//! Threshold cryptography: group keys, key slots, per-commitment secrets, FROST and nested MuSig2.
 //!
 //! Everything here is a pure function: no I/O, no clock, and randomness is an argument. The rules
 //! on *when* a share may leave a device belong to the protocol crate.
@@ -8,7 +8,7 @@
 //! | authenticate votes | [`IdentityKey`], [`Attestation`] |
 //! | set up a cluster | [`Threshold`], [`KeyGeneration`], [`GroupKeys`] |
 //! | channel and wallet keys | [`SlotKeys`], [`SharedKey`] |
-//! | revocation secrets | [`TermList`] |
+//! | revocation secrets | [`TermList`], [`ShareBatch`] |
 //! | sign a new message | [`SigningJob`], [`GroupKeys::sign_share`], [`ShareCombiner`] |
 //! | sign our own commitment | [`CommitmentSession`] |
 //! | release outputs with votes | [`VoteLockKeys`], [`LockedOutput`] |
@@ -34,7 +34,7 @@ mod threshold;
 #[cfg(test)]
 mod vectors;
 mod vote_lock;
-pub mod vpss;
+mod vpss;
 
 pub use attestation::{Attestation, AttestationVerifier};
 pub use commitment::CommitmentSession;
@@ -54,3 +54,7 @@ pub use slot::{KeyKind, KeyLabel, SlotKeys, SlotPublicKeys, SlotSharePoints};
 pub use terms::{AssembledSecret, TermEntry, TermList, TermPoints, Terms};
 pub use threshold::{DeviceSet, Threshold, ThresholdError};
 pub use vote_lock::{LockedOutput, MaskedShare, OpenedOutput, VoteLockKeys, VoteMasks};
+pub use vpss::{
+    Endorsement, EndorsementShare, PointId, ShareBatch, SharePoints, ShareReport,
+    assemble_shared_secret,
+};

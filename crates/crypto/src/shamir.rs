@@ -127,6 +127,17 @@ pub(crate) fn compute_lagrange_coefficient(indexes: DeviceSet, index: u8) -> Sca
         .product()
 }
 
+/// The weight of the share of `index` when `indexes` interpolate the share of `device`.
+pub(crate) fn evaluate_lagrange_basis(indexes: DeviceSet, index: u8, device: u8) -> Scalar {
+    let others = indexes
+        .iter()
+        .filter(|&other| other != index)
+        .map(i64::from);
+    others
+        .map(|other| divide_small(i64::from(device) - other, i64::from(index) - other))
+        .product()
+}
+
 /// Evaluates, for `device`, the polynomial that is 1 at zero and 0 at each of `roots`.
 pub(crate) fn evaluate_group_polynomial(roots: DeviceSet, device: u8) -> Scalar {
     roots

@@ -21,7 +21,7 @@ use crate::{CryptoError, DeviceSet, Digest, GroupKeys, Point, Threshold, hash_ta
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TermPoints(pub Vec<Point>);
 
-/// One device's secret terms for a state, in the order of its groups.
+/// One device's part of a state's secret: its terms in the order of its groups, or one Shamir share.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 pub struct Terms(pub Vec<[u8; 32]>);
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
-    AggregateNonce, DeviceSet, LockedOutput, PublicNonce, SignatureShare, Terms, VoteMasks,
+    AggregateNonce, DeviceSet, EndorsementShare, LockedOutput, PointId, PublicNonce, ShareBatch,
+    ShareReport, SignatureShare, Terms, VoteMasks,
 };
 
 use crate::history::{HistoryRequest, HistoryResponse};
@@ -26,8 +27,8 @@ pub const NONCE_POOL_CAPACITY: usize = 32_768;
 /// The age at which a nonce expires.
 pub const NONCE_LIFETIME_S: u64 = 3600;
 
-/// The most commitment numbers in one `GetTermPoints`.
-pub const MAX_TERM_POINT_COUNT: u8 = 16;
+/// The most points in one `GetTermPoints`, `GetSharePoints` or `EndorsePoints`.
+pub const MAX_POINT_COUNT: usize = 128;
 
 /// The most slots in one `GetSlotPoints`.
 pub const MAX_SLOT_POINT_COUNT: u32 = 256;
@@ -82,15 +83,8 @@ pub enum Request {
         /// The only signer set that may use the nonce.
         signers: DeviceSet,
     },
-    /// Asks a device for term points. The slot need not be reserved.
-    GetTermPoints {
-        /// The slot.
-        slot: Slot,
-        /// The first commitment number.
-        first_number: u64,
-        /// At most [`MAX_TERM_POINT_COUNT`].
-        count: u8,
-    },
+    /// Asks a device for term points. The slots need not be reserved. Node only.
+    GetTermPoints(Arc<Vec<PointId>>),
     /// Asks a device for the share points of consecutive slots.
     GetSlotPoints {
         /// The first slot.
@@ -142,6 +136,10 @@ pub enum Request {
     },
     /// Brings the voter the amendments that K of these reports have, even if they have expired.
     AdoptAmendments(Vec<Arc<Attested<Report>>>),
+    /// Asks a device for its share points of per-commitment secrets. Node only.
+    GetSharePoints(Arc<Vec<PointId>>),
+    /// Asks a device to check the share points of 2K-1 devices, and to endorse them. Node only.
+    EndorsePoints(Arc<ShareBatch>),
 }
 
 impl Request {
@@ -186,7 +184,7 @@ pub enum Response {
     },
     /// To `GetClosingNonce`.
     ClosingNonce(Box<PublicNonce>),
-    /// To `GetTermPoints`, in number order.
+    /// To `GetTermPoints`, in the order of the request.
     TermPoints(Vec<Attested<TermStatement>>),
     /// To `GetSlotPoints`, in slot order.
     SlotPoints(Vec<Attested<SlotStatement>>),
@@ -214,6 +212,10 @@ pub enum Response {
     Overview(Overview),
     /// To `GetOwnRecords`.
     OwnRecords(OwnRecordPage),
+    /// To `GetSharePoints`.
+    SharePoints(ShareReport),
+    /// To `EndorsePoints`, in the order of the batch.
+    Endorsements(Vec<EndorsementShare>),
 }
 
 /// The signers of a subject, and one device's nonces.

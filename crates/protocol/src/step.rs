@@ -7,11 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{PartyConfig, PartyKeys, Side, borsh_adapter};
 use lnquorum_crypto::{
     Attestation, Digest, PartialSignature, Point, PublicIdentity, PublicNonce, SlotSharePoints,
-    TermPoints, hash_tagged,
+    hash_tagged,
 };
 
 use crate::{
-    Approval, Attested, Backing, Cluster, CommitmentPoint, PeerSignatures, Refusal, Route, Slot,
+    Approval, Attested, Backing, Cluster, PeerSignatures, PointProposal, Refusal, Route, Slot,
     Statement, Ticket, Vote,
 };
 
@@ -261,30 +261,6 @@ pub struct SlotStatement {
 
 impl Statement for SlotStatement {
     const TAG: &'static str = "lnquorum/slot-share-points/v1";
-}
-
-/// A device's term points for one commitment.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct TermStatement {
-    /// The slot.
-    pub slot: Slot,
-    /// The commitment number.
-    pub number: u64,
-    /// One point for each of the device's groups.
-    pub points: TermPoints,
-}
-
-impl Statement for TermStatement {
-    const TAG: &'static str = "lnquorum/term-points/v1";
-}
-
-/// A per-commitment point, with the evidence for the terms that it leaves out.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct PointProposal {
-    /// The list and its weighted sum.
-    pub point: Arc<CommitmentPoint>,
-    /// At most one statement a device. For each disputed group, two of them must differ on it.
-    pub disputes: Vec<Attested<TermStatement>>,
 }
 
 /// The content of `Open`. Our keys are the slot's.

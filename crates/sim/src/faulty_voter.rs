@@ -10,7 +10,7 @@ use std::time::Duration;
 use lnquorum_crypto::{CryptoError, GroupKeys, Point, SignatureShare, Terms, VoteLockKeys};
 use lnquorum_protocol::{
     Attested, Cluster, Context, ManifestError, Missing, Operation, OutputRequest, Reply, Request,
-    Response, Statement, Step, StepOutputs, StepVote, Verdict, Vote, Voter,
+    Response, StateSource, Statement, Step, StepOutputs, StepVote, Verdict, Vote, Voter,
 };
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{Batch, StorageError, Store};
@@ -120,9 +120,18 @@ impl FaultyVoter {
                 Operation::RevokeLocal { number, .. } => Some(*number),
                 _ => None,
             });
+        let slot = step.header.slot;
         let mut terms = (self.group_keys.as_ref().zip(revoked_number))
             .filter(|_| request.terms)
-            .map(|(keys, number)| keys.derive_terms(step.header.slot, number));
+            .and_then(|(keys, number)| {
+                Some(
+                    voter
+                        .get_certified(slot)?
+                        .state
+                        .get_point(number)?
+                        .derive_terms(keys, slot),
+                )
+            });
         terms
             .iter_mut()
             .filter(|_| has_wrong_terms)
@@ -190,6 +199,14 @@ impl Interceptor for FaultyVoter {
                     attested.statement.points.0.fill(draw_point());
                     attested.vote = sign_statement(voter, &attested.statement);
                 }
+            }
+            (
+                WrongPoint | Equivocate,
+                Response::SharePoints(report),
+                Request::GetSharePoints(ids),
+            ) if behavior == WrongPoint || rand::random() => {
+                let (keys, points) = (self.group_keys.as_ref()?, vec![draw_point(); ids.len()]);
+                *report = keys.authenticate_share_points(&self.lock_keys, ids, points);
             }
             (Equivocate, Response::Verdicts(verdicts), _) => {
                 verdicts.fill_with(|| {

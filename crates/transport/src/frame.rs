@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::ReceiveError;
 
 /// The version byte of every frame.
-pub const FRAME_VERSION: u8 = 1;
+pub const FRAME_VERSION: u8 = 2;
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = 5;
@@ -50,18 +50,18 @@ mod tests {
     fn format_is_stable() {
         let mut buffer = Vec::new();
         encode_frame(b"ab", &mut buffer);
-        assert_eq!(buffer, [1, 0, 0, 0, 2, b'a', b'b']);
+        assert_eq!(buffer, [2, 0, 0, 0, 2, b'a', b'b']);
     }
 
     #[test]
     fn bad_header_is_refused_without_its_payload() {
-        let oversized = decode_frame(&mut BytesMut::from(&[1, 1, 0, 0, 1][..]));
+        let oversized = decode_frame(&mut BytesMut::from(&[2, 1, 0, 0, 1][..]));
         assert!(matches!(
             oversized,
             Err(ReceiveError::FrameTooLarge(0x0100_0001))
         ));
-        let future = decode_frame(&mut BytesMut::from(&[2, 0, 0, 0, 1][..]));
-        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(2))));
+        let future = decode_frame(&mut BytesMut::from(&[3, 0, 0, 0, 1][..]));
+        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(3))));
     }
 
     proptest! {

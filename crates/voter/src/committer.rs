@@ -50,7 +50,11 @@ fn collect_batch(first: (Job, Reply), replies: &Receiver<(Job, Reply)>) -> Vec<(
     let is_deferrable = |(job, _): &(Job, Reply)| {
         matches!(
             job.request,
-            Request::Commit(_) | Request::Apply { .. } | Request::GetTermPoints { .. }
+            Request::Commit(_)
+                | Request::Apply { .. }
+                | Request::GetTermPoints(_)
+                | Request::GetSharePoints(_)
+                | Request::EndorsePoints(_)
         )
     };
     let mut batch = vec![first];

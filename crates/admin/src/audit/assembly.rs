@@ -1,10 +1,10 @@
 //! Attempts to build the full secret or the full signature of one commitment from real shares.
 
 use lnquorum_crypto::{
-    CommitmentSession, CryptoError, DeviceSet, GroupKeys, Point, SignatureShare, TermEntry,
-    TermList, Terms, Threshold,
+    CommitmentSession, CryptoError, DeviceSet, GroupKeys, Point, PointId, SignatureShare,
+    TermEntry, TermList, Terms, Threshold, assemble_shared_secret,
 };
-use lnquorum_protocol::{LocalCommitment, Slot, SlotState};
+use lnquorum_protocol::{CommitmentPoint, LocalCommitment, Slot, SlotState};
 
 use super::SlotEvidence;
 
@@ -14,7 +14,7 @@ pub(super) struct SecretTarget<'a> {
     number: u64,
     point: Point,
     /// `None` once the states keep only the point.
-    list: Option<&'a TermList>,
+    certified: Option<&'a CommitmentPoint>,
 }
 
 /// One version of a commitment with its signing session.
@@ -36,7 +36,7 @@ impl<'a> SecretTarget<'a> {
                 slot,
                 number,
                 point: point.point,
-                list: Some(&point.terms),
+                certified: Some(point),
             });
         }
         let earlier = evidence
@@ -56,8 +56,20 @@ impl<'a> SecretTarget<'a> {
             slot,
             number,
             point,
-            list: None,
+            certified: None,
         })
+    }
+
+    /// Returns the part of the secret that `keys` give, for each sharing that the point may have.
+    pub fn derive_terms(&self, keys: &GroupKeys) -> Vec<Terms> {
+        let (slot, number) = (self.slot, self.number);
+        match self.certified {
+            Some(point) => vec![point.derive_terms(keys, slot)],
+            None => vec![
+                keys.derive_terms(slot, number),
+                keys.derive_secret_share(PointId { slot, number }),
+            ],
+        }
     }
 
     /// Tells whether `terms` yield the secret of the point, and which devices' terms are wrong.
@@ -66,21 +78,22 @@ impl<'a> SecretTarget<'a> {
         threshold: Threshold,
         terms: &[(u8, &Terms)],
     ) -> (bool, DeviceSet) {
-        let rebuilt = self
-            .list
-            .is_none()
-            .then(|| rebuild_list(threshold, terms))
-            .flatten();
-        let Some(list) = self.list.or(rebuilt.as_ref()) else {
-            return (false, DeviceSet::EMPTY);
+        let result = match self.certified {
+            Some(point) => point.assemble_secret(threshold, self.slot, terms.iter().copied()),
+            None => {
+                // Every device is in at least two groups, so a single value is a Shamir share.
+                let (shares, terms): (Vec<_>, Vec<_>) =
+                    terms.iter().partition(|(_, terms)| terms.0.len() == 1);
+                if assemble_shared_secret(threshold, &self.point, shares).is_some() {
+                    return (true, DeviceSet::EMPTY);
+                }
+                let Some(list) = rebuild_list(threshold, &terms) else {
+                    return (false, DeviceSet::EMPTY);
+                };
+                list.assemble_secret(threshold, self.slot, self.number, &self.point, terms)
+            }
         };
-        match list.assemble_secret(
-            threshold,
-            self.slot,
-            self.number,
-            &self.point,
-            terms.iter().copied(),
-        ) {
+        match result {
             Ok(assembled) => (true, assembled.culprits),
             Err(CryptoError::MissingTerms { culprits }) => (false, culprits),
             Err(_) => (false, DeviceSet::EMPTY),

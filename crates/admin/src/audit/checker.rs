@@ -139,11 +139,10 @@ impl Auditor {
             let has_secret = is_secret_public
                 || secret_target.as_ref().is_some_and(|target| {
                     if !set.is_empty() && colluder_terms.is_empty() {
-                        colluder_terms.extend(
-                            self.keys.iter().map(|keys| {
-                                (keys.device(), keys.derive_terms(evidence.slot, number))
-                            }),
-                        );
+                        for keys in &self.keys {
+                            let derived = target.derive_terms(keys).into_iter();
+                            colluder_terms.extend(derived.map(|terms| (keys.device(), terms)));
+                        }
                     }
                     let computed = colluder_terms
                         .iter()

@@ -96,7 +96,7 @@ async fn wrong_term_points_are_disputed_if_signed_and_dropped_if_not() {
                     }
                 }
             }
-            Some(response)
+            refuse_share_points(response)
         });
         let channel = TestChannel::open(&cluster, &first.client).await;
         channel.run_update().await;
@@ -136,8 +136,16 @@ fn install_point_liar(cluster: &TestCluster) {
             }
             _ => {}
         }
-        Some(response)
+        refuse_share_points(response)
     });
+}
+
+/// A liar must first make the client fall back to weighted terms.
+fn refuse_share_points(response: Response) -> Option<Response> {
+    Some(match response {
+        Response::SharePoints(_) => Response::Refused(Refusal::Conflict),
+        response => response,
+    })
 }
 
 #[tokio::test(start_paused = true)]
@@ -162,7 +170,7 @@ async fn certified_wrong_point_fails_the_channel() {
     let (cluster, _, first) = start_with_channel(2).await;
     for device in [1, 2] {
         cluster.set_hook(device, |request, response| {
-            (!matches!(request, Request::GetTermPoints { .. })).then_some(response)
+            (!matches!(request, Request::GetTermPoints(_))).then_some(response)
         });
     }
     install_point_liar(&cluster);

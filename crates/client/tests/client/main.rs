@@ -9,6 +9,7 @@ mod cluster;
 mod faults;
 mod liars;
 mod measurements;
+mod points;
 mod recovery;
 mod standby;
 mod updates;

@@ -6,12 +6,12 @@ mod htlc;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_crypto::{Digest, Point, SlotKeys, TermList, hash_tagged};
+use lnquorum_crypto::{Digest, Point, SlotKeys, hash_tagged};
 
 pub use channel::*;
 pub use htlc::*;
 
-use crate::{Certificate, Cluster, Payment, Refusal};
+use crate::{Certificate, Cluster, CommitmentPoint, Payment, Refusal};
 
 /// A key slot, which is a channel's identity inside the cluster.
 pub type Slot = u32;
@@ -44,17 +44,6 @@ pub struct SlotState {
     pub payments: PaymentBook,
 }
 
-/// One of our per-commitment points, with the terms that it is the weighted sum of.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct CommitmentPoint {
-    /// The commitment number.
-    pub number: u64,
-    /// The list L.
-    pub terms: TermList,
-    /// The point.
-    pub point: Point,
-}
-
 /// The approved payments.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct PaymentBook {
@@ -81,7 +70,7 @@ impl SlotState {
         hash_tagged("lnquorum/slot-state/v1", self)
     }
 
-    /// Returns our point `number` with its terms, if the state still or already has it.
+    /// Returns our point `number` with its sharing, if the state still or already has it.
     pub fn get_point(&self, number: u64) -> Option<&CommitmentPoint> {
         self.points
             .iter()

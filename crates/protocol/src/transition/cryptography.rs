@@ -8,17 +8,14 @@ use lnquorum_crypto::{Digest, GroupKeys};
 use rayon::prelude::*;
 
 use super::Transition;
-use crate::{
-    Cluster, CommitmentPoint, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof,
-    SlotState,
-};
+use crate::{Cluster, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof, SlotState};
 
 /// HTLC signatures that are worth a task of their own.
 const SIGNATURES_PER_TASK: usize = 32;
 
 #[derive(Debug)]
 pub(super) enum CryptographicCheck {
-    /// The list has the device's own terms and proven disputes, and the point is its weighted sum.
+    /// Fewer than K devices cannot know the secret of this point.
     Point(PointProposal),
     /// The peer signed this commitment of ours and its HTLC transactions.
     PeerSignatures(LocalCommitment),
@@ -40,26 +37,8 @@ impl Transition {
             .iter()
             .try_for_each(|check| match check {
                 CryptographicCheck::Point(proposal) => {
-                    check_disputes(cluster, &self.state, proposal)?;
-                    let CommitmentPoint {
-                        number,
-                        terms,
-                        point,
-                    } = &*proposal.point;
-                    let expected = terms.check_and_compute_point(
-                        keys,
-                        get_own_digest(*number),
-                        self.state.slot,
-                        *number,
-                    );
-                    let actual = expected
-                        .as_ref()
-                        .map_or_else(ToString::to_string, |_| "another point".to_owned());
-                    Ok(Rule::CommitmentPoint.require(
-                        expected.ok() == Some(*point),
-                        "the weighted sum of the devices' terms",
-                        actual,
-                    )?)
+                    let own_digest = get_own_digest(proposal.point.number);
+                    proposal.verify(cluster, keys, self.state.slot, own_digest)
                 }
                 CryptographicCheck::PeerSignatures(commitment) => {
                     check_peer_signatures(&self.state, commitment)
@@ -95,49 +74,6 @@ impl Transition {
                 _ => Ok(()),
             })
     }
-}
-
-/// A term is left out only if two members of its group signed different points for it.
-fn check_disputes(
-    cluster: &Cluster,
-    state: &SlotState,
-    proposal: &PointProposal,
-) -> Result<(), Refusal> {
-    let threshold = cluster.threshold();
-    let CommitmentPoint { number, terms, .. } = &*proposal.point;
-    Rule::CommitmentPoint.require_at_most(
-        "dispute statements",
-        proposal.disputes.len(),
-        threshold.n().into(),
-    )?;
-    for attested in &proposal.disputes {
-        let statement = &attested.statement;
-        let is_relevant = (statement.slot, statement.number) == (state.slot, *number)
-            && cluster.is_device(attested.vote.voter);
-        Rule::CommitmentPoint.require(
-            is_relevant,
-            "a device's statement on this point",
-            "another statement",
-        )?;
-        cluster.verify_attested(attested)?;
-    }
-    for group_index in terms.iter_disputed_groups() {
-        let mut points = proposal.disputes.iter().filter_map(|attested| {
-            attested
-                .statement
-                .points
-                .get_point(threshold, attested.vote.voter, group_index)
-        });
-        let is_proven = points
-            .next()
-            .is_some_and(|first| points.any(|other| other != first));
-        Rule::CommitmentPoint.require(
-            is_proven,
-            format_args!("two signed points for disputed group {group_index}"),
-            "fewer",
-        )?;
-    }
-    Ok(())
 }
 
 fn check_peer_signatures(state: &SlotState, local: &LocalCommitment) -> Result<(), Refusal> {

@@ -57,7 +57,9 @@ impl Role {
             Request::Propose { .. }
             | Request::GetTerms { .. }
             | Request::GetClosingNonce { .. }
-            | Request::GetTermPoints { .. }
+            | Request::GetTermPoints(_)
+            | Request::GetSharePoints(_)
+            | Request::EndorsePoints(_)
             | Request::GetSlotPoints { .. }
             | Request::CheckSecrets(_) => Self::Node,
         }

@@ -207,11 +207,9 @@ impl Voter {
             Request::GetClosingNonce { slot, signers } => {
                 self.generate_closing_nonce(slot, signers, context)?
             }
-            Request::GetTermPoints {
-                slot,
-                first_number,
-                count,
-            } => return self.state_term_points(slot, first_number, count),
+            Request::GetTermPoints(ids) => return self.state_term_points(&ids),
+            Request::GetSharePoints(ids) => self.report_share_points(&ids)?,
+            Request::EndorsePoints(batch) => self.endorse_points(&batch)?,
             Request::GetSlotPoints { first_slot, count } => {
                 return self.state_slot_points(first_slot, count);
             }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_crypto::Digest;
+use lnquorum_crypto::{Digest, GroupKeys, PointId, ShareBatch};
 
 use super::{Reply, Voter};
 use crate::{
-    MAX_CLAIM_COUNT, MAX_SLOT_POINT_COUNT, MAX_TERM_POINT_COUNT, Refusal, Response, Rule,
-    SecretClaim, Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
+    MAX_CLAIM_COUNT, MAX_POINT_COUNT, MAX_SLOT_POINT_COUNT, Refusal, Response, Rule, SecretClaim,
+    Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
 };
 
 /// The most digests that are cached for later votes. A miss costs only the points' computation.
@@ -17,19 +17,13 @@ const TERM_POINT_CACHE_CAPACITY: usize = 262_144;
 pub(super) type TermPointCache = BTreeMap<(Slot, u64), Digest>;
 
 impl Voter {
-    pub(super) fn state_term_points(
-        &self,
-        slot: Slot,
-        first_number: u64,
-        count: u8,
-    ) -> Result<Reply, Refusal> {
-        let keys = self.get_group_keys()?;
-        Rule::CommitmentPoint.require_at_most("count", count, MAX_TERM_POINT_COUNT)?;
-        // A point that was certified without this device's vote has left its digest behind.
-        if let Some(certified) = self.get_certified(slot) {
-            self.take_term_digest(slot, certified.state.revoked_count + 1);
-        }
-        let statements = (first_number..first_number.saturating_add(count.into())).map(|number| {
+    pub(super) fn state_term_points(&self, ids: &[PointId]) -> Result<Reply, Refusal> {
+        let keys = self.get_keys_for_points(ids)?;
+        let statements = ids.iter().map(|&PointId { slot, number }| {
+            // A point that was certified without this device's vote has left its digest behind.
+            if let Some(certified) = self.get_certified(slot) {
+                self.take_term_digest(slot, certified.state.revoked_count + 1);
+            }
             let points = keys.compute_term_points(slot, number);
             let digest = points.compute_digest();
             let mut cache = self.term_points.lock();
@@ -44,6 +38,26 @@ impl Voter {
             }
         });
         Ok(self.attest_statements(statements.collect(), Response::TermPoints))
+    }
+
+    pub(super) fn report_share_points(&self, ids: &[PointId]) -> Result<Response, Refusal> {
+        let keys = self.get_keys_for_points(ids)?;
+        Ok(Response::SharePoints(
+            keys.report_share_points(&self.lock_keys, ids),
+        ))
+    }
+
+    /// Endorses only what 2K-1 devices have reported. It records nothing, so a rollback is harmless.
+    pub(super) fn endorse_points(&self, batch: &ShareBatch) -> Result<Response, Refusal> {
+        let keys = self.get_keys_for_points(&batch.ids)?;
+        Ok(Response::Endorsements(
+            keys.endorse_points(&self.lock_keys, batch)?,
+        ))
+    }
+
+    fn get_keys_for_points(&self, ids: &[PointId]) -> Result<&GroupKeys, Refusal> {
+        Rule::CommitmentPoint.require_at_most("point count", ids.len(), MAX_POINT_COUNT)?;
+        self.get_group_keys()
     }
 
     /// Returns the cached digest of point `number`, and evicts it and the slot's earlier ones.

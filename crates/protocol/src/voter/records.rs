@@ -22,8 +22,8 @@ use crate::{
 /// A page of own records ends with the slot that takes it past this size.
 const OWN_RECORD_PAGE_BYTES: usize = 6 << 20;
 
-/// The first byte of every stored value.
-const RECORD_FORMAT_VERSION: u8 = 1;
+/// The first byte of every stored value. Version 2 only adds variants to version 1.
+const RECORD_FORMAT_VERSION: u8 = 2;
 
 /// What must be durable before the replies that were collected earlier are released.
 #[derive(Debug, Default)]
@@ -43,7 +43,7 @@ pub struct Writes {
 pub enum RecordError {
     /// A later release wrote it.
     #[error(
-        "record format version {0} is not supported; this release reads version {RECORD_FORMAT_VERSION}"
+        "record format version {0} is not supported; this release reads versions 1 to {RECORD_FORMAT_VERSION}"
     )]
     UnsupportedVersion(u8),
     /// It is corrupt.
@@ -81,7 +81,7 @@ impl StoredRecord {
     /// Parses a stored value.
     pub fn decode(mut value: &[u8]) -> Result<Self, RecordError> {
         match u8::deserialize(&mut value)? {
-            RECORD_FORMAT_VERSION => Ok(borsh::from_slice(value)?),
+            1..=RECORD_FORMAT_VERSION => Ok(borsh::from_slice(value)?),
             version => Err(RecordError::UnsupportedVersion(version)),
         }
     }

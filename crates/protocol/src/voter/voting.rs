@@ -9,7 +9,7 @@ use super::slot_record::{Output, SlotRecord};
 use super::{Context, Reply, Voter};
 use crate::{
     Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule,
-    SignedStep, Slot, StateSource, Step, StepOutputs, StepVote, Transition,
+    SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition,
 };
 
 impl Voter {
@@ -145,7 +145,7 @@ impl Voter {
         let revoked_number = transition.effects.revoked_number.filter(|_| request.terms);
         let terms = revoked_number
             .map(|number| {
-                self.release_terms(transition.header.slot, number, |terms| Output::Locked {
+                self.release_terms(&transition.state, number, |terms| Output::Locked {
                     number,
                     terms,
                 })
@@ -225,9 +225,8 @@ impl Voter {
         slot: Slot,
         number: u64,
     ) -> Result<Terms, Refusal> {
-        let revoked_count = self
-            .get_certified(slot)
-            .map_or(0, |certified| certified.state.revoked_count);
+        let certified = self.get_certified(slot).ok_or(Missing::State(slot))?;
+        let revoked_count = certified.state.revoked_count;
         if number >= revoked_count {
             return Err(Missing::State(slot).into());
         }
@@ -236,16 +235,22 @@ impl Voter {
             number,
             revoked_count - 1,
         )?;
-        self.release_terms(slot, number, |terms| Output::Released { number, terms })
+        self.release_terms(&certified.state, number, |terms| Output::Released {
+            number,
+            terms,
+        })
     }
 
+    /// Releases this device's part of secret `number`, in the sharing that `state` names.
     fn release_terms(
         &self,
-        slot: Slot,
+        state: &SlotState,
         number: u64,
         build_output: impl FnOnce(Terms) -> Output,
     ) -> Result<Terms, Refusal> {
-        let terms = self.get_group_keys()?.derive_terms(slot, number);
+        let slot = state.slot;
+        let point = state.get_point(number).ok_or(Missing::State(slot))?;
+        let terms = point.derive_terms(self.get_group_keys()?, slot);
         let mut records = self.lock_for_update()?;
         let votes = &mut records
             .slots

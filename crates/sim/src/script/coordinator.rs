@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lnquorum_crypto::{IdentityKey, TermList};
+use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Attested, Certificate, CertifiedState, Cluster, CommitmentPoint, CoordinatorSignature, Missing,
-    Operation, OutputRequest, PointProposal, RecoveryPlan, Refusal, Request, Reservation, Response,
-    Settings, SignedStep, Slot, SlotState, SlotStatement, StateSource, Statement, Step, StepHeader,
-    StepVote, TermStatement, Transition, VoterIndex, hash_operations,
+    Certificate, CertifiedState, Cluster, CoordinatorSignature, Missing, Operation, OutputRequest,
+    RecoveryPlan, Refusal, Request, Reservation, Response, Settings, SignedStep, Slot, SlotState,
+    SlotStatement, StateSource, Statement, Step, StepHeader, StepVote, Transition, VoterIndex,
+    hash_operations,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -36,6 +36,8 @@ pub struct Coordinator {
     pub certified: BTreeMap<Slot, Arc<CertifiedState>>,
     /// The connections.
     pub links: Box<dyn VoterLinks>,
+    /// Whether points have a Shamir sharing if 2K-1 devices answer. Initially not.
+    pub uses_share_points: bool,
     pub(super) rng: StdRng,
 }
 
@@ -69,6 +71,7 @@ impl Coordinator {
             settings: cluster.manifest().settings.clone(),
             targets: (0..cluster.voters().len() as u8).collect(),
             recovery_plan: None,
+            uses_share_points: false,
             colluders: Vec::new(),
             certified: BTreeMap::new(),
             links: Box::new(links),
@@ -318,58 +321,6 @@ impl Coordinator {
             points: [self.build_point(slot, 0)?, self.build_point(slot, 1)?],
         };
         self.submit(slot, vec![Operation::Reserve(Box::new(reservation))])
-    }
-
-    /// Builds our point `number` from the statements of K devices.
-    pub fn build_point(&mut self, slot: Slot, number: u64) -> Result<PointProposal, ScriptError> {
-        let threshold = self.cluster.threshold();
-        let devices = self.list_devices().into_iter();
-        let statements: Vec<_> = devices
-            .filter_map(|device| self.fetch_term_points(device, slot, number))
-            .take(threshold.k().into())
-            .collect();
-        let reports =
-            (statements.iter()).map(|attested| (attested.vote.voter, &attested.statement.points));
-        let terms = TermList::from_reports(threshold, reports)?;
-        let point = terms.compute_point(slot, number)?;
-        Ok(PointProposal {
-            point: Arc::new(CommitmentPoint {
-                number,
-                terms,
-                point,
-            }),
-            disputes: Vec::new(),
-        })
-    }
-
-    fn fetch_term_points(
-        &mut self,
-        device: VoterIndex,
-        slot: Slot,
-        number: u64,
-    ) -> Option<Attested<TermStatement>> {
-        if let Some(colluder) = self.find_colluder(device) {
-            let points = colluder
-                .group_keys
-                .as_ref()?
-                .compute_term_points(slot, number);
-            return Some(colluder.attest(TermStatement {
-                slot,
-                number,
-                points,
-            }));
-        }
-        match self.call(
-            device,
-            Request::GetTermPoints {
-                slot,
-                first_number: number,
-                count: 1,
-            },
-        )? {
-            Response::TermPoints(mut statements) => statements.pop(),
-            _ => None,
-        }
     }
 
     /// Builds `RevokeLocal` for our oldest unrevoked commitment.

@@ -11,6 +11,7 @@ mod coordinator;
 mod counterparty;
 mod in_process;
 mod outputs;
+mod points;
 mod tls;
 
 use lnquorum_channel::ChannelError;

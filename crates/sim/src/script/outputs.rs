@@ -76,12 +76,11 @@ impl Coordinator {
             .iter()
             .flat_map(|colluder| &colluder.group_keys);
         terms.extend(
-            colluder_keys.map(|keys| (keys.device(), keys.derive_terms(state.slot, number))),
+            colluder_keys.map(|keys| (keys.device(), point.derive_terms(keys, state.slot))),
         );
         let terms = terms.iter().map(|(device, terms)| (*device, terms));
         let threshold = self.cluster.threshold();
-        let assembled =
-            (point.terms).assemble_secret(threshold, state.slot, number, &point.point, terms);
+        let assembled = point.assemble_secret(threshold, state.slot, terms);
         Some(assembled.ok()?.secret)
     }
 

@@ -49,6 +49,7 @@ fn simulation_catches_each_broken_quorum_rule() {
         ),
         ("no_watermark", "violation of P1"),
         ("peer_secret", "violation of P5"),
+        ("commitment_point", "violation of P2: a forged point"),
     ] {
         assert_caught(SEARCH_TEST, mutation, expected_message);
     }

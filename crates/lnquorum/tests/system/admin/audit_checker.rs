@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lnquorum_admin::audit::{
     AuditReport, Auditor, FindingKind, SlotEvidence, VoterOutputs, Watermarks,
 };
-use lnquorum_crypto::SignatureShare;
+use lnquorum_crypto::{SignatureShare, Terms};
 use lnquorum_protocol::{Limits, Output, SlotState, Update};
 use lnquorum_sim::script::{ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel};
 
@@ -22,10 +22,11 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new() -> Self {
+    fn new(uses_share_points: bool) -> Self {
         let keys = ClusterKeys::generate((3, 5, 2), Limits::default(), 1).unwrap();
         let cluster = InProcessCluster::start(keys.clone());
         let mut node = cluster.connect_node();
+        node.uses_share_points = uses_share_points;
         let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
         let mut channel =
             ScriptedChannel::open(&mut node, SLOT, ChannelTerms::default(), fund).unwrap();
@@ -56,12 +57,17 @@ impl Fixture {
         }
     }
 
+    fn derive_terms(&self, device: u8) -> Terms {
+        let keys = &self.keys.group_keys[usize::from(device)];
+        self.held.get_point(0).unwrap().derive_terms(keys, SLOT)
+    }
+
     fn release(&self, device: u8) -> (u8, Output) {
         (
             device,
             Output::Released {
                 number: 0,
-                terms: self.keys.group_keys[usize::from(device)].derive_terms(SLOT, 0),
+                terms: self.derive_terms(device),
             },
         )
     }
@@ -71,7 +77,7 @@ impl Fixture {
             device,
             Output::Locked {
                 number: 0,
-                terms: self.keys.group_keys[usize::from(device)].derive_terms(SLOT, 0),
+                terms: self.derive_terms(device),
             },
         )
     }
@@ -135,166 +141,179 @@ impl Fixture {
     }
 }
 
+/// Runs `check` on a channel with weighted terms, and on one with share points.
+fn check_both_sharings(check: impl Fn(Fixture)) {
+    for uses_share_points in [false, true] {
+        let fixture = Fixture::new(uses_share_points);
+        assert_eq!(fixture.derive_terms(0).0.len() == 1, uses_share_points);
+        check(fixture);
+    }
+}
+
 const ALL_DEVICES: &[usize] = &[0, 1, 2, 3, 4];
 
 #[test]
 fn three_devices_yield_a_secret_or_a_signature_and_two_do_not() {
-    let fixture = Fixture::new();
-    let count_assemblies = |state, outputs: &[(u8, Output)], colluders| {
-        let report = fixture.audit_evidence(&fixture.build_evidence(state, outputs), colluders);
-        assert!(report.is_clean(), "{report}");
-        (report.full_secret_count, report.full_signature_count)
-    };
-    let (terms, shares) = (
-        [0, 2, 4].map(|device| fixture.release(device)),
-        [1, 2, 3].map(|device| fixture.sign(device)),
-    );
-    for state in [&fixture.revoked, &fixture.later] {
-        assert_eq!(count_assemblies(state, &terms, &[]), (1, 0));
-        assert_eq!(count_assemblies(state, &terms[..2], &[]), (0, 0));
-        assert_eq!(count_assemblies(state, &terms[..1], ALL_DEVICES), (1, 0));
-    }
-    assert_eq!(count_assemblies(&fixture.held, &shares, &[]), (0, 1));
-    assert_eq!(count_assemblies(&fixture.held, &shares[..2], &[]), (0, 0));
-    assert_eq!(
-        count_assemblies(&fixture.held, &shares[..1], ALL_DEVICES),
-        (0, 1)
-    );
-    assert_eq!(count_assemblies(&fixture.held, &[], ALL_DEVICES), (0, 0));
+    check_both_sharings(|fixture| {
+        let count_assemblies = |state, outputs: &[(u8, Output)], colluders| {
+            let report = fixture.audit_evidence(&fixture.build_evidence(state, outputs), colluders);
+            assert!(report.is_clean(), "{report}");
+            (report.full_secret_count, report.full_signature_count)
+        };
+        let (terms, shares) = (
+            [0, 2, 4].map(|device| fixture.release(device)),
+            [1, 2, 3].map(|device| fixture.sign(device)),
+        );
+        for state in [&fixture.revoked, &fixture.later] {
+            assert_eq!(count_assemblies(state, &terms, &[]), (1, 0));
+            assert_eq!(count_assemblies(state, &terms[..2], &[]), (0, 0));
+            assert_eq!(count_assemblies(state, &terms[..1], ALL_DEVICES), (1, 0));
+        }
+        assert_eq!(count_assemblies(&fixture.held, &shares, &[]), (0, 1));
+        assert_eq!(count_assemblies(&fixture.held, &shares[..2], &[]), (0, 0));
+        assert_eq!(
+            count_assemblies(&fixture.held, &shares[..1], ALL_DEVICES),
+            (0, 1)
+        );
+        assert_eq!(count_assemblies(&fixture.held, &[], ALL_DEVICES), (0, 0));
+    });
 }
 
 /// With quorums of any 3 of 5, {0, 1, 2} revoke and {2, 3, 4} sign, and only device 2 lies.
 #[test]
 fn one_liar_between_two_sets_of_three_is_caught_even_if_it_logs_nothing() {
-    let fixture = Fixture::new();
-    let honest = [
-        fixture.release(0),
-        fixture.release(1),
-        fixture.sign(3),
-        fixture.sign(4),
-    ];
-    assert_eq!(fixture.list_findings(&fixture.held, &honest, &[]), []);
-    assert_eq!(
-        fixture.list_findings(&fixture.held, &honest, &[2]),
-        [FindingKind::SignatureAndSecret { colluders: vec![2] }]
-    );
+    check_both_sharings(|fixture| {
+        let honest = [
+            fixture.release(0),
+            fixture.release(1),
+            fixture.sign(3),
+            fixture.sign(4),
+        ];
+        assert_eq!(fixture.list_findings(&fixture.held, &honest, &[]), []);
+        assert_eq!(
+            fixture.list_findings(&fixture.held, &honest, &[2]),
+            [FindingKind::SignatureAndSecret { colluders: vec![2] }]
+        );
 
-    let both = FindingKind::SignatureAndSecret {
-        colluders: Vec::new(),
-    };
-    let outputs = [&honest[..], &[fixture.release(2), fixture.sign(2)]].concat();
-    assert_eq!(
-        fixture.list_findings(&fixture.held, &outputs, &[]),
-        [
-            FindingKind::SignatureAfterRelease {
-                device: 2,
-                released_number: 0
-            },
-            both.clone()
-        ]
-    );
-    let outputs = [&honest[..], &[fixture.sign(2), fixture.release(2)]].concat();
-    assert_eq!(
-        fixture.list_findings(&fixture.held, &outputs, &[]),
-        [
-            FindingKind::ReleaseAfterSignature {
-                device: 2,
-                signed_number: 0
-            },
-            both
-        ]
-    );
+        let both = FindingKind::SignatureAndSecret {
+            colluders: Vec::new(),
+        };
+        let outputs = [&honest[..], &[fixture.release(2), fixture.sign(2)]].concat();
+        assert_eq!(
+            fixture.list_findings(&fixture.held, &outputs, &[]),
+            [
+                FindingKind::SignatureAfterRelease {
+                    device: 2,
+                    released_number: 0
+                },
+                both.clone()
+            ]
+        );
+        let outputs = [&honest[..], &[fixture.sign(2), fixture.release(2)]].concat();
+        assert_eq!(
+            fixture.list_findings(&fixture.held, &outputs, &[]),
+            [
+                FindingKind::ReleaseAfterSignature {
+                    device: 2,
+                    signed_number: 0
+                },
+                both
+            ]
+        );
+    });
 }
 
 /// Scenario 12: two devices voted to revoke, and the other five voters closed.
 #[test]
 fn locked_terms_count_only_if_a_quorum_can_have_voted() {
-    let fixture = Fixture::new();
-    let outputs = [
-        fixture.lock(0),
-        fixture.lock(1),
-        fixture.sign(2),
-        fixture.sign(3),
-        fixture.sign(4),
-    ];
-    let mut evidence = fixture.build_evidence(&fixture.held, &outputs);
-    let report = fixture.audit_evidence(&evidence, ALL_DEVICES);
-    assert_eq!(
-        (
-            report.finding_count,
-            report.full_secret_count,
-            report.full_signature_count
-        ),
-        (0, 0, 1)
-    );
+    check_both_sharings(|fixture| {
+        let outputs = [
+            fixture.lock(0),
+            fixture.lock(1),
+            fixture.sign(2),
+            fixture.sign(3),
+            fixture.sign(4),
+        ];
+        let mut evidence = fixture.build_evidence(&fixture.held, &outputs);
+        let report = fixture.audit_evidence(&evidence, ALL_DEVICES);
+        assert_eq!(
+            (
+                report.finding_count,
+                report.full_secret_count,
+                report.full_signature_count
+            ),
+            (0, 0, 1)
+        );
 
-    evidence.voters[5].watermarks = Some(Watermarks {
-        revoked_count: 1,
-        sign_watermark: None,
+        evidence.voters[5].watermarks = Some(Watermarks {
+            revoked_count: 1,
+            sign_watermark: None,
+        });
+        let report = fixture.audit_evidence(&evidence, ALL_DEVICES);
+        assert!(
+            matches!(
+                report.findings[0].kind,
+                FindingKind::SignatureAndSecret { .. }
+            ),
+            "{report}"
+        );
     });
-    let report = fixture.audit_evidence(&evidence, ALL_DEVICES);
-    assert!(
-        matches!(
-            report.findings[0].kind,
-            FindingKind::SignatureAndSecret { .. }
-        ),
-        "{report}"
-    );
 }
 
 #[test]
 fn every_other_violation_is_reported() {
-    let fixture = Fixture::new();
-    let colluders = Vec::new;
-    let (terms, shares) = (
-        [0, 1, 2].map(|device| fixture.release(device)),
-        [0, 1, 2].map(|device| fixture.sign(device)),
-    );
-    assert_eq!(
-        fixture.list_findings(&fixture.held, &terms, &[]),
-        [FindingKind::UnrevokedSecret {
-            colluders: colluders()
-        }]
-    );
-    assert_eq!(
-        fixture.list_findings(&fixture.later, &shares, &[]),
-        [FindingKind::RevokedSignature {
-            colluders: colluders()
-        }]
-    );
-
-    let other_session = (
-        0,
-        Output::Signed {
-            number: 0,
-            share: SignatureShare([1; 32]),
-        },
-    );
-    assert_eq!(
-        fixture.list_findings(&fixture.held, &[fixture.sign(0), other_session], &[]),
-        [
-            FindingKind::BaseNonceReuse { device: 0 },
-            FindingKind::InvalidOutput { device: 0 }
-        ]
-    );
-    let wrong_terms = (0, fixture.release(3).1);
-    let outputs = [
-        wrong_terms,
-        fixture.release(1),
-        fixture.release(2),
-        fixture.release(4),
-    ];
-    assert_eq!(
-        fixture.list_findings(&fixture.revoked, &outputs, &[]),
-        [FindingKind::InvalidOutput { device: 0 }]
-    );
-
-    for output in [fixture.sign(0), fixture.lock(0)] {
-        let mut evidence = fixture.build_evidence(&fixture.held, &[output]);
-        evidence.voters[0].watermarks = Some(Watermarks::default());
-        assert_eq!(
-            fixture.audit_evidence(&evidence, &[]).findings[0].kind,
-            FindingKind::UnrecordedOutput { device: 0 }
+    check_both_sharings(|fixture| {
+        let colluders = Vec::new;
+        let (terms, shares) = (
+            [0, 1, 2].map(|device| fixture.release(device)),
+            [0, 1, 2].map(|device| fixture.sign(device)),
         );
-    }
+        assert_eq!(
+            fixture.list_findings(&fixture.held, &terms, &[]),
+            [FindingKind::UnrevokedSecret {
+                colluders: colluders()
+            }]
+        );
+        assert_eq!(
+            fixture.list_findings(&fixture.later, &shares, &[]),
+            [FindingKind::RevokedSignature {
+                colluders: colluders()
+            }]
+        );
+
+        let other_session = (
+            0,
+            Output::Signed {
+                number: 0,
+                share: SignatureShare([1; 32]),
+            },
+        );
+        assert_eq!(
+            fixture.list_findings(&fixture.held, &[fixture.sign(0), other_session], &[]),
+            [
+                FindingKind::BaseNonceReuse { device: 0 },
+                FindingKind::InvalidOutput { device: 0 }
+            ]
+        );
+        let wrong_terms = (0, fixture.release(3).1);
+        let outputs = [
+            wrong_terms,
+            fixture.release(1),
+            fixture.release(2),
+            fixture.release(4),
+        ];
+        assert_eq!(
+            fixture.list_findings(&fixture.revoked, &outputs, &[]),
+            [FindingKind::InvalidOutput { device: 0 }]
+        );
+
+        for output in [fixture.sign(0), fixture.lock(0)] {
+            let mut evidence = fixture.build_evidence(&fixture.held, &[output]);
+            evidence.voters[0].watermarks = Some(Watermarks::default());
+            assert_eq!(
+                fixture.audit_evidence(&evidence, &[]).findings[0].kind,
+                FindingKind::UnrecordedOutput { device: 0 }
+            );
+        }
+    });
 }

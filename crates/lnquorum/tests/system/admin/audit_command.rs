@@ -2,6 +2,7 @@
 
 use lnquorum_admin::Operator;
 use lnquorum_admin::audit::FindingKind;
+use lnquorum_crypto::PointId;
 use lnquorum_protocol::{Output, RecordKey, Request, StoredRecord};
 use lnquorum_setup::VoterDirectory;
 use lnquorum_sim::cluster::Process;
@@ -27,10 +28,14 @@ fn log_release_after_signature(cluster_directory: &Path, device: u8, slot: u32) 
         panic!("expected a vote record");
     };
     let number = votes.revoked_count;
-    votes.outputs.push(Output::Released {
-        number,
-        terms: directory.group_keys.unwrap().derive_terms(slot, number),
-    });
+    let keys = directory.group_keys.unwrap();
+    // The point's sharing depends on how fast the devices were, so both are logged.
+    for terms in [
+        keys.derive_terms(slot, number),
+        keys.derive_secret_share(PointId { slot, number }),
+    ] {
+        votes.outputs.push(Output::Released { number, terms });
+    }
     let (key, value) = StoredRecord::Votes(slot, votes).encode();
     let mut batch = Batch::default();
     batch.put(RECORD_TABLE, key, value);

@@ -167,7 +167,9 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
     let (mut channel, mut revoked_count, mut settings_text, mut charges) = (None, 0, None, None);
     let read_record = |key: &[u8], value: &[u8]| -> anyhow::Result<()> {
         let record = StoredRecord::decode(value)?;
-        assert_eq!(record.encode(), (key.to_vec(), value.to_vec()));
+        // Only the version byte may differ.
+        let (encoded_key, encoded_value) = record.encode();
+        assert_eq!((&encoded_key[..], &encoded_value[1..]), (key, &value[1..]));
         match record {
             StoredRecord::Certified(certified) => {
                 certified.verify(&cluster).unwrap();

@@ -192,6 +192,9 @@ impl Checker {
                     )?;
                     history.peer_points.push(*next_point);
                 }
+                Operation::RevokeLocal { next_point, .. } => {
+                    outputs::check_shamir_point(&self.keys.group_keys, slot, &next_point.point)?;
+                }
                 _ => {}
             }
         }

@@ -1,9 +1,10 @@
 //! The audit of every term and close share that left a device, with the liars' keys.
 
 use lnquorum_admin::audit::{AuditReport, Auditor, FindingKind, SlotEvidence, VoterOutputs};
-use lnquorum_crypto::LockedOutput;
+use lnquorum_crypto::{GroupKeys, LockedOutput, assemble_shared_secret};
 use lnquorum_protocol::{
-    Operation, Output, Request, Response, StepHeader, StepOutputs, VoterIndex,
+    CommitmentPoint, Operation, Output, Request, Response, Sharing, Slot, StepHeader, StepOutputs,
+    VoterIndex,
 };
 
 use super::Checker;
@@ -18,6 +19,26 @@ pub(super) enum CapturedOutput {
         number: u64,
         locked: LockedOutput,
     },
+}
+
+/// A certified point with a Shamir sharing must be that of the devices' true shares, whose secret
+/// fewer than K of them cannot know.
+pub(super) fn check_shamir_point(
+    devices: &[GroupKeys],
+    slot: Slot,
+    point: &CommitmentPoint,
+) -> Result<(), Violation> {
+    let derive_share = |keys| point.derive_terms(keys, slot);
+    let shares: Vec<_> = devices.iter().map(derive_share).collect();
+    Property::P2.require(
+        matches!(point.sharing, Sharing::Weighted(_))
+            || assemble_shared_secret(devices[0].threshold(), &point.point, (0..).zip(&shares))
+                .is_some(),
+        format_args!(
+            "a forged point {} of slot {slot} is certified",
+            point.number
+        ),
+    )
 }
 
 impl Checker {
@@ -89,7 +110,7 @@ impl Checker {
     }
 
     /// Tries to assemble each secret and signature. Returns what the run exercised, and the result.
-    pub fn audit_outputs(&self) -> ([(&'static str, u64); 6], Result<(), Violation>) {
+    pub fn audit_outputs(&self) -> ([(&'static str, u64); 8], Result<(), Violation>) {
         let liar_keys = self.liars.iter().filter_map(|liar| liar.group_keys.clone());
         let auditor = Auditor::new(&self.keys.cluster).with_colluders(liar_keys.collect());
         let (mut report, mut unlocked_count, mut locked_count) = (AuditReport::default(), 0, 0);
@@ -142,7 +163,19 @@ impl Checker {
             .values()
             .map(|history| history.certified.len() as u64)
             .sum();
+        let states = self.slots.values().flat_map(|history| &history.certified);
+        let (shamir, weighted): (Vec<_>, Vec<_>) = states
+            .filter_map(|(_, state)| state.get_point(state.revoked_count.checked_sub(1)?))
+            .partition(|point| matches!(point.sharing, Sharing::Shamir(_)));
         let counts = [
+            (
+                "steps/last revoked secret is weighted",
+                weighted.len() as u64,
+            ),
+            (
+                "steps/last revoked secret is Shamir-shared",
+                shamir.len() as u64,
+            ),
             ("steps/certified", step_count),
             (
                 "steps/voted for and never certified",

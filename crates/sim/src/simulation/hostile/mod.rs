@@ -39,7 +39,7 @@ type Action = (
 );
 
 /// Split votes and closes end a channel's updates, so runs aimed at the policy keep them for last.
-const ACTIONS: [Action; 19] = [
+const ACTIONS: [Action; 20] = [
     (
         "next step of an exchange",
         [6, 8],
@@ -62,6 +62,7 @@ const ACTIONS: [Action; 19] = [
     ),
     ("replaced commitment", [3, 1], Adversary::replace_commitment),
     ("payment", [2, 0], Adversary::send_payment),
+    ("forged share point", [1, 2], Adversary::forge_next_point),
     ("fee update", [1, 1], Adversary::update_fee),
     (
         "conflicting steps",

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_channel::Side;
+use lnquorum_crypto::PointId;
 use lnquorum_protocol::{LocalUpdate, Operation, RemoteSecret, RemoteUpdate, Slot, Update};
 
 use super::{ActionResult, Adversary, require_item};
@@ -113,7 +114,48 @@ impl Adversary {
 
     pub(super) fn build_revocation(&mut self, slot: Slot) -> Result<Operation, ScriptError> {
         self.node.targets = self.shuffle_honest_voters();
+        self.node.uses_share_points = self.world.draw_bool(0.5);
         self.node.build_revocation(slot)
+    }
+
+    /// Revokes with a next point that fits the share point of one honest device, if that
+    /// device votes for it. Asking the witnesses too would lock them, and so end the channel's run.
+    pub(super) fn forge_next_point(&mut self, slot: Slot) -> ActionResult {
+        self.finish_steps(slot).ok();
+        if self
+            .node
+            .get_state(slot)?
+            .get_channel()?
+            .local_versions
+            .len()
+            == 1
+        {
+            let hold = self.build_hold(slot, Vec::new())?;
+            self.submit(slot, vec![hold])?;
+        }
+        self.node.targets = self.shuffle_honest_voters();
+        let (cluster, voters) = (self.node.cluster.clone(), self.node.targets.clone());
+        let victim = require_item(
+            voters
+                .iter()
+                .copied()
+                .find(|voter| cluster.is_device(*voter)),
+        )?;
+        let number = self.node.get_state(slot)?.revoked_count;
+        let id = PointId {
+            slot,
+            number: number + 2,
+        };
+        let next_point = self.node.forge_share_point(id, victim)?;
+        let step = self
+            .node
+            .prepare_step(slot, vec![Operation::RevokeLocal { number, next_point }]);
+        self.node.targets = vec![victim];
+        if !self.node.collect_votes(&step).votes.contains_key(&victim) {
+            return Ok(());
+        }
+        self.node.targets = voters;
+        self.propose_step(step, Ballot::default())
     }
 
     /// Builds the step that an honest exchange has next.

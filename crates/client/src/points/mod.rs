@@ -1,0 +1,274 @@
+//! Our per-commitment points: each slot's queue, and the batches that fill the queues ahead.
+//!
+//! Points that are needed later are fetched as share points if 2K-1 devices respond. A point that
+//! an update waits for is fetched as weighted terms, which takes one round and any K devices.
+
+mod shares;
+mod terms;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_crypto::PointId;
+use lnquorum_protocol::{MAX_POINT_COUNT, Operation, Phase, PointProposal, Slot};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::slots::SlotEntry;
+
+/// The points to keep ahead on an idle channel. An HTLC takes two updates, and a second HTLC can
+/// follow before the slowest device has answered twice.
+const MIN_QUEUE_LENGTH: u64 = 4;
+
+const MAX_QUEUE_LENGTH: u64 = 32;
+
+/// A queue grows by the revocations that its channel had in about this time. It covers a batch
+/// whose device stalls in the second round, and the fallback to weighted terms.
+const LOOKAHEAD: Duration = Duration::from_millis(500);
+
+/// The least time between two batches of points that no update waits for.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How often a fetch checks whether the devices that it waits for have been marked slow.
+const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The most term points that a device computes for one request, which takes it about 4 ms.
+const MAX_TERM_COUNT: usize = 192;
+
+/// The points of one slot that are fetched ahead or being fetched.
+#[derive(Default)]
+pub(crate) struct PointQueue {
+    /// By commitment number, in no order.
+    points: Vec<(u64, PointState)>,
+    last_revoked_at: Option<Instant>,
+    /// The revocations so far, each decayed exponentially with [`LOOKAHEAD`].
+    recent_count: f32,
+}
+
+enum PointState {
+    /// In a batch that may take two rounds and a fallback.
+    Requested,
+    /// In a batch of weighted terms, so another request would be no faster.
+    Expedited,
+    Ready(PointProposal),
+}
+
+/// The points that are not in a batch yet. Each queue has a bounded number of them.
+#[derive(Default)]
+pub(crate) struct PointFetcher {
+    background: RequestList,
+    urgent: RequestList,
+    /// Until then, share points are not used.
+    shares_suspended_until: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct RequestList {
+    ids: Mutex<Vec<PointId>>,
+    has_ids: Notify,
+}
+
+impl PointQueue {
+    pub fn record_revocation(&mut self) {
+        let now = Instant::now();
+        self.recent_count = self.count_recent_revocations(now) + 1.0;
+        self.last_revoked_at = Some(now);
+    }
+
+    fn count_recent_revocations(&self, now: Instant) -> f32 {
+        let age = now - self.last_revoked_at.unwrap_or(now);
+        self.recent_count * (-age.div_duration_f32(LOOKAHEAD)).exp()
+    }
+
+    /// Drops the points below `next_number`, and returns the numbers that the queue should have.
+    fn advance(&mut self, next_number: u64) -> Range<u64> {
+        self.points.retain(|(number, _)| *number >= next_number);
+        let length = MIN_QUEUE_LENGTH + self.count_recent_revocations(Instant::now()) as u64;
+        next_number..next_number + length.min(MAX_QUEUE_LENGTH)
+    }
+
+    fn find_state(&mut self, number: u64) -> Option<&mut PointState> {
+        let mut points = self.points.iter_mut();
+        points.find_map(|(other, state)| (*other == number).then_some(state))
+    }
+
+    fn find_proposal(&mut self, number: u64) -> Option<PointProposal> {
+        match self.find_state(number)? {
+            PointState::Ready(proposal) => Some(proposal.clone()),
+            _ => None,
+        }
+    }
+
+    /// Marks `number` as requested, and returns whether a request must be sent.
+    fn mark_requested(&mut self, number: u64, is_urgent: bool) -> bool {
+        match self.find_state(number) {
+            None => {
+                self.points.reserve_exact(1);
+                self.points.push((number, PointState::Requested));
+                !is_urgent || self.mark_requested(number, true)
+            }
+            Some(state @ PointState::Requested) if is_urgent => {
+                *state = PointState::Expedited;
+                true
+            }
+            Some(_) => false,
+        }
+    }
+
+    /// Ends the request for `number`. Without a `proposal`, the number can be requested again.
+    fn finish_request(&mut self, number: u64, proposal: Option<PointProposal>) {
+        match (self.find_state(number), proposal) {
+            (None | Some(PointState::Ready(_)), _) => {}
+            (Some(state), Some(proposal)) => *state = PointState::Ready(proposal),
+            (Some(_), None) => self.points.retain(|(other, _)| *other != number),
+        }
+    }
+}
+
+impl RequestList {
+    fn push_id(&self, id: PointId) {
+        self.ids.lock().push(id);
+        self.has_ids.notify_one();
+    }
+
+    async fn take_ids(&self) -> Vec<PointId> {
+        self.has_ids.notified().await;
+        std::mem::take(&mut self.ids.lock())
+    }
+}
+
+impl Client {
+    /// Returns the `RevokeLocal` for the oldest unrevoked commitment in the certified state.
+    pub async fn prepare_revocation(&self, slot: Slot) -> Result<Operation> {
+        let number = self.require_state(slot)?.revoked_count;
+        let id = PointId {
+            slot,
+            number: number + 2,
+        };
+        let next_point = self.wait_for_point(id, true).await?;
+        Ok(Operation::RevokeLocal { number, next_point })
+    }
+
+    /// Returns points 0 and 1 of `slot`, and fetches those of its first updates with them.
+    pub(crate) async fn fetch_first_points(&self, slot: Slot) -> Result<[PointProposal; 2]> {
+        let entry = self.require_entry(slot)?;
+        self.request_points(&entry, slot, 0..2 + MIN_QUEUE_LENGTH, false);
+        let wait_for_point = |number| self.wait_for_point(PointId { slot, number }, false);
+        Ok([wait_for_point(0).await?, wait_for_point(1).await?])
+    }
+
+    /// Tops up the queue of a ready channel in the background.
+    pub(crate) fn prefetch_points(&self, slot: Slot) {
+        let Some(entry) = self.shared.slots.find_entry(slot) else {
+            return;
+        };
+        let mut data = entry.data.lock();
+        let Some(state) = data.certified.as_ref().map(|certified| &certified.state) else {
+            return;
+        };
+        if (state.channel.as_ref()).is_none_or(|channel| channel.phase != Phase::Ready) {
+            return;
+        }
+        let next_number = state.revoked_count + 2;
+        let numbers = data.points.advance(next_number);
+        let is_empty = data.points.find_state(next_number).is_none();
+        drop(data);
+        // After a start, the two updates of the first HTLC cannot wait for two rounds.
+        if is_empty {
+            self.request_points(&entry, slot, next_number..next_number + 2, true);
+        }
+        self.request_points(&entry, slot, numbers, false);
+    }
+
+    /// Turns the requested points into batches.
+    pub(crate) async fn run_point_fetcher(self) {
+        let fetcher = &self.shared.point_fetcher;
+        let fetch_urgent = async {
+            loop {
+                self.spawn_term_batches(&fetcher.urgent.take_ids().await);
+            }
+        };
+        let fetch_background = async {
+            loop {
+                for ids in fetcher.background.take_ids().await.chunks(MAX_POINT_COUNT) {
+                    let ids = ids.to_vec();
+                    self.spawn(|client| client.fetch_background_batch(ids));
+                }
+                sleep(BATCH_INTERVAL).await;
+            }
+        };
+        futures::future::join(fetch_urgent, fetch_background).await;
+    }
+
+    async fn fetch_background_batch(self, mut ids: Vec<PointId>) {
+        if let Some(proposals) = self.fetch_share_points(&ids).await {
+            return self.finish_requests(&ids, proposals);
+        }
+        ids.retain(|id| {
+            self.shared.slots.find_entry(id.slot).is_some_and(|entry| {
+                let points = &mut entry.data.lock().points;
+                points.find_state(id.number).is_some() && points.mark_requested(id.number, true)
+            })
+        });
+        self.spawn_term_batches(&ids);
+    }
+
+    fn spawn_term_batches(&self, ids: &[PointId]) {
+        let group_count = self.cluster().threshold().device_group_count();
+        for ids in ids.chunks((MAX_TERM_COUNT / group_count).clamp(1, MAX_POINT_COUNT)) {
+            let ids = Arc::new(ids.to_vec());
+            self.spawn(async move |client| {
+                let proposals = client.fetch_term_points(ids.clone()).await;
+                let proposals = proposals
+                    .inspect_err(|error| tracing::debug!("cannot fetch term points: {error}"));
+                client.finish_requests(&ids, proposals.unwrap_or_default());
+            });
+        }
+    }
+
+    /// Queues `proposals`, which are those of `ids`, or none if the batch failed.
+    fn finish_requests(&self, ids: &[PointId], proposals: Vec<PointProposal>) {
+        let mut proposals = proposals.into_iter();
+        for id in ids {
+            let proposal = proposals.next();
+            if let Some(entry) = self.shared.slots.find_entry(id.slot) {
+                entry.data.lock().points.finish_request(id.number, proposal);
+                entry.points_changed.notify_waiters();
+            }
+        }
+    }
+
+    fn request_points(&self, entry: &SlotEntry, slot: Slot, numbers: Range<u64>, is_urgent: bool) {
+        let fetcher = &self.shared.point_fetcher;
+        let list = match is_urgent {
+            true => &fetcher.urgent,
+            false => &fetcher.background,
+        };
+        let points = &mut entry.data.lock().points;
+        for number in numbers.filter(|number| points.mark_requested(*number, is_urgent)) {
+            list.push_id(PointId { slot, number });
+        }
+    }
+
+    async fn wait_for_point(&self, id: PointId, is_urgent: bool) -> Result<PointProposal> {
+        let (entry, deadline) = (self.require_entry(id.slot)?, self.compute_deadline());
+        loop {
+            let changed = entry.points_changed.notified();
+            if let Some(proposal) = entry.data.lock().points.find_proposal(id.number) {
+                return Ok(proposal);
+            }
+            if (self.get_state(id.slot)).is_some_and(|state| state.revoked_count + 2 > id.number) {
+                return Err(ClientError::Superseded);
+            }
+            self.check_availability()?;
+            self.request_points(&entry, id.slot, id.number..id.number + 1, is_urgent);
+            timeout_at(deadline, changed).await.map_err(|_| {
+                ClientError::from_unavailable("timed out waiting for term points of K devices")
+            })?;
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Sums the cryptography of one update on a device that validates and signs, at 3-of-5.
+//!
+//! `cargo run --release -p lnquorum-channel --example update_cost [HTLC_COUNT]`
+//!
+//! The operations take turns on varying inputs, so that a change of the machine's speed affects all
+//! rows alike and no lookup table is warmer than in a device.
+
+use std::{error::Error, hint::black_box, time::Instant};
+
+use lnquorum_channel::{
+    ChannelContext, ChannelParameters, CommitmentContent, Htlc, PartyConfig, PartyKeys, Side,
+};
+use lnquorum_crypto::*;
+use rand::RngExt;
+
+const SLOT: u32 = 1;
+const SAMPLE_COUNT: u64 = 32;
+const ROUND_COUNT: usize = 20;
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+/// A name, the number of calls per update, and the operation.
+type Row<'a> = (&'a str, f64, &'a dyn Fn(&Sample));
+
+/// The inputs of one update.
+struct Sample {
+    number: u64,
+    peer_secret: [u8; 32],
+    content: CommitmentContent,
+    terms: TermList,
+    own_digest: Digest,
+    /// The MuSig2 job, then one job for each HTLC.
+    jobs: Vec<SigningJob>,
+    aggregate_nonces: Vec<AggregateNonce>,
+    responses: Vec<Vec<SignerResponse>>,
+    htlc_key: Point,
+    partial_signature: PartialSignature,
+    nonces: [PublicNonce; 2],
+    htlc_signatures: Vec<SchnorrSignature>,
+    vote: Attestation,
+}
+
+struct Fixture {
+    identities: Vec<IdentityKey>,
+    devices: Vec<GroupKeys>,
+    signers: DeviceSet,
+    slot_keys: SlotKeys,
+    context: ChannelContext,
+    musig: MusigContext,
+}
+
+fn main() -> Result<()> {
+    let htlc_count = std::env::args().nth(1).map_or(Ok(3), |text| text.parse())?;
+    let fixture = Fixture::new()?;
+    let samples = (0..SAMPLE_COUNT).map(|number| fixture.build_sample(number, htlc_count));
+    let samples = samples.collect::<Result<Vec<_>>>()?;
+    let (device, public_keys) = (&fixture.devices[0], fixture.slot_keys.to_public_keys());
+    // From the peer's perspective the cluster's signatures are those of a peer.
+    let peer_musig = MusigContext::new(fixture.musig.peer_key(), fixture.musig.local_key())?;
+    let verifier = AttestationVerifier::new(2);
+    let voter = fixture.identities[1].public_identity();
+
+    let device_rows: [Row; _] = [
+        ("build a commitment", 2.0, &|sample| {
+            assert!(fixture.context.build_commitment(&sample.content).is_ok())
+        }),
+        ("term points", 1.0, &|sample| {
+            black_box(device.compute_term_points(SLOT, sample.number));
+        }),
+        ("check the term list, compute the point", 1.0, &|sample| {
+            let (terms, digest) = (&sample.terms, Some(sample.own_digest));
+            let point = terms.check_and_compute_point(device, digest, SLOT, sample.number);
+            assert!(point.is_ok())
+        }),
+        ("derive the terms", 1.0, &|sample| {
+            black_box(device.derive_terms(SLOT, sample.number));
+        }),
+        ("check the peer's secret", 1.0, &|sample| {
+            let point = sample.content.per_commitment_point;
+            assert!(point.matches_secret(&sample.peer_secret))
+        }),
+        ("verification nonce", 1.0, &|sample| {
+            let nonce = public_keys.compute_verification_nonce(&[4; 32], sample.number);
+            assert!(nonce.is_ok())
+        }),
+        ("verify the peer's signatures", 1.0, &|sample| {
+            let [nonce, peer_nonce] = &sample.nonces;
+            assert!(peer_musig.verify_peer_signature(
+                &sample.jobs[0].message,
+                peer_nonce,
+                nonce,
+                &sample.partial_signature
+            ));
+            for (job, signature) in sample.jobs[1..].iter().zip(&sample.htlc_signatures) {
+                assert!(signature.verify(&sample.htlc_key, &job.message));
+            }
+        }),
+        ("nonces and signature shares", 1.0, &|sample| {
+            let jobs = sample.jobs.iter().zip(&sample.aggregate_nonces);
+            let jobs = jobs.map(|(job, aggregate)| (job, aggregate, generate_nonce().0));
+            assert!(device.sign_shares(fixture.signers, jobs).is_ok())
+        }),
+    ];
+    let other_rows: [Row; _] = [
+        ("verify our signature on new HTLCs", 0.0, &|sample| {
+            let [nonce, peer_nonce] = &sample.nonces;
+            assert!(fixture.musig.verify_local_signature(
+                &sample.jobs[0].message,
+                nonce,
+                peer_nonce,
+                &sample.partial_signature
+            ))
+        }),
+        ("verify a vote", 0.0, &|sample| {
+            assert!(verifier.verify(&voter, &sample.peer_secret, &sample.vote))
+        }),
+        ("coordinator: compute the point", 0.0, &|sample| {
+            assert!(sample.terms.compute_point(SLOT, sample.number).is_ok())
+        }),
+        ("coordinator: combine the shares", 0.0, &|sample| {
+            assert!(fixture.combine(&sample.jobs, &sample.responses).is_ok())
+        }),
+    ];
+    let rows = [&device_rows[..], &other_rows].concat();
+    println!("{htlc_count} HTLCs in each commitment; microseconds a call, and calls an update");
+    let mut total_us = 0.0;
+    for ((name, call_count, _), duration_us) in rows.iter().zip(measure_us(&rows, &samples)) {
+        println!("  {name:<44}{duration_us:>10.1}{call_count:>3}");
+        total_us += call_count * duration_us;
+    }
+    println!("  {:<44}{total_us:>10.1}", "one update");
+    Ok(())
+}
+
+/// Returns for each row the mean, over `samples`, of each sample's lowest duration.
+fn measure_us(rows: &[Row], samples: &[Sample]) -> Vec<f64> {
+    let mut lowest_us = vec![vec![f64::INFINITY; samples.len()]; rows.len()];
+    for _ in 0..ROUND_COUNT {
+        for (sample_index, sample) in samples.iter().enumerate() {
+            for ((_, _, operation), lowest_us) in rows.iter().zip(&mut lowest_us) {
+                let start = Instant::now();
+                operation(sample);
+                let duration_us = start.elapsed().as_secs_f64() * 1e6;
+                lowest_us[sample_index] = lowest_us[sample_index].min(duration_us);
+            }
+        }
+    }
+    let compute_mean = |values: &Vec<f64>| values.iter().sum::<f64>() / values.len() as f64;
+    lowest_us.iter().map(compute_mean).collect()
+}
+
+impl Fixture {
+    fn new() -> Result<Self> {
+        let (threshold, mut rng) = (Threshold::new(3, 5)?, rand::rng());
+        let identities: Vec<_> = (0..5).map(|_| IdentityKey::generate(&mut rng)).collect();
+        let devices = generate_local_group_keys(threshold, &[0; 32], &identities, &mut rng)?;
+        let share_points = devices
+            .iter()
+            .map(|keys| keys.compute_slot_share_points(SLOT));
+        let slot_keys =
+            SlotKeys::from_share_points(threshold, SLOT, &share_points.collect::<Vec<_>>())?;
+        let keys = slot_keys.to_public_keys();
+        let generate_point = || Point::from_secret(&rand::rng().random());
+        let remote_keys = PartyKeys {
+            funding_key: generate_point()?,
+            revocation_basepoint: generate_point()?,
+            payment_basepoint: generate_point()?,
+            delayed_payment_basepoint: generate_point()?,
+            htlc_basepoint: generate_point()?,
+        };
+        let musig = MusigContext::new(keys.funding_key, remote_keys.funding_key)?;
+        let config = PartyConfig {
+            dust_limit_sat: 354,
+            to_self_delay: 144,
+            channel_reserve_sat: 0,
+            max_accepted_htlcs: 483,
+            max_htlc_value_in_flight_msat: u64::MAX,
+            htlc_minimum_msat: 1,
+        };
+        let context = ChannelContext::new(ChannelParameters {
+            local_keys: PartyKeys {
+                funding_key: keys.funding_key,
+                revocation_basepoint: keys.revocation_basepoint,
+                payment_basepoint: keys.payment_basepoint,
+                delayed_payment_basepoint: keys.delayed_payment_basepoint,
+                htlc_basepoint: keys.htlc_basepoint,
+            },
+            remote_keys,
+            local_config: config,
+            remote_config: config,
+            funder: Side::Local,
+            funding_outpoint: bitcoin::OutPoint::null(),
+            funding_sat: 10_000_000,
+        })?;
+        Ok(Self {
+            identities,
+            devices,
+            signers: (0..threshold.k()).collect(),
+            slot_keys,
+            context,
+            musig,
+        })
+    }
+
+    fn build_sample(&self, number: u64, htlc_count: u64) -> Result<Sample> {
+        let peer_secret = rand::rng().random();
+        let htlcs = (0..htlc_count).map(|id| Htlc {
+            offerer: [Side::Local, Side::Remote][id as usize % 2],
+            id,
+            amount_msat: 1_000_000 + id * 1000,
+            payment_hash: rand::rng().random(),
+            cltv_expiry: 500,
+        });
+        let content = CommitmentContent {
+            owner: Side::Remote,
+            number,
+            per_commitment_point: Point::from_secret(&peer_secret)?,
+            feerate_per_kw: 2500,
+            local_balance_msat: 4_000_000_000,
+            remote_balance_msat: 4_000_000_000,
+            htlcs: htlcs.collect(),
+        };
+        let commitment = self.context.build_commitment(&content)?;
+        let get_key = |kind| {
+            SigningKey::new(
+                KeyLabel::Slot(SLOT, kind),
+                self.slot_keys.get_public_key(kind),
+            )
+        };
+        let (_, peer_nonce) = generate_nonce();
+        let htlc_key = get_key(KeyKind::Htlc)
+            .with_derivation(Derivation::PerCommitment(content.per_commitment_point));
+        let mut jobs = vec![SigningJob {
+            key: get_key(KeyKind::Funding),
+            message: commitment.funding_sighash,
+            mode: SigningMode::new_musig(&self.musig, peer_nonce),
+        }];
+        jobs.extend(commitment.htlcs.iter().map(|htlc| SigningJob {
+            key: htlc_key.clone(),
+            message: htlc.sighash,
+            mode: SigningMode::Bip340,
+        }));
+        let signed_jobs = jobs.iter().map(|job| self.sign_job(job));
+        let (aggregate_nonces, responses): (Vec<_>, Vec<_>) = signed_jobs.collect::<Result<_>>()?;
+        let signatures = self.combine(&jobs, &responses)?;
+        let JobSignature::Musig { signature, nonce } = signatures[0] else {
+            return Err("expected a partial signature".into());
+        };
+        let htlc_signatures = signatures.iter().filter_map(|signature| match signature {
+            JobSignature::Bip340(signature) => Some(*signature),
+            JobSignature::Musig { .. } => None,
+        });
+        let reports = self
+            .devices
+            .iter()
+            .map(|keys| keys.compute_term_points(SLOT, number));
+        let reports: Vec<_> = reports.collect();
+        Ok(Sample {
+            number,
+            peer_secret,
+            content,
+            terms: TermList::from_reports(self.devices[0].threshold(), (0..).zip(&reports))?,
+            own_digest: reports[0].compute_digest(),
+            jobs,
+            aggregate_nonces,
+            responses,
+            htlc_key: htlc_key.compute_public_key()?,
+            partial_signature: signature,
+            nonces: [nonce, peer_nonce],
+            htlc_signatures: htlc_signatures.collect(),
+            vote: self.identities[1].attest(&peer_secret),
+        })
+    }
+
+    fn sign_job(&self, job: &SigningJob) -> Result<(AggregateNonce, Vec<SignerResponse>)> {
+        let nonces: Vec<_> = self.signers.iter().map(|_| generate_nonce()).collect();
+        let aggregate = AggregateNonce::from_nonces(nonces.iter().map(|(_, nonce)| nonce));
+        let signers = self.devices.iter().zip(nonces);
+        let responses = signers.map(|(keys, (secret, nonce))| {
+            Ok(SignerResponse {
+                device: keys.device(),
+                nonce,
+                share: keys.sign_share(job, self.signers, &aggregate, secret)?,
+            })
+        });
+        Ok((aggregate, responses.collect::<Result<_>>()?))
+    }
+
+    fn combine(
+        &self,
+        jobs: &[SigningJob],
+        responses: &[Vec<SignerResponse>],
+    ) -> Result<Vec<JobSignature>> {
+        let keys = [KeyKind::Funding, KeyKind::Htlc].map(|kind| self.slot_keys.get_key(kind));
+        let mut combiner = ShareCombiner::default();
+        let jobs = jobs.iter().zip(responses).enumerate();
+        jobs.map(|(index, (job, responses))| {
+            Ok(combiner.combine_shares(job, &keys[index.min(1)], responses)?)
+        })
+        .collect()
+    }
+}
+
+fn generate_nonce() -> (SecretNonce, PublicNonce) {
+    SecretNonce::generate(&mut rand::rng())
+}

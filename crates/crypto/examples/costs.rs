@@ -54,13 +54,13 @@ fn measure_libraries() -> Result<()> {
     let scalar = Scalar::generate_biased_from_rng(&mut rand::rng());
     let projective = ProjectivePoint::mul_by_generator(&scalar);
     let (old_context, old_secret) = (
-        secp256k1_029::Secp256k1::new(),
-        secp256k1_029::SecretKey::from_slice(&bytes)?,
+        secp256k1_031::Secp256k1::new(),
+        secp256k1_031::SecretKey::from_byte_array(bytes)?,
     );
     measure("secp256k1 0.33: secret * G (re-randomizes)", || {
         secret.public_key()
     });
-    measure("secp256k1 0.29: secret * G (own context)", || {
+    measure("secp256k1 0.31: secret * G (own context)", || {
         old_secret.public_key(&old_context)
     });
     measure("k256: secret * G", || {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::elliptic_curve::point::AffineCoordinates;
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use secp256k1::PublicKey;
-use secp256k1_029::{Secp256k1, SecretKey, SignOnly};
+use secp256k1_031::{Secp256k1, SecretKey, SignOnly};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
@@ -128,7 +128,7 @@ pub(crate) fn multiply_generator(secret: &Scalar) -> Result<Point, CryptoError> 
     // secp256k1 0.33 re-randomizes its context on every such call, which doubles the cost, and
     // takes no other context. See journal/curve-libraries.md.
     static CONTEXT: LazyLock<Secp256k1<SignOnly>> = LazyLock::new(Secp256k1::signing_only);
-    let mut key = SecretKey::from_slice(Zeroizing::new(encode_scalar(secret)).as_slice())
+    let mut key = SecretKey::from_byte_array(*Zeroizing::new(encode_scalar(secret)))
         .map_err(|_| CryptoError::PointAtInfinity)?;
     let encoded = key.public_key(&CONTEXT).serialize_uncompressed();
     key.non_secure_erase();

@@ -18,7 +18,7 @@ use crate::{
     scripts::{
         HtlcTerms, build_anchor_tree, build_htlc_tree, build_second_level_tree, build_to_local_tree,
     },
-    taproot::hash_leaf,
+    taproot::{TaprootTree, build_p2tr_script, hash_leaf},
 };
 
 /// The most HTLCs that one party can have offered on a commitment.
@@ -28,6 +28,8 @@ pub const MAX_COMMITMENT_NUMBER: u64 = (1 << 48) - 1;
 
 /// Above this many HTLCs, their outputs are built on the rayon thread pool.
 const PARALLEL_HTLC_THRESHOLD: usize = 32;
+/// Output keys that share one field inversion and one rayon task.
+const OUTPUT_KEYS_PER_TASK: usize = 40;
 const SEQUENCE_PREFIX: u32 = 0x80;
 const LOCK_TIME_PREFIX: u32 = 0x20;
 const LOW_24_BITS: u32 = 0xff_ffff;
@@ -133,6 +135,8 @@ struct PlannedOutput {
     kind: OutputKind,
     /// For an HTLC, the leaf that its second-level transaction spends.
     second_level_leaf: Option<TapLeafHash>,
+    /// The summands of the output key, until [`compute_output_scripts`] has set the script.
+    key_and_tweak: Option<(Point, [u8; 32])>,
 }
 
 impl PlannedOutput {
@@ -144,6 +148,14 @@ impl PlannedOutput {
             },
             kind,
             second_level_leaf: None,
+            key_and_tweak: None,
+        }
+    }
+
+    fn from_tree(kind: OutputKind, amount_sat: u64, tree: &TaprootTree) -> Self {
+        Self {
+            key_and_tweak: Some(tree.compute_key_and_tweak()),
+            ..Self::new(kind, amount_sat, ScriptBuf::new())
         }
     }
 
@@ -178,19 +190,24 @@ impl ChannelContext {
             .iter()
             .filter(|htlc| !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat))
             .collect();
-        let keys = CommitmentKeys::derive(parameters, owner, &content.per_commitment_point)?;
-        let htlc_keys = (!untrimmed.is_empty())
-            .then(|| HtlcKeys::derive(parameters, &content.per_commitment_point))
-            .transpose()?;
+        let point = &content.per_commitment_point;
+        let (keys, htlc_keys) = if untrimmed.is_empty() {
+            (CommitmentKeys::derive(parameters, owner, point)?, None)
+        } else {
+            let (keys, htlc_keys) =
+                CommitmentKeys::derive_with_htlc_keys(parameters, owner, point)?;
+            (keys, Some(htlc_keys))
+        };
 
-        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len())?;
+        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len());
         if let Some(htlc_keys) = &htlc_keys {
-            for output in map_htlcs(&untrimmed, |htlc| {
+            planned.extend(map_htlcs(&untrimmed, |htlc| {
                 plan_htlc_output(owner, &keys, htlc_keys, htlc)
-            }) {
-                planned.push(output?);
-            }
+            }));
         }
+        let second_level_tree =
+            htlc_keys.map(|_| build_second_level_tree(&keys, parameters.get_contest_delay(owner)));
+        let second_level_script = compute_output_scripts(&mut planned, second_level_tree)?;
         // The anchors exceed the funding amount if the funder's balance does not cover them.
         self.check_total_msat(
             planned
@@ -209,10 +226,9 @@ impl ChannelContext {
                 .collect(),
         )?;
         let txid = transaction.compute_txid();
-        let htlcs = match htlc_keys {
-            Some(_) => self.build_htlc_transactions(owner, &keys, txid, &planned)?,
-            None => Vec::new(),
-        };
+        let htlcs = second_level_script.map_or_else(Vec::new, |script| {
+            build_htlc_transactions(owner, &script, txid, &planned)
+        });
         let output_kinds = planned.iter().map(|planned| planned.kind).collect();
         Ok(Commitment {
             transaction,
@@ -271,7 +287,7 @@ impl ChannelContext {
         content: &CommitmentContent,
         keys: &CommitmentKeys,
         untrimmed_htlc_count: usize,
-    ) -> Result<Vec<PlannedOutput>, ChannelError> {
+    ) -> Vec<PlannedOutput> {
         let (parameters, owner) = (self.parameters(), content.owner);
         let funder_cost_sat = compute_funder_cost_sat(content.feerate_per_kw, untrimmed_htlc_count);
         let compute_output_sat = |side: Side| {
@@ -291,9 +307,12 @@ impl ChannelContext {
 
         let mut planned = Vec::with_capacity(4 + untrimmed_htlc_count);
         if let Some(amount_sat) = to_local_sat {
-            let script = build_to_local_tree(keys, parameters.get_contest_delay(owner))
-                .build_script_pubkey()?;
-            planned.push(PlannedOutput::new(OutputKind::ToLocal, amount_sat, script));
+            let tree = build_to_local_tree(keys, parameters.get_contest_delay(owner));
+            planned.push(PlannedOutput::from_tree(
+                OutputKind::ToLocal,
+                amount_sat,
+                &tree,
+            ));
         }
         if let Some(amount_sat) = to_remote_sat {
             planned.push(PlannedOutput::new(
@@ -303,11 +322,11 @@ impl ChannelContext {
             ));
         }
         if to_local_sat.is_some() || untrimmed_htlc_count > 0 {
-            let script = build_anchor_tree(&keys.delayed_key.key).build_script_pubkey()?;
-            planned.push(PlannedOutput::new(
+            let tree = build_anchor_tree(&keys.delayed_key.key);
+            planned.push(PlannedOutput::from_tree(
                 OutputKind::Anchor(owner),
                 ANCHOR_SAT,
-                script,
+                &tree,
             ));
         }
         if to_remote_sat.is_some() || untrimmed_htlc_count > 0 {
@@ -318,67 +337,91 @@ impl ChannelContext {
                 script,
             ));
         }
-        Ok(planned)
+        planned
     }
+}
 
-    fn build_htlc_transactions(
-        &self,
-        owner: Side,
-        keys: &CommitmentKeys,
-        txid: Txid,
-        sorted_outputs: &[PlannedOutput],
-    ) -> Result<Vec<CommitmentHtlc>, ChannelError> {
-        let script_pubkey =
-            build_second_level_tree(keys, self.parameters().get_contest_delay(owner))
-                .build_script_pubkey()?;
-        let htlc_outputs: Vec<_> = (0u32..)
-            .zip(sorted_outputs)
-            .filter_map(
-                |(output_index, planned)| match (planned.kind, planned.second_level_leaf) {
-                    (OutputKind::Htlc(htlc), Some(leaf)) => {
-                        Some((output_index, &planned.output, htlc, leaf))
-                    }
-                    _ => None,
-                },
-            )
-            .collect();
-        Ok(map_htlcs(
-            &htlc_outputs,
-            |&(output_index, prevout, htlc, leaf)| {
-                let transaction = Transaction {
-                    version: Version::TWO,
-                    lock_time: LockTime::from_consensus(if htlc.offerer == owner {
-                        htlc.cltv_expiry
-                    } else {
-                        0
-                    }),
-                    input: vec![TxIn {
-                        previous_output: OutPoint::new(txid, output_index),
-                        sequence: Sequence(1),
-                        ..TxIn::default()
-                    }],
-                    output: vec![TxOut {
-                        value: prevout.value,
-                        script_pubkey: script_pubkey.clone(),
-                    }],
-                };
-                let sighash = SighashCache::new(&transaction)
-                    .taproot_script_spend_signature_hash(
-                        0,
-                        &Prevouts::One(0, prevout),
-                        leaf,
-                        TapSighashType::SinglePlusAnyoneCanPay,
-                    )
-                    .expect("the transaction has one input, one prevout and one output");
-                CommitmentHtlc {
-                    htlc,
-                    output_index,
-                    transaction,
-                    sighash: sighash.to_byte_array(),
-                }
-            },
-        ))
+/// Sets the script of each of `outputs` that has a tree, and returns that of `second_level_tree`.
+fn compute_output_scripts(
+    outputs: &mut [PlannedOutput],
+    second_level_tree: Option<TaprootTree>,
+) -> Result<Option<ScriptBuf>, ChannelError> {
+    let pairs: Vec<_> = outputs
+        .iter()
+        .filter_map(|planned| planned.key_and_tweak)
+        .chain(second_level_tree.map(|tree| tree.compute_key_and_tweak()))
+        .collect();
+    let add_tweaks = |pairs: &[(Point, [u8; 32])]| Point::add_tweaks(pairs.iter().copied());
+    let keys: Vec<_> = if pairs.len() <= OUTPUT_KEYS_PER_TASK {
+        vec![add_tweaks(&pairs)?]
+    } else {
+        let chunks = pairs.par_chunks(OUTPUT_KEYS_PER_TASK);
+        chunks.map(add_tweaks).collect::<Result<_, _>>()?
+    };
+    let mut scripts = keys
+        .iter()
+        .flatten()
+        .map(|key| build_p2tr_script(&key.to_x_only()));
+    let pending = outputs
+        .iter_mut()
+        .filter(|planned| planned.key_and_tweak.is_some());
+    for (planned, script) in pending.zip(&mut scripts) {
+        planned.output.script_pubkey = script;
+        planned.key_and_tweak = None;
     }
+    Ok(scripts.next())
+}
+
+fn build_htlc_transactions(
+    owner: Side,
+    script_pubkey: &ScriptBuf,
+    txid: Txid,
+    sorted_outputs: &[PlannedOutput],
+) -> Vec<CommitmentHtlc> {
+    let htlc_outputs: Vec<_> = (0u32..)
+        .zip(sorted_outputs)
+        .filter_map(
+            |(output_index, planned)| match (planned.kind, planned.second_level_leaf) {
+                (OutputKind::Htlc(htlc), Some(leaf)) => {
+                    Some((output_index, &planned.output, htlc, leaf))
+                }
+                _ => None,
+            },
+        )
+        .collect();
+    map_htlcs(&htlc_outputs, |&(output_index, prevout, htlc, leaf)| {
+        let transaction = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::from_consensus(if htlc.offerer == owner {
+                htlc.cltv_expiry
+            } else {
+                0
+            }),
+            input: vec![TxIn {
+                previous_output: OutPoint::new(txid, output_index),
+                sequence: Sequence(1),
+                ..TxIn::default()
+            }],
+            output: vec![TxOut {
+                value: prevout.value,
+                script_pubkey: script_pubkey.clone(),
+            }],
+        };
+        let sighash = SighashCache::new(&transaction)
+            .taproot_script_spend_signature_hash(
+                0,
+                &Prevouts::One(0, prevout),
+                leaf,
+                TapSighashType::SinglePlusAnyoneCanPay,
+            )
+            .expect("the transaction has one input, one prevout and one output");
+        CommitmentHtlc {
+            htlc,
+            output_index,
+            transaction,
+            sighash: sighash.to_byte_array(),
+        }
+    })
 }
 
 fn plan_htlc_output(
@@ -386,16 +429,12 @@ fn plan_htlc_output(
     keys: &CommitmentKeys,
     htlc_keys: &HtlcKeys,
     htlc: &Htlc,
-) -> Result<PlannedOutput, ChannelError> {
+) -> PlannedOutput {
     let tree = build_htlc_tree(owner, keys, htlc_keys, &htlc.as_terms());
-    Ok(PlannedOutput {
+    PlannedOutput {
         second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
-        ..PlannedOutput::new(
-            OutputKind::Htlc(*htlc),
-            htlc.amount_msat / 1000,
-            tree.build_script_pubkey()?,
-        )
-    })
+        ..PlannedOutput::from_tree(OutputKind::Htlc(*htlc), htlc.amount_msat / 1000, &tree)
+    }
 }
 
 /// Maps one item per HTLC in order, in parallel if there are many.

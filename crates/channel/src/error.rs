@@ -35,6 +35,12 @@ pub enum ChannelError {
     },
 }
 
+impl From<lnquorum_crypto::CryptoError> for ChannelError {
+    fn from(_: lnquorum_crypto::CryptoError) -> Self {
+        Self::InvalidDerivedKey
+    }
+}
+
 impl From<secp256k1::Error> for ChannelError {
     fn from(_: secp256k1::Error) -> Self {
         Self::InvalidDerivedKey

@@ -131,11 +131,21 @@ impl SigningKey {
 impl DerivedKey {
     /// Derives the key of `basepoint` for `per_commitment_point`.
     pub fn derive(basepoint: &Point, per_commitment_point: &Point) -> Result<Self, ChannelError> {
-        let tweak = hash_points(per_commitment_point, basepoint);
-        Ok(Self {
-            key: Point(basepoint.0.add_exp_tweak(&parse_scalar(&tweak)?)?),
-            tweak,
-        })
+        let [key] = Self::derive_all([basepoint], per_commitment_point)?;
+        Ok(key)
+    }
+
+    /// [`Self::derive`] for each of `basepoints`, at a lower cost.
+    fn derive_all<const COUNT: usize>(
+        basepoints: [&Point; COUNT],
+        per_commitment_point: &Point,
+    ) -> Result<[Self; COUNT], ChannelError> {
+        let pairs = basepoints.map(|point| (*point, hash_points(per_commitment_point, point)));
+        let keys = Point::add_tweaks(pairs)?;
+        Ok(std::array::from_fn(|index| Self {
+            key: keys[index],
+            tweak: pairs[index].1,
+        }))
     }
 
     /// Describes this key, which was derived from `basepoint`, as the signer of a script path.
@@ -155,23 +165,31 @@ impl CommitmentKeys {
         owner: Side,
         per_commitment_point: &Point,
     ) -> Result<Self, ChannelError> {
-        let counterparty_keys = parameters.get_keys(owner.opposite());
-        let (basepoint_factor, point_factor) =
-            compute_revocation_factors(counterparty_keys, per_commitment_point);
-        let basepoint_term = counterparty_keys
-            .revocation_basepoint
-            .0
-            .mul_tweak(&parse_scalar(&basepoint_factor)?)?;
-        let point_term = per_commitment_point
-            .0
-            .mul_tweak(&parse_scalar(&point_factor)?)?;
+        let basepoint = &parameters.get_keys(owner).delayed_payment_basepoint;
         Ok(Self {
-            revocation_key: Point(basepoint_term.combine(&point_term)?),
-            delayed_key: DerivedKey::derive(
-                &parameters.get_keys(owner).delayed_payment_basepoint,
-                per_commitment_point,
-            )?,
+            revocation_key: derive_revocation_key(parameters, owner, per_commitment_point)?,
+            delayed_key: DerivedKey::derive(basepoint, per_commitment_point)?,
         })
+    }
+
+    /// [`Self::derive`] and [`HtlcKeys::derive`] together, at a lower cost.
+    pub(crate) fn derive_with_htlc_keys(
+        parameters: &ChannelParameters,
+        owner: Side,
+        per_commitment_point: &Point,
+    ) -> Result<(Self, HtlcKeys), ChannelError> {
+        let basepoints = [
+            &parameters.get_keys(owner).delayed_payment_basepoint,
+            &parameters.local_keys.htlc_basepoint,
+            &parameters.remote_keys.htlc_basepoint,
+        ];
+        let [delayed_key, local, remote] =
+            DerivedKey::derive_all(basepoints, per_commitment_point)?;
+        let keys = Self {
+            revocation_key: derive_revocation_key(parameters, owner, per_commitment_point)?,
+            delayed_key,
+        };
+        Ok((keys, HtlcKeys { local, remote }))
     }
 }
 
@@ -181,19 +199,34 @@ impl HtlcKeys {
         parameters: &ChannelParameters,
         per_commitment_point: &Point,
     ) -> Result<Self, ChannelError> {
-        Ok(Self {
-            local: DerivedKey::derive(&parameters.local_keys.htlc_basepoint, per_commitment_point)?,
-            remote: DerivedKey::derive(
-                &parameters.remote_keys.htlc_basepoint,
-                per_commitment_point,
-            )?,
-        })
+        let basepoints = [
+            &parameters.local_keys.htlc_basepoint,
+            &parameters.remote_keys.htlc_basepoint,
+        ];
+        let [local, remote] = DerivedKey::derive_all(basepoints, per_commitment_point)?;
+        Ok(Self { local, remote })
     }
 
     /// Returns the HTLC key of `side`.
     pub fn get_key(&self, side: Side) -> &DerivedKey {
         side.select(&self.local, &self.remote)
     }
+}
+
+fn derive_revocation_key(
+    parameters: &ChannelParameters,
+    owner: Side,
+    per_commitment_point: &Point,
+) -> Result<Point, ChannelError> {
+    let counterparty_keys = parameters.get_keys(owner.opposite());
+    let (basepoint_factor, point_factor) =
+        compute_revocation_factors(counterparty_keys, per_commitment_point);
+    Ok(Point::combine_linear(
+        &basepoint_factor,
+        &counterparty_keys.revocation_basepoint,
+        &point_factor,
+        per_commitment_point,
+    )?)
 }
 
 /// Returns the factors of the revocation basepoint and of the per-commitment point.

@@ -31,9 +31,15 @@ impl TaprootTree {
         .to_byte_array()
     }
 
-    pub fn compute_output_key(&self) -> Result<Point, ChannelError> {
+    /// Returns the pair for [`Point::add_tweaks`] whose sum is the output key.
+    pub fn compute_key_and_tweak(&self) -> (Point, [u8; 32]) {
         let tweak = compute_tap_tweak(&self.internal_key, Some(&self.compute_merkle_root()));
-        apply_tap_tweak(&self.internal_key, &tweak)
+        (to_even_y(&self.internal_key), tweak)
+    }
+
+    pub fn compute_output_key(&self) -> Result<Point, ChannelError> {
+        let (key, tweak) = self.compute_key_and_tweak();
+        Ok(key.add_tweak(&tweak)?)
     }
 
     pub fn build_script_pubkey(&self) -> Result<ScriptBuf, ChannelError> {
@@ -76,12 +82,15 @@ pub(crate) fn apply_tap_tweak(
     internal_key: &Point,
     tweak: &[u8; 32],
 ) -> Result<Point, ChannelError> {
-    let even_key = if has_odd_y(internal_key) {
-        internal_key.0.negate()
+    Ok(to_even_y(internal_key).add_tweak(tweak)?)
+}
+
+fn to_even_y(point: &Point) -> Point {
+    if has_odd_y(point) {
+        Point(point.0.negate())
     } else {
-        internal_key.0
-    };
-    Ok(Point(even_key.add_exp_tweak(&parse_scalar(tweak)?)?))
+        *point
+    }
 }
 
 pub(crate) fn build_p2tr_script(output_key: &[u8; 32]) -> ScriptBuf {

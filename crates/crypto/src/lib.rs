@@ -16,6 +16,7 @@
 mod attestation;
 mod commitment;
 mod error;
+mod generator_table;
 mod group_keys;
 mod hash;
 mod identity;

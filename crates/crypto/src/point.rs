@@ -4,13 +4,14 @@ use std::io;
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::elliptic_curve::point::AffineCoordinates;
+use k256::elliptic_curve::{BatchNormalize, point::AffineCoordinates};
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use secp256k1::PublicKey;
 use secp256k1_031::{Secp256k1, SecretKey, SignOnly};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
+use crate::generator_table::add_generator_multiples;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 
 /// A secp256k1 point other than infinity.
@@ -58,6 +59,16 @@ impl Point {
         self.add_generator_multiple(&parse_scalar(tweak)?)
     }
 
+    /// [`Self::add_tweak`] for each `(point, tweak)` pair, in order, with one field inversion for all.
+    pub fn add_tweaks(
+        pairs: impl IntoIterator<Item = (Self, [u8; 32])>,
+    ) -> Result<Vec<Self>, CryptoError> {
+        let pairs = pairs
+            .into_iter()
+            .map(|(point, tweak)| Ok((point, parse_scalar(&tweak)?)));
+        add_generator_multiples(&pairs.collect::<Result<Vec<_>, CryptoError>>()?)
+    }
+
     /// Returns `a * p + b * q`, with `a` and `b` reduced modulo the group order. Variable time: all
     /// arguments must be public.
     pub fn combine_linear(
@@ -71,8 +82,7 @@ impl Point {
     }
 
     pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
-        let sum = self.0.add_exp_tweak(&convert_scalar(factor));
-        sum.map(Self).map_err(|_| CryptoError::PointAtInfinity)
+        Ok(add_generator_multiples(&[(*self, *factor)])?[0])
     }
 
     /// Returns `factor * self` in variable time, or `None` for infinity.
@@ -88,11 +98,18 @@ impl Point {
             .into()
     }
 
+    /// Variable time: `point` must be public.
     pub(crate) fn from_projective(point: &ProjectivePoint) -> Result<Self, CryptoError> {
-        let point = point.to_affine();
+        let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
+        Self::from_coordinates(&point.x().into(), &point.y().into())
+    }
+
+    /// Takes big-endian affine coordinates. `k256` and `crrl` represent infinity as (0, 0), which
+    /// is refused like any other pair that is not on the curve.
+    pub(crate) fn from_coordinates(x: &[u8; 32], y: &[u8; 32]) -> Result<Self, CryptoError> {
         let mut encoded = [4; 65];
-        encoded[1..33].copy_from_slice(&point.x());
-        encoded[33..].copy_from_slice(&point.y());
+        encoded[1..33].copy_from_slice(x);
+        encoded[33..].copy_from_slice(y);
         PublicKey::from_slice(&encoded)
             .map(Self)
             .map_err(|_| CryptoError::PointAtInfinity)

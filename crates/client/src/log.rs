@@ -17,7 +17,7 @@ use lnquorum_protocol::{
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
@@ -27,6 +27,10 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 
 /// Deferred records in one commit, few enough not to delay the steps in it.
 const MAX_DEFERRED_COUNT: usize = 32;
+
+/// Under high load, commits start at least this far apart. The steps of one commit also share
+/// their frames, and on each voter a sync and a signature.
+const HIGH_LOAD_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 
 const MAX_STEP_COUNT: usize = 256;
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -247,6 +251,7 @@ impl Client {
             timeout(wait, receiver.recv_many(&mut commands, MAX_STEP_COUNT))
                 .await
                 .ok();
+            let started_at = Instant::now();
             let (mut writes, mut digests, mut appends, mut flushes) =
                 (Vec::new(), Vec::new(), Vec::new(), Vec::new());
             for command in commands {
@@ -284,6 +289,9 @@ impl Client {
             }
             for done in flushes {
                 done.send(result.clone()).ok();
+            }
+            if self.is_load_high() && receiver.len() < MAX_STEP_COUNT {
+                sleep_until(started_at + HIGH_LOAD_COMMIT_INTERVAL).await;
             }
         }
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Cluster, VoterIndex};
+use lnquorum_protocol::{Cluster, Request, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{Connection, Endpoint, FrameReceiver, FrameSender, Listener};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::{ClientError, Result};
 use crate::exchange::compute_backoff;
@@ -18,6 +18,9 @@ const LOG_DIRECTORY: &str = "client";
 
 /// A frame is sent once it reaches this size.
 const TARGET_FRAME_BYTES: usize = 256 << 10;
+
+/// How long a certificate waits for a request that an update needs.
+const CERTIFICATE_DELAY: Duration = Duration::from_millis(2);
 
 /// A connection that lasted this long resets the redial backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
@@ -125,9 +128,25 @@ fn build_options(directory: &CoordinatorDirectory) -> Result<ClientOptions> {
     ))
 }
 
+/// Waits for the next requests. Certificates alone wait for a further request, to share its system
+/// calls and wakeups on both sides.
+async fn collect_requests(requests: &mut RequestReceiver) -> Option<Vec<(u64, Request)>> {
+    let mut batch = requests.receive_batch().await?;
+    let deadline = Instant::now() + CERTIFICATE_DELAY;
+    let is_certificate = |(_, request): &(u64, Request)| {
+        matches!(request, Request::Commit(_) | Request::Apply { .. })
+    };
+    while batch.iter().all(is_certificate)
+        && let Ok(more) = timeout_at(deadline, requests.receive_batch()).await
+    {
+        batch.extend(more?);
+    }
+    Some(batch)
+}
+
 /// Writes frames that each decode as a `Vec<(u64, Request)>`.
 async fn write_requests(mut requests: RequestReceiver, sender: FrameSender) {
-    'connection: while let Some(batch) = requests.receive_batch().await {
+    'connection: while let Some(batch) = collect_requests(&mut requests).await {
         let mut remaining = batch.into_iter().peekable();
         while remaining.peek().is_some() {
             let (mut frame, mut request_count) = (vec![0; 4], 0u32);

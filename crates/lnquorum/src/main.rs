@@ -2,6 +2,7 @@
 
 mod commands;
 mod logging;
+mod thread_pool;
 
 use std::process::ExitCode;
 

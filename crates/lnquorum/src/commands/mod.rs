@@ -93,8 +93,21 @@ pub enum Command {
 }
 
 impl Command {
+    /// Tells whether the process handles the updates of many channels at once.
+    fn serves_channels(&self) -> bool {
+        match self {
+            Self::Voter(_) | Self::Node(_) | Self::Gateway(_) => true,
+            #[cfg(feature = "sim")]
+            Self::SimVoter(_) | Self::SimPeers(_) => true,
+            _ => false,
+        }
+    }
+
     /// Runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
+        if self.serves_channels() {
+            crate::thread_pool::start_low_priority_pool()?;
+        }
         match self {
             #[cfg(feature = "sim")]
             Self::Demo(args) => demo::run(args),

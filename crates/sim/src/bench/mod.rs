@@ -8,6 +8,7 @@ mod load;
 mod node_link;
 mod plot;
 mod preload;
+mod recovery;
 mod report;
 mod resources;
 mod session;
@@ -26,6 +27,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use recovery::BurstRecovery;
 pub use report::{Latency, ProcessReport, Report};
 pub use target::TargetOptions;
 
@@ -288,6 +290,7 @@ pub async fn run_benchmark(
         ..Report::default()
     };
     report.add_arrivals(&arrivals);
+    report.burst = BurstRecovery::measure(&evidence.history, &workload.traffic.bursts, start);
     report.add_usage(&usage_before, &usage_after, workload.device_count);
     report.add_findings(check_history(&evidence));
     if matches!(options.target, TargetOptions::Local { .. }) {

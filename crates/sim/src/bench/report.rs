@@ -7,6 +7,7 @@ use std::time::Duration;
 use lnquorum_admin::audit::AuditReport;
 use serde::Serialize;
 
+use super::BurstRecovery;
 use super::resources::ResourceUsage;
 use crate::checker::{Category, Finding};
 use crate::clock::{Timestamp, to_milliseconds};
@@ -33,6 +34,8 @@ pub struct Report {
     pub latency_ms: Latency,
     pub busiest_channel_latency_ms: Latency,
     pub other_channels_latency_ms: Latency,
+    /// `None` for a workload without a burst.
+    pub burst: Option<BurstRecovery>,
     pub released_held_forward_count: u64,
     pub failed_channel_count: usize,
     pub lost_update_count: u64,
@@ -155,7 +158,11 @@ impl std::fmt::Display for Report {
             self.busiest_channel_latency_ms
         )?;
         writeln!(formatter, "  the others {}", self.other_channels_latency_ms)?;
+        if let Some(burst) = &self.burst {
+            writeln!(formatter, "  forwarded  {}", burst.forwarded_latency_ms)?;
+        }
         for (label, time_ms) in [
+            ("Recovery", self.burst.and_then(|burst| burst.recovery_ms)),
             ("Reconnect", self.reconnect_ms),
             ("Catch-up", self.catch_up_ms),
             ("History copy", self.history_copy_ms),

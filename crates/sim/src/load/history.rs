@@ -154,8 +154,13 @@ impl History {
 
     /// Returns the arrivals of the timed load, in order of their start.
     pub fn list_arrivals(&self) -> Vec<Arrival> {
-        let mut arrivals = Vec::with_capacity(self.forwards.len() * ARRIVALS_PER_FORWARD);
-        for forward in &self.forwards {
+        self.select_arrivals(|_| true)
+    }
+
+    /// Returns the arrivals of the timed forwards that are `is_selected`, in order of their start.
+    pub fn select_arrivals(&self, is_selected: impl Fn(&ForwardRecord) -> bool) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        for forward in self.forwards.iter().filter(|forward| is_selected(forward)) {
             self.append_arrivals(forward, &mut arrivals);
         }
         arrivals.sort_by_key(|arrival| arrival.start);

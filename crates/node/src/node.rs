@@ -61,7 +61,7 @@ pub(crate) struct Node {
     pub ledger_changes: watch::Sender<()>,
     /// The commitment feerate for the channels that we fund; 0 before the first estimate.
     pub target_feerate_per_kw: AtomicU32,
-    pub step_load: StepLoad,
+    pub step_load: Arc<StepLoad>,
     /// Set when the log has failed, which stops the node.
     pub log_failure: watch::Sender<Option<LogError>>,
     /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.
@@ -110,7 +110,7 @@ pub async fn run_node(
         invoices: Invoices::open(&directory.data_directory)
             .map_err(|error| NodeError::new("cannot read the invoices", error))?,
         payments: Payments::default(),
-        step_load: StepLoad::new(&config.limits),
+        step_load: Arc::new(StepLoad::new(&config.limits)),
         limits: config.limits,
         events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
         ledger_changes: watch::Sender::new(()),

@@ -105,6 +105,9 @@ impl ChannelTask {
         if let Some(route) = self.routes.get(&htlc.id).and_then(|entry| entry.route) {
             return Ok(route);
         }
+        if self.has_admission_timed_out(htlc.id) {
+            return Err("the HTLC has waited too long for admission");
+        }
         if let Some(reason) = self.node.find_htlc_overload() {
             return Err(reason);
         }

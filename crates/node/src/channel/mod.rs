@@ -4,6 +4,7 @@
 //! unprocessed messages in a [`Session`], and our own updates in queues. After each step it derives
 //! from the new state what is left in those queues, and it does the same after a restart.
 
+mod admission;
 mod closed;
 mod forwarding;
 mod handle;
@@ -177,7 +178,7 @@ impl ChannelTask {
         self.read_inputs()?;
         Ok(self.advance_reestablish().await?
             || self.advance_opening().await?
-            || self.advance_updates().await?
+            || self.advance_admitted_updates().await?
             || self.advance_shutdown().await?)
     }
 

@@ -12,6 +12,7 @@ use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{PeerSignatures, RemoteSecret, RemoteUpdate, Update};
 use tokio::time::Instant;
 
+use super::admission::Admission;
 use super::note::Instruction;
 use super::shutdown::Negotiation;
 use super::{ChannelTask, Interruption, get_channel, parse_nonce, parse_peer_signatures};
@@ -41,6 +42,7 @@ pub(super) struct Session {
     /// sequel.
     pub last_exchange_at: Instant,
     pub negotiation: Negotiation,
+    pub admission: Admission,
     /// The id of the peer's next HTLC, once it has added one on this connection.
     next_htlc_id: Option<u64>,
 }
@@ -49,6 +51,8 @@ pub(super) struct Session {
 pub(super) struct UpdateBatch {
     pub updates: Vec<RemoteUpdate>,
     pub instructions: Vec<(u64, Instruction)>,
+    /// The id and the arrival time of each new HTLC.
+    pub add_times: Vec<(u64, Instant)>,
 }
 
 pub(super) enum QueuedMessage {
@@ -79,6 +83,7 @@ impl Session {
             unsigned: UpdateBatch::default(),
             last_exchange_at: Instant::now(),
             negotiation: Negotiation::default(),
+            admission: Admission::default(),
             next_htlc_id: None,
         }
     }
@@ -96,6 +101,7 @@ impl Session {
             )));
         }
         self.next_htlc_id = Some(expected_id + 1);
+        self.unsigned.add_times.push((add.id, Instant::now()));
         let instruction = match add.onion.parse_next_hop() {
             Some(NextHop::Forward {
                 channel_id,

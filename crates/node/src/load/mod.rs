@@ -1,0 +1,257 @@
+//! Admission control: bounds the steps in flight, and tells when new work must be refused.
+//! See `journal/overload.md`.
+
+mod queue;
+mod window;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_setup::NodeLimits;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::queue::AdmissionQueue;
+use self::window::StepWindow;
+
+/// The mean follows about this many steps. With fewer in flight, a long step has not waited in a
+/// queue, and refusing work would not shorten it.
+const MEAN_STEP_COUNT: u32 = 32;
+
+/// Wakes the task of an admitted channel.
+pub(crate) type WakeCallback = Box<dyn FnOnce() + Send>;
+
+/// The channels' steps in flight, and the channels that wait to start one.
+pub(crate) struct StepLoad {
+    max_in_flight_count: usize,
+    max_mean_duration: Duration,
+    state: Mutex<LoadState>,
+}
+
+struct LoadState {
+    in_flight_count: usize,
+    /// Tickets that are admitted and not dropped.
+    admitted_count: usize,
+    /// An exponentially weighted mean over the finished steps.
+    mean_duration: Duration,
+    window: StepWindow,
+    queue: AdmissionQueue<WakeCallback>,
+}
+
+/// Counts a step in flight until it is dropped.
+pub(crate) struct StepGuard<'a> {
+    load: &'a StepLoad,
+    started_at: Instant,
+}
+
+/// A channel's entry in the admission queue. Once admitted, it counts as a step until it is dropped.
+pub(crate) struct AdmissionTicket {
+    load: Arc<StepLoad>,
+    id: u64,
+}
+
+impl StepLoad {
+    pub fn new(limits: &NodeLimits) -> Self {
+        let max_mean_duration = Duration::from_millis(limits.max_mean_step_ms);
+        Self {
+            max_in_flight_count: limits.max_in_flight_step_count,
+            max_mean_duration,
+            state: Mutex::new(LoadState {
+                in_flight_count: 0,
+                admitted_count: 0,
+                mean_duration: Duration::ZERO,
+                window: StepWindow::default(),
+                queue: AdmissionQueue::new(max_mean_duration),
+            }),
+        }
+    }
+
+    pub fn start_step(&self) -> StepGuard<'_> {
+        self.state.lock().in_flight_count += 1;
+        StepGuard {
+            load: self,
+            started_at: Instant::now(),
+        }
+    }
+
+    /// Tells whether the steps in flight have reached `max_in_flight_step_count`.
+    pub fn is_full(&self) -> bool {
+        self.state.lock().in_flight_count >= self.max_in_flight_count
+    }
+
+    /// Tells whether the steps that need no admission overload the cluster by themselves. A channel
+    /// has one step in flight at most, so on few channels only their duration shows that.
+    pub fn is_congested(&self) -> bool {
+        let state = self.state.lock();
+        if state.in_flight_count >= 2 * state.get_window_size() {
+            return state.mean_duration > self.max_mean_duration / 4;
+        }
+        state.in_flight_count >= MEAN_STEP_COUNT as usize
+            && state.mean_duration > self.max_mean_duration
+    }
+
+    /// Tells whether new work can start without a ticket.
+    pub fn has_free_capacity(&self) -> bool {
+        let state = self.state.lock();
+        state.queue.is_empty() && state.count_active() < state.get_window_size()
+    }
+
+    /// Queues a channel whose newest HTLC arrived at `last_add_at`. `wake` runs on its admission.
+    pub fn request_admission(
+        self: &Arc<Self>,
+        last_add_at: Instant,
+        wake: WakeCallback,
+    ) -> AdmissionTicket {
+        let mut state = self.state.lock();
+        let id = state.queue.push(wake, last_add_at, Instant::now());
+        state.admit_channels();
+        AdmissionTicket {
+            load: self.clone(),
+            id,
+        }
+    }
+
+    /// Returns how long an HTLC may have waited for admission and still be forwarded.
+    pub fn get_admission_timeout(&self) -> Duration {
+        self.state.lock().queue.get_timeout()
+    }
+
+    fn finish_step(&self, duration: Duration) {
+        // Clamped, so that one stalled step neither starts nor prolongs the refusals.
+        let duration = duration.min(2 * self.max_mean_duration);
+        let mut state = self.state.lock();
+        state.in_flight_count -= 1;
+        state.mean_duration =
+            (state.mean_duration * (MEAN_STEP_COUNT - 1) + duration) / MEAN_STEP_COUNT;
+        state.window.add_step(duration, Instant::now());
+        state.admit_channels();
+    }
+}
+
+impl LoadState {
+    fn get_window_size(&self) -> usize {
+        self.window.get_size(self.queue.has_backlog())
+    }
+
+    fn count_active(&self) -> usize {
+        self.in_flight_count + self.admitted_count
+    }
+
+    fn admit_channels(&mut self) {
+        while !self.queue.is_empty() && self.count_active() < self.get_window_size() {
+            let allows_background = self.count_active() < self.window.get_background_size();
+            let Some(wake) = self.queue.pop(allows_background, Instant::now()) else {
+                return;
+            };
+            self.admitted_count += 1;
+            wake();
+        }
+    }
+}
+
+impl AdmissionTicket {
+    /// Records the arrival of the channel's newest HTLC, and tells whether the channel is admitted.
+    pub fn poll_admission(&self, last_add_at: Instant) -> bool {
+        let mut state = self.load.state.lock();
+        let is_queued = state.queue.set_last_add_time(self.id, last_add_at);
+        state.admit_channels();
+        !is_queued
+    }
+}
+
+impl Drop for AdmissionTicket {
+    fn drop(&mut self) {
+        let mut state = self.load.state.lock();
+        if state.queue.remove(self.id).is_none() {
+            state.admitted_count -= 1;
+            state.admit_channels();
+        }
+    }
+}
+
+impl Drop for StepGuard<'_> {
+    fn drop(&mut self) {
+        self.load.finish_step(self.started_at.elapsed());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_steps(load: &StepLoad, step_count: usize, duration_ms: u64) {
+        for _ in 0..step_count {
+            std::mem::forget(load.start_step());
+            load.finish_step(Duration::from_millis(duration_ms));
+        }
+    }
+
+    #[test]
+    fn congestion_needs_many_slow_steps_and_ends_with_fast_ones() {
+        let load = StepLoad::new(&NodeLimits::default());
+        let _guards: Vec<_> = (0..100).map(|_| load.start_step()).collect();
+        run_steps(&load, 1, 600_000);
+        assert!(!load.is_congested());
+        run_steps(&load, 1_000, 400);
+        assert!(!load.is_congested());
+        run_steps(&load, 1_000, 30_000);
+        assert!(load.is_congested());
+        run_steps(&load, 32, 10);
+        assert!(!load.is_congested());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_window_admits_one_channel_for_each_finished_step() {
+        let load = Arc::new(StepLoad::new(&NodeLimits::default()));
+        let mut guards: Vec<_> = (1..window::MAX_QUEUED_STEP_COUNT)
+            .map(|_| load.start_step())
+            .collect();
+        assert!(load.has_free_capacity());
+        guards.push(load.start_step());
+        assert!(!load.has_free_capacity());
+
+        let (now, (sender, woken)) = (Instant::now(), std::sync::mpsc::channel());
+        let [first, abandoned, last] = [0, 1, 2].map(|index| {
+            let sender = sender.clone();
+            load.request_admission(now, Box::new(move || sender.send(index).unwrap()))
+        });
+        assert!(!first.poll_admission(now));
+        drop(abandoned);
+        guards.pop();
+        assert!(first.poll_admission(now) && !last.poll_admission(now));
+        drop(first);
+        assert!(last.poll_admission(now));
+        assert_eq!(woken.try_iter().collect::<Vec<_>>(), [0, 2]);
+        drop(last);
+        assert!(load.has_free_capacity());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_queue_lowers_the_limit() {
+        let load = StepLoad::new(&NodeLimits::default());
+        let _guards: Vec<_> = (0..600).map(|_| load.start_step()).collect();
+        run_steps(&load, 1_000, 100);
+        assert!(!load.is_congested());
+        run_steps(&load, 1_000, 150);
+        assert!(load.is_congested());
+    }
+
+    #[test]
+    fn slow_steps_without_a_queue_are_no_congestion() {
+        let load = StepLoad::new(&NodeLimits::default());
+        run_steps(&load, 1_000, 5_000);
+        assert!(!load.is_congested());
+    }
+
+    #[test]
+    fn dropped_guard_frees_its_count() {
+        let load = StepLoad::new(&NodeLimits {
+            max_in_flight_step_count: 1,
+            ..Default::default()
+        });
+        let guard = load.start_step();
+        assert!(load.is_full());
+        drop(guard);
+        assert!(!load.is_full());
+    }
+}

@@ -1,0 +1,156 @@
+//! The order in which waiting channels are admitted. No clock: the time is an argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// With a backlog, the timeout is shorter by this factor.
+const BACKLOG_TIMEOUT_DIVISOR: u32 = 5;
+
+/// With a backlog, one of this many admissions goes to the newest HTLC. A forward takes twice the
+/// updates of a refusal, so about 40% of the capacity goes to forwards.
+const ADMISSIONS_PER_NEW_HTLC: u32 = 4;
+
+/// First in, first out, until a channel has waited longer than the timeout. From then until the
+/// queue is empty it has a backlog, which a share of the newest HTLCs overtakes, so that the
+/// backlog does not delay the traffic after an overload.
+pub(super) struct AdmissionQueue<T> {
+    timeout: Duration,
+    /// By id, which is the order of arrival.
+    entries: BTreeMap<u64, Entry<T>>,
+    /// Each entry's `last_add_at` and id.
+    add_times: BTreeSet<(Instant, u64)>,
+    next_id: u64,
+    has_backlog: bool,
+    /// Admissions from the backlog since the last one of a new HTLC.
+    backlog_admission_count: u32,
+}
+
+struct Entry<T> {
+    queued_at: Instant,
+    last_add_at: Instant,
+    value: T,
+}
+
+impl<T> AdmissionQueue<T> {
+    pub fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            entries: BTreeMap::new(),
+            add_times: BTreeSet::new(),
+            next_id: 0,
+            has_backlog: false,
+            backlog_admission_count: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    /// Returns how long an HTLC may have waited and still be forwarded.
+    pub fn get_timeout(&self) -> Duration {
+        if self.has_backlog {
+            self.timeout / BACKLOG_TIMEOUT_DIVISOR
+        } else {
+            self.timeout
+        }
+    }
+
+    /// Appends a channel whose newest HTLC arrived at `last_add_at`, and returns its id.
+    pub fn push(&mut self, value: T, last_add_at: Instant, now: Instant) -> u64 {
+        let id = self.next_id;
+        self.next_id += 1;
+        let entry = Entry {
+            queued_at: now,
+            last_add_at,
+            value,
+        };
+        self.entries.insert(id, entry);
+        self.add_times.insert((last_add_at, id));
+        id
+    }
+
+    /// Records the arrival of a channel's newest HTLC. Returns whether `id` is still queued.
+    pub fn set_last_add_time(&mut self, id: u64, last_add_at: Instant) -> bool {
+        let Some(entry) = self.entries.get_mut(&id) else {
+            return false;
+        };
+        self.add_times.remove(&(entry.last_add_at, id));
+        self.add_times.insert((last_add_at, id));
+        entry.last_add_at = last_add_at;
+        true
+    }
+
+    pub fn remove(&mut self, id: u64) -> Option<T> {
+        let entry = self.entries.remove(&id)?;
+        self.add_times.remove(&(entry.last_add_at, id));
+        self.has_backlog &= !self.entries.is_empty();
+        Some(entry.value)
+    }
+
+    /// Removes the next channel to admit. If all HTLCs have timed out, it does so only if
+    /// `allows_background`.
+    pub fn pop(&mut self, allows_background: bool, now: Instant) -> Option<T> {
+        let (&oldest_id, oldest) = self.entries.first_key_value()?;
+        self.has_backlog |= now - oldest.queued_at > self.timeout;
+        if !self.has_backlog {
+            return self.remove(oldest_id);
+        }
+        let &(last_add_at, newest_id) = self.add_times.last()?;
+        let has_new_htlc = now - last_add_at < self.get_timeout();
+        if has_new_htlc && self.backlog_admission_count + 1 >= ADMISSIONS_PER_NEW_HTLC {
+            self.backlog_admission_count = 0;
+            self.remove(newest_id)
+        } else if has_new_htlc || allows_background {
+            self.backlog_admission_count = self.backlog_admission_count.saturating_add(1);
+            self.remove(oldest_id)
+        } else {
+            None
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(500);
+
+    /// Returns a queue with the values `0..count`, which are also their ids.
+    fn build_queue(count: u64, now: Instant) -> AdmissionQueue<u64> {
+        let mut queue = AdmissionQueue::new(TIMEOUT);
+        (0..count).for_each(|value| assert_eq!(queue.push(value, now, now), value));
+        queue
+    }
+
+    fn pop_all(queue: &mut AdmissionQueue<u64>, allows_background: bool, now: Instant) -> Vec<u64> {
+        std::iter::from_fn(|| queue.pop(allows_background, now)).collect()
+    }
+
+    #[test]
+    fn short_queue_is_first_in_first_out() {
+        let start = Instant::now();
+        let mut queue = build_queue(5, start);
+        assert_eq!(pop_all(&mut queue, false, start + TIMEOUT), [0, 1, 2, 3, 4]);
+        assert_eq!(queue.get_timeout(), TIMEOUT);
+    }
+
+    #[test]
+    fn new_htlcs_overtake_a_backlog_without_starving_it() {
+        let start = Instant::now();
+        let (mut queue, now) = (build_queue(10, start), start + 2 * TIMEOUT);
+        queue.push(10, now, now);
+        assert!(queue.set_last_add_time(8, now));
+        assert_eq!(pop_all(&mut queue, false, now), [0, 1, 2, 10, 3, 4, 5, 8]);
+        assert!(queue.get_timeout() < TIMEOUT);
+        assert!(!queue.set_last_add_time(8, now));
+        assert_eq!(pop_all(&mut queue, true, now), [6, 7, 9]);
+        assert_eq!(queue.get_timeout(), TIMEOUT);
+    }
+}

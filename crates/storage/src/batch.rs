@@ -19,7 +19,7 @@ impl Batch {
     pub fn put(&mut self, table: Table, key: impl AsRef<[u8]>, value: impl Into<Vec<u8>>) {
         self.record_writes.push(RecordWrite {
             key: encode_key(table, key.as_ref()),
-            value: Some(value.into()),
+            change: RecordChange::Put(value.into()),
         });
     }
 
@@ -27,7 +27,7 @@ impl Batch {
     pub fn delete(&mut self, table: Table, key: impl AsRef<[u8]>) {
         self.record_writes.push(RecordWrite {
             key: encode_key(table, key.as_ref()),
-            value: None,
+            change: RecordChange::Delete,
         });
     }
 
@@ -59,11 +59,19 @@ impl Batch {
     }
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordWrite {
     /// The key with its table prefix.
     pub key: Vec<u8>,
-    /// `None` deletes the record.
-    pub value: Option<Vec<u8>>,
+    pub change: RecordChange,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum RecordChange {
+    Put(Vec<u8>),
+    Delete,
+    /// The commit put the value into the table, so the key's earlier journal entries are obsolete.
+    Stored,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

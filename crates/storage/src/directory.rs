@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use crate::database::{decode_row, encode_row};
 use crate::error::{Result, StorageError, WithPath};
 
-const FORMAT: &str = "lnquorum-storage 1";
+const FORMAT: &str = "lnquorum-storage 2";
+/// Its files are valid in the current format, so an upgrade only replaces the marker.
+const PREVIOUS_FORMAT: &str = "lnquorum-storage 1";
 
 /// Creates the directory if needed, locks it and checks its format. The lock lasts until the
 /// returned file is closed.
@@ -23,7 +25,7 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
     }
     let mut found = String::new();
     file.read_to_string(&mut found).with_path(&path)?;
-    if found.is_empty() {
+    if found.is_empty() || found.trim_end() == PREVIOUS_FORMAT {
         file.write_all_at(format!("{FORMAT}\n").as_bytes(), 0)
             .and_then(|()| file.sync_all())
             .with_path(&path)?;

@@ -1,10 +1,15 @@
-//! The database on the commit path: current records, and the journal of history operations.
+//! The database on the commit path: a table of records, and a journal of recent commits.
+//!
+//! A write to the table logs a whole page, while consecutive journal rows share theirs. So a small
+//! record goes only to the journal, and moves to the table when its row is the oldest, unless it
+//! was overwritten or deleted by then. See `journal/voter-overhead.md`.
 
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::path::{Path, PathBuf};
 
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, Params};
 
-use crate::batch::{Batch, HistoryOperation, Table};
+use crate::batch::{Batch, HistoryOperation, RecordChange, RecordWrite, Table};
 use crate::database::{compute_checksum, decode_row, encode_row, open_database};
 use crate::error::{Result, StorageError, WithPath};
 
@@ -12,24 +17,41 @@ use crate::error::{Result, StorageError, WithPath};
 const LAYOUT: &str = "PRAGMA page_size = 8192;";
 
 /// Every commit adds one journal row and the newest row is never deleted, so its key is also the
-/// commit count.
+/// commit count. The column `operations` holds a [`JournalRow`].
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS records (
         key BLOB PRIMARY KEY NOT NULL, checksum INTEGER NOT NULL, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS journal (commit_count INTEGER PRIMARY KEY, operations BLOB NOT NULL);";
 
-/// The number of applied journal rows at which a commit deletes them, and the most that it
-/// deletes, which bounds its latency.
-const JOURNAL_TRIM_ROW_COUNT: i64 = 256;
+/// A larger value fills most of a page, so the journal would only write it twice.
+const MAX_JOURNALED_VALUE_BYTES: usize = 4096;
+
+/// Beyond this size, commits retire the journal's oldest rows. A voter deletes a step's record
+/// well within it, so that record never reaches the table.
+const JOURNAL_BYTES: usize = 16 << 20;
+
+/// A row counts as at least this size, which bounds the number of rows.
+const MIN_ROW_BYTES: usize = 1024;
+
+/// A commit that retires rows takes this much, and twice the size of its own row. Less would
+/// rewrite the journal's first page more often, and more would delay the commit.
+const RETIRED_BYTES: usize = 32 << 10;
 
 const SCAN_PAGE_ROW_COUNT: i64 = 32;
 
+/// One commit. A row of format 1 has only the first field.
+type JournalRow = (Vec<HistoryOperation>, Vec<RecordWrite>);
+
+/// After a failure the transaction stays open; the poisoned store never uses it again.
 pub(crate) struct RecordDatabase {
     connection: Connection,
     path: PathBuf,
     commit_count: i64,
-    /// The journal rows up to this key are deleted.
-    trimmed_count: i64,
+    /// The size of each journal row, up to row `commit_count`.
+    row_sizes: VecDeque<usize>,
+    journal_bytes: usize,
+    /// For each key whose newest write is not in the table, the row of that write.
+    unapplied_rows: HashMap<Box<[u8]>, i64>,
 }
 
 impl RecordDatabase {
@@ -41,7 +63,9 @@ impl RecordDatabase {
             connection: open_database(&path, LAYOUT, SCHEMA)?,
             path,
             commit_count: 0,
-            trimmed_count: 0,
+            row_sizes: VecDeque::new(),
+            journal_bytes: 0,
+            unapplied_rows: HashMap::new(),
         };
         let integrity: String = database
             .connection
@@ -65,66 +89,45 @@ impl RecordDatabase {
         self.commit_count
     }
 
-    /// Durably writes `batch`. The history has applied the commits up to `applied_count`.
-    pub fn commit_batch(&mut self, batch: &Batch, applied_count: i64) -> Result<()> {
-        let commit_count = self.commit_count + 1;
-        let operations =
-            encode_row(commit_count, &batch.history_operations).with_path(&self.path)?;
-        let trimmed_count = Some(self.trimmed_count + JOURNAL_TRIM_ROW_COUNT)
-            .filter(|&trimmed_count| trimmed_count <= applied_count);
-        let connection = &self.connection;
-        // A failure leaves the transaction open; the poisoned store never uses it again.
-        let write_transaction = || {
-            connection.prepare_cached("BEGIN")?.execute([])?;
-            let mut put = connection.prepare_cached(
-                "INSERT INTO records VALUES (?1, ?2, ?3)
-                 ON CONFLICT (key) DO UPDATE SET checksum = ?2, value = ?3",
-            )?;
-            for write in &batch.record_writes {
-                match &write.value {
-                    Some(value) => {
-                        put.execute((&write.key, widen_checksum(&write.key, value), value))?
-                    }
-                    None => connection
-                        .prepare_cached("DELETE FROM records WHERE key = ?1")?
-                        .execute([&write.key])?,
-                };
+    /// Durably writes `batch`, and returns its history operations. The history has applied the
+    /// commits up to `applied_count`.
+    pub fn commit_batch(
+        &mut self,
+        batch: Batch,
+        applied_count: i64,
+    ) -> Result<Vec<HistoryOperation>> {
+        let mut row = (batch.history_operations, batch.record_writes);
+        self.execute("BEGIN", [])?;
+        for write in &mut row.1 {
+            if matches!(&write.change, RecordChange::Put(value) if value.len() > MAX_JOURNALED_VALUE_BYTES)
+            {
+                self.apply_write(write)?;
+                write.change = RecordChange::Stored;
             }
-            connection
-                .prepare_cached("INSERT INTO journal VALUES (?1, ?2)")?
-                .execute((commit_count, &operations))?;
-            if let Some(trimmed_count) = trimmed_count {
-                connection
-                    .prepare_cached("DELETE FROM journal WHERE commit_count <= ?1")?
-                    .execute([trimmed_count])?;
-            }
-            connection.prepare_cached("COMMIT")?.execute([])
-        };
-        write_transaction().with_path(&self.path)?;
-        self.commit_count = commit_count;
-        self.trimmed_count = trimmed_count.unwrap_or(self.trimmed_count);
-        Ok(())
+        }
+        let row_bytes = self.insert_row(self.commit_count + 1, &row)?;
+        let (operations, writes) = row;
+        self.register_row(self.commit_count + 1, row_bytes, writes);
+        if self.journal_bytes > JOURNAL_BYTES {
+            self.retire_rows(RETIRED_BYTES + 2 * row_bytes, applied_count)?;
+        }
+        self.execute("COMMIT", [])?;
+        Ok(operations)
     }
 
-    /// Empties the journal of operations, all of which the history must have applied.
+    /// Empties the journal, all of whose operations the history must have applied.
     pub fn clear_journal(&mut self) -> Result<()> {
         if self.commit_count == 0 {
             return Ok(());
         }
-        let no_operations: &[HistoryOperation] = &[];
-        let operations = encode_row(self.commit_count, &no_operations).with_path(&self.path)?;
-        let mut write_transaction = || {
-            let transaction = self.connection.transaction()?;
-            transaction.execute("DELETE FROM journal", [])?;
-            transaction.execute(
-                "INSERT INTO journal VALUES (?1, ?2)",
-                (self.commit_count, &operations),
-            )?;
-            transaction.commit()
-        };
-        write_transaction().with_path(&self.path)?;
-        self.trimmed_count = self.commit_count - 1;
-        Ok(())
+        self.apply_journal()?;
+        self.execute("BEGIN", [])?;
+        self.execute("DELETE FROM journal", [])?;
+        let row_bytes = self.insert_row(self.commit_count, &JournalRow::default())?;
+        self.row_sizes.clear();
+        self.journal_bytes = 0;
+        self.register_row(self.commit_count, row_bytes, Vec::new());
+        self.execute("COMMIT", [])
     }
 
     /// Shrinks the file if most of it is free pages.
@@ -144,7 +147,8 @@ impl RecordDatabase {
         compact().with_path(&self.path)
     }
 
-    pub fn read_record(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+    pub fn read_record(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.apply_journal()?;
         let row: Option<(i64, Vec<u8>)> = self
             .connection
             .prepare_cached("SELECT checksum, value FROM records WHERE key = ?1")
@@ -155,7 +159,12 @@ impl RecordDatabase {
     }
 
     /// Returns the first few records of `table` from `first_key` on. Keys include the prefix.
-    pub fn read_records(&self, table: Table, first_key: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    pub fn read_records(
+        &mut self,
+        table: Table,
+        first_key: &[u8],
+    ) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        self.apply_journal()?;
         let rows: Vec<(Vec<u8>, i64, Vec<u8>)> = self
             .connection
             .prepare_cached(
@@ -185,22 +194,123 @@ impl RecordDatabase {
     }
 
     fn load_journal(&mut self) -> Result<Vec<HistoryOperation>> {
-        let rows: Vec<(i64, Vec<u8>)> = self
+        let keys: Vec<i64> = self
             .connection
-            .prepare("SELECT commit_count, operations FROM journal ORDER BY commit_count")
-            .and_then(|mut select| select.query_map([], |row| row.try_into())?.collect())
+            .prepare("SELECT commit_count FROM journal ORDER BY commit_count")
+            .and_then(|mut select| select.query_map([], |row| row.get(0))?.collect())
             .with_path(&self.path)?;
-        self.trimmed_count = rows.first().map_or(0, |(commit_count, _)| commit_count - 1);
-        let mut operations = Vec::new();
-        for (commit_count, bytes) in rows {
-            let row: Vec<HistoryOperation> = decode_row(commit_count, &bytes).ok_or_else(|| {
-                let detail = format!("checksum mismatch in journal row {commit_count}");
-                StorageError::new_corrupt(&self.path, detail)
-            })?;
-            operations.extend(row);
-            self.commit_count = commit_count;
+        let mut all_operations = Vec::new();
+        for commit_count in keys {
+            let (row_bytes, (operations, writes)) = self.read_row(commit_count)?;
+            self.register_row(commit_count, row_bytes, writes);
+            all_operations.extend(operations);
         }
-        Ok(operations)
+        Ok(all_operations)
+    }
+
+    /// Adds the newest journal row to the description in memory.
+    fn register_row(&mut self, commit_count: i64, row_bytes: usize, writes: Vec<RecordWrite>) {
+        let row_bytes = row_bytes.max(MIN_ROW_BYTES);
+        self.commit_count = commit_count;
+        self.row_sizes.push_back(row_bytes);
+        self.journal_bytes += row_bytes;
+        for RecordWrite { key, change } in writes {
+            match change {
+                RecordChange::Stored => self.unapplied_rows.remove(&key[..]),
+                _ => self.unapplied_rows.insert(key.into(), commit_count),
+            };
+        }
+    }
+
+    /// Applies and deletes about `retired_bytes` of the oldest rows, up to row `applied_count`.
+    fn retire_rows(&mut self, retired_bytes: usize, applied_count: i64) -> Result<()> {
+        let target_bytes = self.journal_bytes.saturating_sub(retired_bytes);
+        let first_row = self.commit_count + 1 - self.row_sizes.len() as i64;
+        for commit_count in first_row..=applied_count {
+            if self.journal_bytes <= target_bytes {
+                break;
+            }
+            self.apply_row(commit_count)?;
+            self.execute(
+                "DELETE FROM journal WHERE commit_count = ?1",
+                [commit_count],
+            )?;
+            self.journal_bytes -= self.row_sizes.pop_front().unwrap_or(0);
+        }
+        Ok(())
+    }
+
+    /// Brings the table up to date. The rows stay, and applying them again gives the same table.
+    fn apply_journal(&mut self) -> Result<()> {
+        if self.unapplied_rows.is_empty() {
+            return Ok(());
+        }
+        let rows: BTreeSet<i64> = self.unapplied_rows.values().copied().collect();
+        self.execute("BEGIN", [])?;
+        rows.into_iter().try_for_each(|row| self.apply_row(row))?;
+        self.unapplied_rows.shrink_to_fit();
+        self.execute("COMMIT", [])
+    }
+
+    /// Applies those writes of a journal row that are the newest of their keys.
+    fn apply_row(&mut self, commit_count: i64) -> Result<()> {
+        let (_, (_, writes)) = self.read_row(commit_count)?;
+        for write in writes.iter().rev() {
+            if self.unapplied_rows.get(&write.key[..]) == Some(&commit_count) {
+                self.unapplied_rows.remove(&write.key[..]);
+                self.apply_write(write)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_write(&self, RecordWrite { key, change }: &RecordWrite) -> Result<()> {
+        match change {
+            RecordChange::Put(value) => self.execute(
+                "INSERT INTO records VALUES (?1, ?2, ?3)
+                 ON CONFLICT (key) DO UPDATE SET checksum = ?2, value = ?3",
+                (key, widen_checksum(key, value), value),
+            ),
+            RecordChange::Delete => self.execute("DELETE FROM records WHERE key = ?1", [key]),
+            RecordChange::Stored => Ok(()),
+        }
+    }
+
+    /// Returns the size of the new row.
+    fn insert_row(&self, commit_count: i64, row: &JournalRow) -> Result<usize> {
+        let bytes = encode_row(commit_count, row).with_path(&self.path)?;
+        self.execute(
+            "INSERT INTO journal VALUES (?1, ?2)",
+            (commit_count, &bytes),
+        )?;
+        Ok(bytes.len())
+    }
+
+    /// Returns a journal row with its size.
+    fn read_row(&self, commit_count: i64) -> Result<(usize, JournalRow)> {
+        let decode = |row: &rusqlite::Row| {
+            let bytes = row.get_ref(0)?.as_blob().unwrap_or_default();
+            let decoded = decode_row(commit_count, bytes)
+                .or_else(|| Some((decode_row(commit_count, bytes)?, Vec::new())));
+            Ok(decoded.map(|decoded| (bytes.len(), decoded)))
+        };
+        let row = self
+            .connection
+            .prepare_cached("SELECT operations FROM journal WHERE commit_count = ?1")
+            .and_then(|mut select| select.query_row([commit_count], decode).optional())
+            .with_path(&self.path)?;
+        row.flatten().ok_or_else(|| {
+            let detail = format!("checksum mismatch in journal row {commit_count}");
+            StorageError::new_corrupt(&self.path, detail)
+        })
+    }
+
+    fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
+        self.connection
+            .prepare_cached(sql)
+            .and_then(|mut statement| statement.execute(parameters))
+            .map(drop)
+            .with_path(&self.path)
     }
 }
 

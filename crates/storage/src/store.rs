@@ -73,15 +73,16 @@ impl Store {
         }
         let state = &self.state;
         let mut records = state.records.lock();
-        state.poison_on_error(|| {
-            records.commit_batch(&batch, state.applied_count.load(Ordering::Acquire))?;
-            state
-                .watermark
-                .write_commit_count(records.get_commit_count())
+        let operations = state.poison_on_error(|| {
+            let applied_count = state.applied_count.load(Ordering::Acquire);
+            let operations = records.commit_batch(batch, applied_count)?;
+            let commit_count = records.get_commit_count();
+            state.watermark.write_commit_count(commit_count)?;
+            Ok(operations)
         })?;
         let mut queue = state.queue.lock();
         queue.commit_count = records.get_commit_count();
-        queue.operations.extend(batch.history_operations);
+        queue.operations.extend(operations);
         let is_queue_full = queue.operations.len() >= MAX_QUEUED_OPERATION_COUNT;
         drop((queue, records));
         if is_queue_full {
@@ -90,10 +91,11 @@ impl Store {
         Ok(())
     }
 
-    /// Reads one record.
+    /// Reads one record. Like a scan, it first moves the journaled records into their table, so
+    /// reads between commits are slow.
     pub fn get(&self, table: Table, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
         let key = encode_key(table, key.as_ref());
-        let records = self.state.records.lock();
+        let mut records = self.state.records.lock();
         self.state.poison_on_error(|| records.read_record(&key))
     }
 
@@ -106,7 +108,7 @@ impl Store {
     ) -> Result<(), E> {
         let mut first_key = encode_key(table, &[]);
         loop {
-            let records = self.state.records.lock();
+            let mut records = self.state.records.lock();
             let page = self
                 .state
                 .poison_on_error(|| records.read_records(table, &first_key))?;

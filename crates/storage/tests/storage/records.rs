@@ -1,6 +1,9 @@
 //! Records, the directory lock and crash recovery.
 
+use std::collections::BTreeMap;
+
 use lnquorum_storage::{Batch, StorageError, Store, Table};
+use rand::prelude::*;
 
 use crate::fixtures::*;
 
@@ -10,6 +13,15 @@ fn put_record(store: &Store, key: &[u8], value: &[u8]) {
     let mut batch = Batch::default();
     batch.put(TABLE, key, value);
     store.commit(batch).unwrap();
+}
+
+/// Commits more than the journal keeps of rows that the history has applied.
+fn fill_journal(store: &Store) {
+    for _ in 0..20 {
+        let mut batch = Batch::default();
+        (0..256).for_each(|_| batch.put(Table(9), b"filler", [0; 4096]));
+        store.commit(batch).unwrap();
+    }
 }
 
 type Record = (Vec<u8>, Vec<u8>);
@@ -60,7 +72,7 @@ fn directory_is_locked_until_the_last_clone_is_dropped() {
 #[test]
 fn unknown_format_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 2\n").unwrap();
+    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 3\n").unwrap();
     let result = Store::open(directory.path());
     assert!(matches!(
         result,
@@ -162,13 +174,16 @@ fn failed_history_write_poisons_the_store_and_loses_nothing() {
 fn journal_keeps_unapplied_operations_when_trimmed() {
     let (directory, store) = create_store();
     let reference = Reference::generate(600, 0, 3);
-    for number in 0..300 {
+    reference.append_range(&store, 0..1);
+    fill_journal(&store);
+    for number in 1..300 {
         reference.append_range(&store, number..number + 1);
     }
     store.flush_history().unwrap();
     for number in 300..600 {
         reference.append_range(&store, number..number + 1);
     }
+    fill_journal(&store);
     // The image has no history directory, so it shows what the journal alone holds.
     let image = copy_crash_image(directory.path());
     let recovered = Store::open(image.path()).unwrap();
@@ -177,4 +192,52 @@ fn journal_keeps_unapplied_operations_when_trimmed() {
     let has_background_flush = store.get_history_progress().stored_count > 300;
     assert!(journal_start <= 300 || has_background_flush);
     reference.assert_stored(&recovered, journal_start..600);
+}
+
+#[test]
+fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let (mut directory, mut store) = create_store();
+    let mut expected = BTreeMap::new();
+    for _ in 0..150 {
+        let mut batch = Batch::default();
+        for _ in 0..rng.random_range(1..8) {
+            let key = vec![rng.random_range(0..12)];
+            // The larger size bypasses the journal.
+            match [Some(10), Some(5000), None][rng.random_range(0..3)] {
+                Some(size_bytes) => {
+                    let value = vec![rng.random(); size_bytes];
+                    batch.put(TABLE, &key, value.clone());
+                    expected.insert(key, value);
+                }
+                None => {
+                    batch.delete(TABLE, &key);
+                    expected.remove(&key);
+                }
+            }
+        }
+        store.commit(batch).unwrap();
+        match rng.random_range(0..20) {
+            0 => {
+                store.flush_history().unwrap();
+                fill_journal(&store);
+            }
+            1..=2 => {
+                let image = copy_crash_image(directory.path());
+                store = Store::open(image.path()).unwrap();
+                directory = image;
+            }
+            3..=5 => assert_eq!(
+                scan_records(&store, TABLE).unwrap(),
+                Vec::from_iter(expected.clone())
+            ),
+            _ => {}
+        }
+    }
+    drop(store);
+    let store = Store::open(directory.path()).unwrap();
+    assert_eq!(
+        scan_records(&store, TABLE).unwrap(),
+        Vec::from_iter(expected)
+    );
 }

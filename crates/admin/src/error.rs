@@ -27,6 +27,9 @@ pub enum AdminError {
     /// A stopped voter's store cannot be read.
     #[error(transparent)]
     Storage(#[from] StorageError),
+    /// A stopped voter's store cannot be opened.
+    #[error(transparent)]
+    Voter(#[from] lnquorum_voter::VoterError),
     /// A stored record cannot be decoded.
     #[error(transparent)]
     Record(#[from] RecordError),

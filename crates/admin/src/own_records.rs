@@ -10,7 +10,7 @@ use lnquorum_protocol::{
 };
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{StorageError, Store};
-use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
+use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY, VoterError, open_store};
 
 use crate::link::build_response_error;
 use crate::{AdminError, VoterLink};
@@ -47,8 +47,9 @@ impl OwnRecordReader {
                         path.display()
                     )));
                 }
-                match run_blocking(move || StoredSlots::scan(Store::open(path)?)).await {
-                    Err(AdminError::Storage(StorageError::Locked(_))) => {
+                let stopped = directory.clone();
+                match run_blocking(move || StoredSlots::scan(open_store(&stopped)?)).await {
+                    Err(AdminError::Voter(VoterError::Storage(StorageError::Locked(_)))) => {
                         return Err(AdminError::Unavailable(format!(
                             "{} is running, but {link_error}",
                             directory.name

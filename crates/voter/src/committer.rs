@@ -5,11 +5,11 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use lnquorum_protocol::{Reply, Request, Response};
-use lnquorum_storage::Batch;
 
+use crate::VoterError;
+use crate::records::build_batch;
 use crate::service::{Job, Origin, Service};
 use crate::session::ResponseFrame;
-use crate::{RECORD_TABLE, VoterError};
 
 /// Bounds the depth of the Merkle proof in each vote, and the wait of a batch's first response.
 const MAX_BATCH_REPLY_COUNT: usize = 1024;
@@ -71,19 +71,10 @@ fn collect_batch(first: (Job, Reply), replies: &Receiver<(Job, Reply)>) -> Vec<(
 /// Makes the voter's changes durable, and watches new funding outputs.
 pub(crate) fn sync_writes(service: &Service) -> Result<(), VoterError> {
     let writes = service.voter.take_writes();
-    for outpoint in writes.funding_outpoints {
-        service.ledger.watch_outpoint(outpoint);
+    for outpoint in &writes.funding_outpoints {
+        service.ledger.watch_outpoint(*outpoint);
     }
-    let mut batch = Batch::default();
-    for (key, value) in writes.records {
-        batch.put(RECORD_TABLE, key, value);
-    }
-    for (slot, previous, entry) in writes.history {
-        batch.append_history(slot, previous, entry);
-    }
-    for (slot, head) in writes.history_heads {
-        batch.advance_history(slot, head);
-    }
+    let batch = build_batch(writes);
     if !batch.is_empty() {
         let start = Instant::now();
         service.interceptor.commit_batch(&service.store, batch)?;

@@ -7,9 +7,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
-use lnquorum_protocol::{Cluster, Voter, VoterKeys};
 use lnquorum_setup::{VoterConfig, VoterDirectory};
-use lnquorum_storage::{Store, Table};
+use lnquorum_storage::Store;
 use lnquorum_transport::Endpoint;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
@@ -21,15 +20,12 @@ use crate::exporter::serve_metrics;
 use crate::history::run_history_maintenance;
 use crate::metrics::Metrics;
 use crate::network::Network;
+use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter};
 use crate::scheduler::Scheduler;
 use crate::service::Service;
 use crate::worker::run_worker;
 use crate::{Interceptor, VoterError};
 
-/// The subdirectory of a voter's data directory that holds its [`Store`].
-pub const STORE_DIRECTORY: &str = "store";
-/// The table of the voter's records, each a [`lnquorum_protocol::StoredRecord`].
-pub const RECORD_TABLE: Table = Table(0);
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the voter of `directory` until `shutdown` completes or an error stops it. The calling
@@ -70,6 +66,9 @@ pub async fn run_voter(
     tasks.shutdown().await;
     drop(threads);
     failure.or(failures.try_recv().ok()).map_or(Ok(()), Err)?;
+    // The next start, perhaps of another release, then has no step to replay.
+    service.voter.checkpoint_states();
+    sync_writes(&service)?;
     tracing::info!("stopped");
     Ok(())
 }
@@ -84,15 +83,7 @@ fn load_service(
     if recent_history_count.is_none() {
         store.unprune_history()?;
     }
-    let keys = VoterKeys {
-        identity: directory.identity,
-        group_keys: directory.group_keys,
-    };
-    let voter = Voter::new(
-        keys,
-        Arc::new(Cluster::new(directory.manifest)?),
-        &mut rand::rng(),
-    )?;
+    let voter = create_voter(&directory)?;
     store.scan(RECORD_TABLE, |_, value| {
         voter.load_record(value).map_err(VoterError::Record)
     })?;

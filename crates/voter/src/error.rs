@@ -15,7 +15,7 @@ pub enum VoterError {
     Storage(StorageError),
     /// A stored record cannot be decoded.
     #[error("cannot load the data directory: {0}")]
-    Record(RecordError),
+    Record(#[from] RecordError),
     /// The manifest is unusable.
     #[error(transparent)]
     Manifest(#[from] ManifestError),

@@ -14,11 +14,13 @@ mod history;
 mod interceptor;
 mod metrics;
 mod network;
+mod records;
 mod scheduler;
 mod service;
 mod session;
 mod worker;
 
-pub use daemon::{RECORD_TABLE, STORE_DIRECTORY, run_voter};
+pub use daemon::run_voter;
 pub use error::VoterError;
 pub use interceptor::{Interceptor, PassThrough};
+pub use records::{RECORD_TABLE, STORE_DIRECTORY, open_store};

@@ -17,6 +17,7 @@ mod reported_votes;
 mod restart;
 mod signing;
 mod slot_record;
+mod step_log;
 mod voting;
 
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use crate::{
 pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
 pub use self::reply::Reply;
 pub use self::slot_record::{Output, VoteRecord};
+pub use self::step_log::CertifiedStep;
 
 /// A voter's secrets.
 pub struct VoterKeys {

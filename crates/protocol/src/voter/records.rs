@@ -13,10 +13,11 @@ use super::administration::Administration;
 use super::allowance::Allowance;
 use super::restart::Restart;
 use super::slot_record::{SlotRecord, VoteRecord};
+use super::step_log::{CertifiedStep, StepLog};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
     CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, REPORT_SLOT_COUNT, Refusal,
-    Settings, Slot,
+    Settings, Slot, SlotState,
 };
 
 /// A page of own records ends with the slot that takes it past this size.
@@ -30,6 +31,8 @@ const RECORD_FORMAT_VERSION: u8 = 2;
 pub struct Writes {
     /// Keys and values to store atomically, each replacing the key's earlier value.
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Keys to delete in the same commit, after `records` are stored.
+    pub deleted_keys: Vec<Vec<u8>>,
     /// Peer secrets to append, each with the head before it.
     pub history: Vec<(Slot, HistoryHead, HistoryEntry)>,
     /// The head of each slot whose state was loaded or adopted without a lock on its step.
@@ -49,12 +52,22 @@ pub enum RecordError {
     /// It is corrupt.
     #[error("corrupt record: {0}")]
     Corrupt(#[from] io::Error),
+    /// A stored step does not give the state that its certificate names.
+    #[error("stored step {sequence} of slot {slot} does not apply: {refusal}")]
+    Replay {
+        /// The step's slot.
+        slot: Slot,
+        /// Its sequence number.
+        sequence: u64,
+        /// Why it does not apply.
+        refusal: Box<Refusal>,
+    },
 }
 
 /// One stored value.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum StoredRecord {
-    /// A slot's latest certified state.
+    /// A slot's certified state, which is its latest unless a [`Self::Step`] follows it.
     Certified(Arc<CertifiedState>),
     /// A slot's lock, watermarks and outputs.
     Votes(Slot, VoteRecord),
@@ -62,6 +75,8 @@ pub enum StoredRecord {
     Administration(Administration),
     /// The payments under the daily limit.
     Allowance(Allowance),
+    /// A certified step that is later than its slot's stored state.
+    Step(CertifiedStep),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -75,6 +90,8 @@ pub enum RecordKey {
     Administration,
     /// Of [`StoredRecord::Allowance`].
     Allowance,
+    /// Of [`StoredRecord::Step`]. The sequence number is big-endian, so keys sort in replay order.
+    Step(Slot, [u8; 8]),
 }
 
 impl StoredRecord {
@@ -93,6 +110,10 @@ impl StoredRecord {
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
             Self::Allowance(_) => RecordKey::Allowance,
+            Self::Step(step) => {
+                let header = &step.certificate.header;
+                RecordKey::Step(header.slot, header.sequence.to_be_bytes())
+            }
         };
         (
             encode_value(&key),
@@ -114,6 +135,7 @@ pub(super) struct Records {
     /// The number of certified steps over all slots.
     pub step_count: u64,
     pub dirty_keys: BTreeSet<RecordKey>,
+    pub step_log: StepLog,
     pub new_history: Vec<(Slot, HistoryHead, HistoryEntry)>,
     new_history_heads: BTreeMap<Slot, HistoryHead>,
     new_funding_outpoints: Vec<OutPoint>,
@@ -128,6 +150,7 @@ impl Records {
             restart,
             step_count: 0,
             dirty_keys: BTreeSet::new(),
+            step_log: StepLog::default(),
             new_history: Vec::new(),
             new_history_heads: BTreeMap::new(),
             new_funding_outpoints: Vec::new(),
@@ -158,11 +181,47 @@ impl Records {
     /// Takes over a verified state if it is later than the slot's, and tells whether it was.
     pub fn install_state(&mut self, certified: Arc<CertifiedState>) -> bool {
         let slot = certified.state.slot;
-        let record = self.slots.entry(slot).or_default();
-        let step_count = record.count_steps();
-        if certified.state.sequence < step_count {
+        if certified.state.sequence < self.count_steps(slot) {
             return false;
         }
+        // Locking a step has appended its entry, and the parent's head was recorded before.
+        let header = &certified.certificate.header;
+        let was_locked = self.slots.get(&slot).is_some_and(|record| {
+            let mut pending = record.votes.pending.iter();
+            pending.any(|locked| locked.step.header == *header)
+        });
+        if !was_locked {
+            self.advance_history(&certified.state);
+        }
+        self.replace_state(certified);
+        self.dirty_keys.insert(RecordKey::Certified(slot));
+        true
+    }
+
+    /// Like [`Self::install_state`], for the result of `step`, whose history entries are appended.
+    pub fn install_step(&mut self, step: CertifiedStep, certified: Arc<CertifiedState>) -> bool {
+        let (slot, sequence) = (certified.state.slot, certified.state.sequence);
+        if sequence == 0 || sequence != self.count_steps(slot) {
+            return self.install_state(certified);
+        }
+        self.replace_state(certified);
+        self.step_log.new_steps.push(step);
+        let due_slots = self.step_log.register_step(slot, sequence);
+        self.dirty_keys.extend(due_slots.map(RecordKey::Certified));
+        true
+    }
+
+    /// Records the head of `state`, whose entries the history may lack.
+    pub fn advance_history(&mut self, state: &SlotState) {
+        if let Some(channel) = &state.channel {
+            self.new_history_heads.insert(state.slot, channel.history);
+        }
+    }
+
+    /// Makes the later state `certified` the slot's, in memory.
+    pub fn replace_state(&mut self, certified: Arc<CertifiedState>) {
+        let record = self.slots.entry(certified.state.slot).or_default();
+        let step_count = record.count_steps();
         if record
             .certified
             .as_ref()
@@ -176,21 +235,9 @@ impl Records {
                     .map(|channel| channel.parameters().funding_outpoint),
             );
         }
-        // Locking a step has appended its entry, and the parent's head was recorded before.
-        let header = &certified.certificate.header;
-        let was_locked = record
-            .votes
-            .pending
-            .iter()
-            .any(|locked| locked.step.header == *header);
-        if let (Some(channel), false) = (&certified.state.channel, was_locked) {
-            self.new_history_heads.insert(slot, channel.history);
-        }
         record.certified = Some(certified);
         record.reconcile_votes();
         self.step_count += record.count_steps() - step_count;
-        self.dirty_keys.insert(RecordKey::Certified(slot));
-        true
     }
 
     fn read_record(&self, key: RecordKey) -> Option<StoredRecord> {
@@ -203,12 +250,14 @@ impl Records {
             }
             RecordKey::Administration => StoredRecord::Administration(self.administration.clone()),
             RecordKey::Allowance => StoredRecord::Allowance(self.allowance.clone()),
+            RecordKey::Step(..) => return None,
         })
     }
 }
 
 impl Voter {
-    /// Loads one value of [`Writes::records`] from an earlier run. The order does not matter.
+    /// Loads one value of [`Writes::records`] from an earlier run. Call it in key order, or at
+    /// least for the steps last and in that order.
     pub fn load_record(&self, value: &[u8]) -> Result<(), RecordError> {
         let stored = StoredRecord::decode(value)?;
         let mut records = self.records.lock();
@@ -225,6 +274,10 @@ impl Voter {
             }
             StoredRecord::Administration(administration) => records.administration = administration,
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
+            StoredRecord::Step(step) => {
+                drop(records);
+                return self.replay_step(step);
+            }
         }
         Ok(())
     }
@@ -266,9 +319,17 @@ impl Voter {
     pub fn take_writes(&self) -> Writes {
         let mut records = self.records.lock();
         let dirty_keys = mem::take(&mut records.dirty_keys);
+        let mut deleted_keys = Vec::new();
+        for key in &dirty_keys {
+            if let RecordKey::Certified(slot) = *key {
+                deleted_keys.extend(records.step_log.take_step_keys(slot));
+            }
+        }
+        let steps = mem::take(&mut records.step_log.new_steps);
         let changed: Vec<_> = dirty_keys
             .into_iter()
             .filter_map(|key| records.read_record(key))
+            .chain(steps.into_iter().map(StoredRecord::Step))
             .collect();
         let history = mem::take(&mut records.new_history);
         let funding_outpoints = mem::take(&mut records.new_funding_outpoints);
@@ -277,6 +338,7 @@ impl Voter {
         Writes {
             history_heads,
             records: changed.iter().map(StoredRecord::encode).collect(),
+            deleted_keys: deleted_keys.iter().map(encode_value).collect(),
             history,
             funding_outpoints,
         }

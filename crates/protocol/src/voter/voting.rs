@@ -6,7 +6,7 @@ use lnquorum_crypto::Terms;
 
 use super::records::{RecordKey, Records, encode_value};
 use super::slot_record::{Output, SlotRecord};
-use super::{Context, Reply, Voter};
+use super::{CertifiedStep, Context, Reply, Voter};
 use crate::{
     Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule,
     SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition,
@@ -166,7 +166,7 @@ impl Voter {
     /// step's remaining checks, because it is certified.
     pub(super) fn commit_step(
         &self,
-        certificate: &Certificate,
+        certificate: &Arc<Certificate>,
         supplied: Option<&Arc<SignedStep>>,
         context: &Context,
     ) -> Result<Response, Refusal> {
@@ -202,10 +202,14 @@ impl Voter {
             }
         };
         let certified = Arc::new(CertifiedState {
-            certificate: certificate.clone(),
+            certificate: Certificate::clone(certificate),
             state: transition.state.clone(),
         });
-        if self.records.lock().install_state(certified) {
+        let step = CertifiedStep {
+            certificate: certificate.clone(),
+            operations: signed.step.operations.clone(),
+        };
+        if self.records.lock().install_step(step, certified) {
             self.credit_allowance(&transition, context);
         }
         Ok(Response::Recorded)

@@ -15,7 +15,7 @@ use lnquorum_protocol::history::{HistoryChunk, HistoryEntry, HistoryHead};
 use lnquorum_protocol::{CertifiedState, Cluster, Slot, StoredRecord};
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{Batch, HashedChunk, SECRETS_PER_PAGE, Store};
-use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
+use lnquorum_voter::{RECORD_TABLE, open_store};
 use rayon::prelude::*;
 
 use crate::peers::{ChannelSnapshot, CommitmentSecrets, SkippedCommitments};
@@ -42,6 +42,8 @@ pub enum PreloadError {
     #[error(transparent)]
     Storage(#[from] lnquorum_storage::StorageError),
     #[error(transparent)]
+    Voter(#[from] lnquorum_voter::VoterError),
+    #[error(transparent)]
     Record(#[from] lnquorum_protocol::RecordError),
     #[error(transparent)]
     Crypto(#[from] lnquorum_crypto::CryptoError),
@@ -62,9 +64,7 @@ pub fn preload_secrets(
     let voters: Vec<_> = voters.collect::<Result<_, _>>()?;
     let cluster = Cluster::new(voters[0].manifest.clone())?;
     check_free_space(&voters, channels.len() as u64 * secret_count)?;
-    let stores = voters
-        .iter()
-        .map(|voter| Store::open(voter.data_directory.join(STORE_DIRECTORY)));
+    let stores = voters.iter().map(open_store);
     let stores: Vec<_> = stores.collect::<Result<_, _>>()?;
     let certified_states = read_latest_states(&stores)?;
 

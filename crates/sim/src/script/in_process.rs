@@ -137,6 +137,9 @@ impl Disk {
     /// Makes `writes` durable.
     pub fn apply_writes(&mut self, writes: Writes) {
         self.records.extend(writes.records);
+        for key in &writes.deleted_keys {
+            self.records.remove(key);
+        }
         let entries = writes.history.into_iter();
         self.history
             .extend(entries.map(|(slot, previous, entry)| ((slot, previous.count), entry)));

@@ -21,9 +21,10 @@ use crate::history::run_history_maintenance;
 use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter};
+use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
 use crate::service::Service;
-use crate::worker::run_worker;
+use crate::worker::{is_short_job, run_worker};
 use crate::{Interceptor, VoterError};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,6 +88,7 @@ fn load_service(
     store.scan(RECORD_TABLE, |_, value| {
         voter.load_record(value).map_err(VoterError::Record)
     })?;
+    let is_device = directory.group_keys.is_some();
     let _guard = background.handle.enter();
     Ok(Service {
         ledger: Follower::start(
@@ -99,9 +101,10 @@ fn load_service(
         interceptor,
         clock: Clock::new(),
         metrics: Metrics::new(),
-        update_jobs: Scheduler::new(),
-        bulk_jobs: Scheduler::new(),
-        history_jobs: Scheduler::new(),
+        update_jobs: Scheduler::new(move |job| is_short_job(job, is_device)),
+        bulk_jobs: Scheduler::new(|_| false),
+        history_jobs: Scheduler::new(|_| false),
+        replies: ReplyQueue::new(),
         recent_history_count,
     })
 }
@@ -179,23 +182,17 @@ struct Threads {
 
 impl Threads {
     fn start(&mut self, worker_count: usize) -> Result<(), VoterError> {
-        // Bounded by the request budgets: each entry holds a permit.
-        let (reply_sender, replies) = std::sync::mpsc::channel();
-        self.spawn("commit", move |service| run_committer(service, &replies))?;
+        self.spawn("commit", run_committer)?;
         for _ in 0..worker_count {
-            let replies = reply_sender.clone();
-            self.spawn("worker", move |service| {
-                run_worker(service, &service.update_jobs, &replies)
+            self.spawn("worker", |service| {
+                run_worker(service, &service.update_jobs)
             })?;
         }
         for _ in 0..worker_count.div_ceil(2) {
-            let replies = reply_sender.clone();
-            self.spawn("bulk", move |service| {
-                run_worker(service, &service.bulk_jobs, &replies)
-            })?;
+            self.spawn("bulk", |service| run_worker(service, &service.bulk_jobs))?;
         }
-        self.spawn("history", move |service| {
-            run_worker(service, &service.history_jobs, &reply_sender)
+        self.spawn("history", |service| {
+            run_worker(service, &service.history_jobs)
         })?;
         let (stop_sender, stop) = std::sync::mpsc::sync_channel(0);
         self.maintenance_stop = Some(stop_sender);
@@ -230,6 +227,7 @@ impl Drop for Threads {
         self.service.bulk_jobs.close();
         self.service.history_jobs.close();
         self.maintenance_stop = None;
+        self.service.replies.close();
         self.handles
             .drain(..)
             .for_each(|handle| drop(handle.join()));

@@ -16,7 +16,7 @@ pub trait Interceptor: Send + Sync + 'static {
         store.commit(batch)
     }
 
-    /// Returns what is sent for the signed `response` to `request`, on the commit thread.
+    /// Returns what is sent for the signed `response` to `request`, on any thread.
     fn filter_response(
         &self,
         _voter: &Voter,

@@ -3,7 +3,7 @@
 //! A request passes three threads. The network thread decodes it (`session`). A worker serves it,
 //! in order with the other requests of its slot (`scheduler`, `worker`). The commit thread syncs
 //! the writes of all finished requests at once, and only then signs and sends their responses
-//! (`committer`).
+//! (`reply_queue`, `committer`).
 
 mod clock;
 mod committer;
@@ -15,6 +15,7 @@ mod interceptor;
 mod metrics;
 mod network;
 mod records;
+mod reply_queue;
 mod scheduler;
 mod service;
 mod session;

@@ -2,21 +2,29 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::thread::{self, Thread, ThreadId};
 
 use lnquorum_protocol::Slot;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Mutex, MutexGuard};
+
+/// Ready jobs that are left to one consumer of short jobs, because a wakeup costs more than one.
+const JOBS_PER_AVAILABLE_CONSUMER: usize = 32;
 
 /// A multi-consumer queue that hands out at most one job per slot at a time. A job without a slot
 /// is unordered. The caller bounds the number of jobs. Idle consumers sleep and never spin.
 pub(crate) struct Scheduler<J> {
     state: Mutex<State<J>>,
-    has_ready_job: Condvar,
+    is_short: Box<dyn Fn(&J) -> bool + Send + Sync>,
 }
 
 struct State<J> {
     ready: VecDeque<(Option<Slot>, J)>,
     /// A slot is present while one of its jobs is ready, running or deferred.
     active_slots: HashMap<Slot, SlotQueue<J>>,
+    /// The sleeping consumers. The last one is woken first, because its caches are warm.
+    idle_consumers: Vec<Thread>,
+    /// The consumers that will soon take a job: they were woken, or run a short one.
+    available_consumers: Vec<ThreadId>,
     is_closed: bool,
 }
 
@@ -28,19 +36,22 @@ struct SlotQueue<J> {
 }
 
 impl<J> Scheduler<J> {
-    pub(crate) fn new() -> Self {
+    /// Other jobs may wait for a job that `is_short`, although a consumer is idle.
+    pub(crate) fn new(is_short: impl Fn(&J) -> bool + Send + Sync + 'static) -> Self {
         let state = State {
             ready: VecDeque::new(),
             active_slots: HashMap::new(),
+            idle_consumers: Vec::new(),
+            available_consumers: Vec::new(),
             is_closed: false,
         };
         Self {
             state: Mutex::new(state),
-            has_ready_job: Condvar::new(),
+            is_short: Box::new(is_short),
         }
     }
 
-    /// Queues `jobs`. It wakes one consumer, which wakes the next only if work remains.
+    /// Queues `jobs`. It wakes at most one consumer, which wakes the next only if work remains.
     pub(crate) fn push_jobs(&self, jobs: impl IntoIterator<Item = (Option<Slot>, J)>) {
         let mut state = self.state.lock();
         for (slot, job) in jobs {
@@ -56,30 +67,32 @@ impl<J> Scheduler<J> {
                 None => state.ready.push_back((None, job)),
             }
         }
-        let has_ready_job = !state.ready.is_empty();
-        drop(state);
-        if has_ready_job {
-            self.has_ready_job.notify_one();
-        }
+        wake_consumer(state);
     }
 
     /// Ends the caller's job on `finished_slot`, if any, and waits for the next job.
     /// Returns `None` once the scheduler is closed.
     pub(crate) fn take_job(&self, finished_slot: Option<Slot>) -> Option<(Option<Slot>, J)> {
+        let consumer = thread::current();
         let mut state = self.state.lock();
         if let Some(slot) = finished_slot {
             state.advance_slot(slot);
         }
         while !state.is_closed {
+            // Parking can end without a wakeup, so the consumer may be in either list.
+            state.available_consumers.retain(|id| *id != consumer.id());
+            state
+                .idle_consumers
+                .retain(|idle| idle.id() != consumer.id());
             if let Some(job) = state.ready.pop_front() {
-                let has_ready_job = !state.ready.is_empty();
-                drop(state);
-                if has_ready_job {
-                    self.has_ready_job.notify_one();
+                if (self.is_short)(&job.1) {
+                    state.available_consumers.push(consumer.id());
                 }
+                wake_consumer(state);
                 return Some(job);
             }
-            self.has_ready_job.wait(&mut state);
+            state.idle_consumers.push(consumer.clone());
+            MutexGuard::unlocked(&mut state, thread::park);
         }
         None
     }
@@ -103,8 +116,20 @@ impl<J> Scheduler<J> {
 
     /// Makes `take_job` return `None`. Queued jobs never run.
     pub(crate) fn close(&self) {
-        self.state.lock().is_closed = true;
-        self.has_ready_job.notify_all();
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        state.idle_consumers.iter().for_each(Thread::unpark);
+    }
+}
+
+/// Wakes a consumer if the available ones do not suffice for the ready jobs.
+fn wake_consumer<J>(mut state: MutexGuard<State<J>>) {
+    if state.ready.len() > state.available_consumers.len() * JOBS_PER_AVAILABLE_CONSUMER
+        && let Some(consumer) = state.idle_consumers.pop()
+    {
+        state.available_consumers.push(consumer.id());
+        drop(state);
+        consumer.unpark();
     }
 }
 
@@ -137,7 +162,7 @@ mod tests {
     use super::*;
 
     fn build_scheduler(jobs: &[(Slot, &'static str)]) -> Scheduler<&'static str> {
-        let scheduler = Scheduler::new();
+        let scheduler = Scheduler::new(|_| false);
         scheduler.push_jobs(jobs.iter().map(|&(slot, name)| (Some(slot), name)));
         scheduler
     }
@@ -183,7 +208,7 @@ mod tests {
     fn concurrent_consumers_keep_each_slot_in_order_under_deferrals() {
         const SLOT_COUNT: u32 = 5;
         const JOB_COUNT: u32 = 5000;
-        let scheduler = Scheduler::<(u32, bool)>::new();
+        let scheduler = Scheduler::<(u32, bool)>::new(|(index, _)| index % 2 == 0);
         let completed = Mutex::new(Vec::new());
         let consume_jobs = || {
             let mut finished_slot = None;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_chain::Follower;
 use lnquorum_crypto::PublicIdentity;
-use lnquorum_protocol::{Request, Voter};
+use lnquorum_protocol::{Reply, Request, Voter};
 use lnquorum_storage::Store;
 use lnquorum_transport::{Endpoint, FrameSender};
 use tokio::sync::OwnedSemaphorePermit;
@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::Interceptor;
 use crate::clock::Clock;
 use crate::metrics::Metrics;
+use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
 
 pub(crate) struct Service {
@@ -28,6 +29,7 @@ pub(crate) struct Service {
     pub bulk_jobs: Scheduler<Job>,
     /// The requests that wait for the history's disk.
     pub history_jobs: Scheduler<Job>,
+    pub replies: ReplyQueue<(Job, Reply)>,
     pub recent_history_count: Option<u64>,
 }
 

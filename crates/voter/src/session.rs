@@ -88,6 +88,10 @@ fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<Slot>, Job)>) {
         matches!(request, Request::History(_))
     });
     if !jobs.is_empty() {
+        let votes = jobs
+            .iter()
+            .filter(|(_, job)| matches!(job.request, Request::Propose { .. }));
+        service.replies.expect_votes(votes.count());
         service.update_jobs.push_jobs(jobs.drain(..));
     }
 }

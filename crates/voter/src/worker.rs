@@ -1,13 +1,13 @@
 //! The worker threads, which run the state machine.
 
-use std::sync::mpsc::Sender;
-
 use lnquorum_protocol::{Context, Reply, Request, Response};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
 use crate::VoterError;
+use crate::committer::send_responses;
 use crate::history::serve_history;
+use crate::reply_queue::Urgency;
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
 
@@ -25,12 +25,18 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
     )
 }
 
+/// Whether `job` takes about as long as waking another worker. A witness checks no signature of a
+/// commitment, and makes none.
+pub(crate) fn is_short_job(job: &Job, is_device: bool) -> bool {
+    match job.request {
+        Request::Commit(_) | Request::Apply { .. } => true,
+        Request::Propose { .. } => !is_device,
+        _ => false,
+    }
+}
+
 /// Serves `jobs` until they are closed, and passes each reply to the commit thread.
-pub(crate) fn run_worker(
-    service: &Service,
-    jobs: &Scheduler<Job>,
-    replies: &Sender<(Job, Reply)>,
-) -> Result<(), VoterError> {
+pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(), VoterError> {
     let mut finished_slot = None;
     while let Some((slot, mut job)) = jobs.take_job(finished_slot.take()) {
         let reply = serve_job(service, &job)?;
@@ -43,12 +49,26 @@ pub(crate) fn run_worker(
             jobs.defer_job(slot, job, dependency);
             continue;
         }
-        if replies.send((job, reply)).is_err() {
-            break;
-        }
+        dispatch_reply(service, job, reply);
         finished_slot = slot;
     }
     Ok(())
+}
+
+fn dispatch_reply(service: &Service, job: Job, reply: Reply) {
+    let urgency = match job.request {
+        // These depend on no record, and have no signature to share.
+        Request::GetNonces { .. } | Request::GetSharePoints(_) | Request::EndorsePoints(_) => {
+            return send_responses(service, &[job], service.voter.release_replies(vec![reply]));
+        }
+        Request::Propose { .. } => Urgency::Vote,
+        Request::Commit(_) | Request::Apply { .. } if reply.get_missing_slot().is_none() => {
+            Urgency::Acknowledgement
+        }
+        Request::GetTermPoints(_) => Urgency::Prefetch,
+        _ => Urgency::Immediate,
+    };
+    service.replies.push_reply((job, reply), urgency);
 }
 
 fn serve_job(service: &Service, job: &Job) -> Result<Reply, VoterError> {

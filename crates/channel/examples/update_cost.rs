@@ -84,15 +84,13 @@ fn main() -> Result<()> {
         }),
         ("verify the peer's signatures", 1.0, &|sample| {
             let [nonce, peer_nonce] = &sample.nonces;
-            assert!(peer_musig.verify_peer_signature(
-                &sample.jobs[0].message,
-                peer_nonce,
-                nonce,
-                &sample.partial_signature
-            ));
+            let (message, signature) = (&sample.jobs[0].message, &sample.partial_signature);
+            let mut batch = SignatureBatch::default();
+            peer_musig.push_peer_signature(&mut batch, message, peer_nonce, nonce, signature);
             for (job, signature) in sample.jobs[1..].iter().zip(&sample.htlc_signatures) {
-                assert!(signature.verify(&sample.htlc_key, &job.message));
+                batch.push_signature(&sample.htlc_key, &job.message, signature);
             }
+            assert!(batch.verify())
         }),
         ("nonces and signature shares", 1.0, &|sample| {
             let jobs = sample.jobs.iter().zip(&sample.aggregate_nonces);
@@ -117,7 +115,11 @@ fn main() -> Result<()> {
             assert!(sample.terms.compute_point(SLOT, sample.number).is_ok())
         }),
         ("coordinator: combine the shares", 0.0, &|sample| {
-            assert!(fixture.combine(&sample.jobs, &sample.responses).is_ok())
+            assert!(
+                fixture
+                    .combine(&sample.jobs, &sample.aggregate_nonces, &sample.responses)
+                    .is_ok()
+            )
         }),
     ];
     let rows = [&device_rows[..], &other_rows].concat();
@@ -241,7 +243,7 @@ impl Fixture {
         }));
         let signed_jobs = jobs.iter().map(|job| self.sign_job(job));
         let (aggregate_nonces, responses): (Vec<_>, Vec<_>) = signed_jobs.collect::<Result<_>>()?;
-        let signatures = self.combine(&jobs, &responses)?;
+        let signatures = self.combine(&jobs, &aggregate_nonces, &responses)?;
         let JobSignature::Musig { signature, nonce } = signatures[0] else {
             return Err("expected a partial signature".into());
         };
@@ -288,15 +290,17 @@ impl Fixture {
     fn combine(
         &self,
         jobs: &[SigningJob],
+        aggregate_nonces: &[AggregateNonce],
         responses: &[Vec<SignerResponse>],
     ) -> Result<Vec<JobSignature>> {
         let keys = [KeyKind::Funding, KeyKind::Htlc].map(|kind| self.slot_keys.get_key(kind));
-        let mut combiner = ShareCombiner::default();
-        let jobs = jobs.iter().zip(responses).enumerate();
-        jobs.map(|(index, (job, responses))| {
-            Ok(combiner.combine_shares(job, &keys[index.min(1)], responses)?)
-        })
-        .collect()
+        let shares = jobs.iter().enumerate().map(|(index, job)| JobShares {
+            job,
+            shared_key: &keys[index.min(1)],
+            aggregate_nonce: &aggregate_nonces[index],
+            responses: &responses[index],
+        });
+        Ok(ShareCombiner::default().combine_batch(&shares.collect::<Vec<_>>())?)
     }
 }
 

@@ -13,7 +13,8 @@ use crate::schnorr::SigningEquation;
 use crate::shamir::compute_lagrange_coefficient;
 use crate::{
     CryptoError, DeviceSet, Digest, GroupKeys, KeyKind, KeyLabel, MusigContext, PartialSignature,
-    Point, PublicNonce, SchnorrSignature, SignatureShare, SlotKeys, SlotPublicKeys, hash_tagged,
+    Point, PublicNonce, SchnorrSignature, SignatureBatch, SignatureShare, SlotKeys, SlotPublicKeys,
+    hash_tagged,
 };
 
 /// Everything that determines the MuSig2 session of one version of our commitment.
@@ -107,6 +108,17 @@ impl CommitmentSession {
             &self.peer_nonce,
             signature,
         )
+    }
+
+    /// Adds the check of [`Self::verify_peer_signature`] to `batch`.
+    pub fn push_peer_signature(&self, batch: &mut SignatureBatch, signature: &PartialSignature) {
+        self.context.push_peer_signature(
+            batch,
+            &self.message,
+            &self.local_nonce,
+            &self.peer_nonce,
+            signature,
+        );
     }
 
     /// Verifies the `share` of `device` alone.

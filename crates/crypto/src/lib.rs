@@ -11,9 +11,12 @@
 //! | revocation secrets | [`TermList`], [`ShareBatch`] |
 //! | sign a new message | [`SigningJob`], [`GroupKeys::sign_share`], [`ShareCombiner`] |
 //! | sign our own commitment | [`CommitmentSession`] |
+//! | verify many signatures | [`SignatureBatch`] |
 //! | release outputs with votes | [`VoteLockKeys`], [`LockedOutput`] |
 
 mod attestation;
+mod batch;
+mod combiner;
 mod commitment;
 mod error;
 mod generator_table;
@@ -38,6 +41,8 @@ mod vote_lock;
 mod vpss;
 
 pub use attestation::{Attestation, AttestationVerifier};
+pub use batch::SignatureBatch;
+pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
 pub use error::CryptoError;
 pub use group_keys::{GroupCommitments, GroupKeys};
@@ -49,7 +54,7 @@ pub use nonce::{AggregateNonce, PublicNonce, SecretNonce};
 pub use point::Point;
 pub use schnorr::{SchnorrSignature, SignatureShare};
 pub use shamir::SharedKey;
-pub use signing::{JobSignature, ShareCombiner, SignerResponse, SigningJob, SigningMode};
+pub use signing::{SigningJob, SigningMode};
 pub use signing_key::{Derivation, SigningKey, TaprootTweak};
 pub use slot::{KeyKind, KeyLabel, SlotKeys, SlotPublicKeys, SlotSharePoints};
 pub use terms::{AssembledSecret, TermEntry, TermList, TermPoints, Terms};

@@ -8,7 +8,8 @@ use crate::point::sum_points;
 use crate::scalar::{encode_scalar, reduce_scalar};
 use crate::schnorr::{Session, SigningEquation, TweakedKey};
 use crate::{
-    AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce, SchnorrSignature, hash_tagged,
+    AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce, SchnorrSignature, SignatureBatch,
+    hash_tagged,
 };
 
 /// A BIP 327 partial signature.
@@ -84,10 +85,23 @@ impl MusigContext {
         peer_nonce: &PublicNonce,
         signature: &PartialSignature,
     ) -> bool {
+        let mut batch = SignatureBatch::default();
+        self.push_peer_signature(&mut batch, message, local_nonce, peer_nonce, signature);
+        batch.verify()
+    }
+
+    /// Adds the check of [`Self::verify_peer_signature`] to `batch`.
+    pub fn push_peer_signature(
+        &self,
+        batch: &mut SignatureBatch,
+        message: &[u8; 32],
+        local_nonce: &PublicNonce,
+        peer_nonce: &PublicNonce,
+        signature: &PartialSignature,
+    ) {
         let session = self.start_session(message, local_nonce, peer_nonce);
-        session
-            .build_equation(reduce_scalar(&self.peer_factor))
-            .verify(&signature.0, peer_nonce, &self.peer_key)
+        let equation = session.build_equation(reduce_scalar(&self.peer_factor));
+        batch.push_equation(equation.bind_points(&signature.0, peer_nonce, &self.peer_key));
     }
 
     /// Adds both partial signatures. Returns `None` unless the sum verifies under the output key.

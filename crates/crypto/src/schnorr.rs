@@ -1,9 +1,9 @@
 //! BIP 340 signatures, and the two-nonce signing equation that FROST and MuSig2 have in common.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::elliptic_curve::ops::LinearCombination;
 use k256::{ProjectivePoint, Scalar};
 
+use crate::batch::PointEquation;
 use crate::hash::hash_bip340;
 use crate::point::sum_points;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
@@ -22,6 +22,36 @@ impl SchnorrSignature {
     pub fn verify(&self, key: &Point, message: &[u8]) -> bool {
         let signature = secp256k1::schnorr::Signature::from_byte_array(self.0);
         secp256k1::schnorr::verify(&signature, message, &key.0.x_only_public_key().0).is_ok()
+    }
+
+    /// Returns the equation that holds exactly if [`Self::verify`] succeeds, or `None` if the
+    /// signature does not parse.
+    pub(crate) fn build_equation(&self, key: &Point, message: &[u8]) -> Option<PointEquation> {
+        let mut encoded_nonce = [2; 33];
+        encoded_nonce[1..].copy_from_slice(&self.0[..32]);
+        let final_nonce = Point::from_compressed(&encoded_nonce).ok()?;
+        self.bind_points(
+            &final_nonce,
+            key,
+            compute_challenge(&final_nonce, key, message),
+        )
+    }
+
+    /// `final_nonce` must have this signature's x coordinate. Both points may have an odd y.
+    fn bind_points(
+        &self,
+        final_nonce: &Point,
+        key: &Point,
+        challenge: Scalar,
+    ) -> Option<PointEquation> {
+        let scalar = parse_scalar(&self.0.as_chunks().0[1]).ok()?;
+        let sign = get_parity_sign(final_nonce);
+        Some(PointEquation {
+            nonce: *final_nonce,
+            generator_factor: sign * scalar,
+            key: (*key, -sign * get_parity_sign(key) * challenge),
+            second_nonce: None,
+        })
     }
 }
 
@@ -129,14 +159,10 @@ impl Session {
         let final_nonce = sum_points(first.iter().chain(&second)).unwrap_or_else(|| {
             Point::from_projective(&ProjectivePoint::GENERATOR).expect("G is not infinity")
         });
-        let challenge = hash_bip340(
-            "BIP0340/challenge",
-            &[&final_nonce.to_x_only(), &key.to_x_only(), message],
-        );
         Self {
             final_nonce,
             nonce_coefficient,
-            challenge: reduce_scalar(&challenge),
+            challenge: compute_challenge(&final_nonce, key, message),
         }
     }
 
@@ -155,6 +181,16 @@ impl Session {
         bytes[..32].copy_from_slice(&self.final_nonce.to_x_only());
         bytes[32..].copy_from_slice(&encode_scalar(&(sum + self.challenge * secret_offset)));
         SchnorrSignature(bytes)
+    }
+
+    /// [`SchnorrSignature::build_equation`], without its square root, for a `signature` from
+    /// [`Self::build_signature`] and this session's `key`.
+    pub fn bind_signature(
+        &self,
+        signature: &SchnorrSignature,
+        key: &Point,
+    ) -> Option<PointEquation> {
+        signature.bind_points(&self.final_nonce, key, self.challenge)
     }
 }
 
@@ -186,18 +222,33 @@ impl SigningEquation {
 
     /// Checks the equation on points.
     pub fn verify(&self, scalar: &[u8; 32], nonce: &PublicNonce, key: &Point) -> bool {
-        let Ok(scalar) = parse_scalar(scalar) else {
-            return false;
-        };
+        self.bind_points(scalar, nonce, key)
+            .is_some_and(PointEquation::verify)
+    }
+
+    /// Returns the equation on points, or `None` if `scalar` is not below the group order.
+    pub fn bind_points(
+        &self,
+        scalar: &[u8; 32],
+        nonce: &PublicNonce,
+        key: &Point,
+    ) -> Option<PointEquation> {
         // The first factor is its own inverse; multiplying by it isolates the first nonce point.
         let [sign, second] = self.nonce_factors;
-        let expected_first = ProjectivePoint::lincomb_vartime(&[
-            (ProjectivePoint::GENERATOR, sign * scalar),
-            (nonce.0[1].to_projective(), -sign * second),
-            (key.to_projective(), -sign * self.key_factor),
-        ]);
-        expected_first == nonce.0[0].to_projective()
+        Some(PointEquation {
+            nonce: nonce.0[0],
+            generator_factor: sign * parse_scalar(scalar).ok()?,
+            key: (*key, -sign * self.key_factor),
+            second_nonce: Some((nonce.0[1], -sign * second)),
+        })
     }
+}
+
+fn compute_challenge(final_nonce: &Point, key: &Point, message: &[u8]) -> Scalar {
+    reduce_scalar(&hash_bip340(
+        "BIP0340/challenge",
+        &[&final_nonce.to_x_only(), &key.to_x_only(), message],
+    ))
 }
 
 fn get_parity_sign(point: &Point) -> Scalar {

@@ -1,16 +1,14 @@
 //! Signatures on new messages: FROST (BIP 445), alone or nested as one MuSig2 signer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::Scalar;
 
 use crate::musig::nest_nonce;
-use crate::scalar::{encode_scalar, parse_scalar};
 use crate::schnorr::{Session, SigningEquation};
 use crate::shamir::compute_lagrange_coefficient;
 use crate::signing_key::DerivedKey;
 use crate::{
-    AggregateNonce, CryptoError, Derivation, DeviceSet, GroupKeys, MusigContext, PartialSignature,
-    PublicNonce, SchnorrSignature, SecretNonce, SharedKey, SignatureShare, SigningKey,
+    AggregateNonce, CryptoError, Derivation, DeviceSet, GroupKeys, MusigContext, PublicNonce,
+    SecretNonce, SignatureShare, SigningKey,
 };
 
 /// One signature to produce. A device builds its jobs itself; it never accepts one.
@@ -48,37 +46,6 @@ pub enum SigningMode {
     },
 }
 
-/// One signer's nonce and share for a job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignerResponse {
-    /// The signer's device index.
-    pub device: u8,
-    /// The public nonce that went into the aggregate nonce.
-    pub nonce: PublicNonce,
-    /// The signer's share.
-    pub share: SignatureShare,
-}
-
-/// The verified result of a job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum JobSignature {
-    /// The result of [`SigningMode::Bip340`].
-    Bip340(SchnorrSignature),
-    /// The result of the MuSig2 modes.
-    Musig {
-        /// Our partial signature.
-        signature: PartialSignature,
-        /// Our public nonce.
-        nonce: PublicNonce,
-    },
-}
-
-/// Combines shares. Reuse one for a batch: consecutive jobs with the same key derive it once.
-#[derive(Default)]
-pub struct ShareCombiner {
-    cached_key: Option<(SigningKey, DerivedKey)>,
-}
-
 impl SigningMode {
     /// Builds [`Self::Musig`].
     pub fn new_musig(context: &MusigContext, peer_nonce: PublicNonce) -> Self {
@@ -99,7 +66,7 @@ impl SigningMode {
 
 impl GroupKeys {
     /// Returns this device's share for `job`, where `aggregate_nonce` sums the nonces of `signers`.
-    /// The share is not verified here; [`ShareCombiner`] verifies the sum.
+    /// The share is not verified here; [`crate::ShareCombiner`] verifies the sum.
     pub fn sign_share(
         &self,
         job: &SigningJob,
@@ -144,68 +111,17 @@ impl GroupKeys {
     }
 }
 
-impl ShareCombiner {
-    /// Combines the `responses` of the whole signer set and verifies the result. Only if that fails
-    /// does it verify each share against `shared_key`, the sharing of `job.key.label`, and return
-    /// [`CryptoError::InvalidShares`].
-    pub fn combine_shares(
-        &mut self,
-        job: &SigningJob,
-        shared_key: &SharedKey,
-        responses: &[SignerResponse],
-    ) -> Result<JobSignature, CryptoError> {
-        if shared_key.public_key() != job.key.base_key {
-            return Err(CryptoError::KeyMismatch(
-                "shared_key is not the job's base_key",
-            ));
-        }
-        let signers = shared_key
-            .threshold()
-            .collect_signers(responses.iter().map(|response| response.device))?;
-        let key = get_cached(&mut self.cached_key, &job.key, || job.key.derive_key())?;
-        let aggregate_nonce =
-            AggregateNonce::from_nonces(responses.iter().map(|response| &response.nonce));
-        let session = JobSession::new(job, key, signers, &aggregate_nonce)?;
-        let sum: Result<Scalar, _> = responses
-            .iter()
-            .map(|response| parse_scalar(&response.share.0))
-            .sum();
-        if let Some(signature) = sum
-            .ok()
-            .and_then(|sum| session.finish_signature(job, key, sum))
-        {
-            return Ok(signature);
-        }
-        let mut culprits = DeviceSet::EMPTY;
-        for SignerResponse {
-            device,
-            nonce,
-            share,
-        } in responses
-        {
-            let share_point = key.derive_share_point(&shared_key.compute_share_point(*device)?)?;
-            let equation = session
-                .share_equation
-                .scale_key(compute_lagrange_coefficient(signers, *device));
-            if !equation.verify(&share.0, nonce, &share_point) {
-                culprits.insert(*device);
-            }
-        }
-        Err(CryptoError::InvalidShares { culprits })
-    }
-}
-
 /// What signers and the coordinator both compute for a job.
-struct JobSession {
-    session: Session,
+pub(crate) struct JobSession {
+    pub session: Session,
     /// The equation of a share, before its Lagrange coefficient.
-    share_equation: SigningEquation,
+    pub share_equation: SigningEquation,
     /// In the MuSig2 modes, the cluster's nonce and its equation as one signer.
-    nested: Option<(PublicNonce, SigningEquation)>,
+    pub nested: Option<(PublicNonce, SigningEquation)>,
 }
 
 impl JobSession {
-    fn new(
+    pub fn new(
         job: &SigningJob,
         key: &DerivedKey,
         signers: DeviceSet,
@@ -255,31 +171,10 @@ impl JobSession {
             nested: Some((local_nonce, equation)),
         })
     }
-
-    /// Returns the signature for the `sum` of all shares, if it verifies.
-    fn finish_signature(
-        &self,
-        job: &SigningJob,
-        key: &DerivedKey,
-        sum: Scalar,
-    ) -> Option<JobSignature> {
-        if let Some((nonce, equation)) = self.nested {
-            let signature = PartialSignature(encode_scalar(&sum));
-            return equation
-                .verify(&signature.0, &nonce, &key.tweaked.point)
-                .then_some(JobSignature::Musig { signature, nonce });
-        }
-        let signature = self
-            .session
-            .build_signature(sum, key.tweaked.get_secret_offset());
-        signature
-            .verify(&key.tweaked.point, &job.message)
-            .then_some(JobSignature::Bip340(signature))
-    }
 }
 
 /// Returns the value for `key` from a single-entry cache, computing it on a miss.
-fn get_cached<'a, T>(
+pub(crate) fn get_cached<'a, T>(
     cache: &'a mut Option<(SigningKey, T)>,
     key: &SigningKey,
     compute_value: impl FnOnce() -> Result<T, CryptoError>,

@@ -29,8 +29,15 @@ fn bip340_vectors() {
     for row in rows {
         let key = Point::from_compressed(&decode(&format!("02{}", row[2]).into()));
         let signature = SchnorrSignature(decode(&row[5].into()));
-        let is_valid = key.is_ok_and(|key| signature.verify(&key, &hex::decode(row[4]).unwrap()));
+        let is_valid = key
+            .as_ref()
+            .is_ok_and(|key| signature.verify(key, &hex::decode(row[4]).unwrap()));
         assert_eq!(is_valid, row[6] == "TRUE", "row {}", row[0]);
+        if let Ok(key) = key {
+            let mut batch = crate::SignatureBatch::default();
+            batch.push_signature(&key, &hex::decode(row[4]).unwrap(), &signature);
+            assert_eq!(batch.verify(), is_valid, "row {} in a batch", row[0]);
+        }
         if !row[1].is_empty() {
             assert_eq!(
                 Point::from_secret(&decode(&row[1].into()))

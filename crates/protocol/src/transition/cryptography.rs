@@ -3,14 +3,16 @@
 //! Every quorum contains K devices, so an honest device runs these checks on every certified step.
 //! Witnesses leave them out.
 
+use std::ops::Range;
+
 use lnquorum_channel::CommitmentContent;
-use lnquorum_crypto::{Digest, GroupKeys};
+use lnquorum_crypto::{Digest, GroupKeys, SchnorrSignature, SignatureBatch};
 use rayon::prelude::*;
 
 use super::Transition;
 use crate::{Cluster, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof, SlotState};
 
-/// HTLC signatures that are worth a task of their own.
+/// HTLC signatures that share a batch and a task.
 const SIGNATURES_PER_TASK: usize = 32;
 
 #[derive(Debug)]
@@ -80,35 +82,51 @@ fn check_peer_signatures(state: &SlotState, local: &LocalCommitment) -> Result<(
     let (commitment, session) = local.build_session(state)?;
     let signatures = &local.signatures;
     let rule = Rule::PeerSignature;
-    rule.require(
-        session.verify_peer_signature(&signatures.partial_signature),
-        "a valid partial signature",
-        "an invalid one",
-    )?;
     rule.require_equal(
         "HTLC signature count",
         signatures.htlc_signatures.len(),
         commitment.htlcs.len(),
     )?;
-    if let Some(keys) = &commitment.htlc_keys {
-        let is_invalid = |index: usize| {
-            !signatures.htlc_signatures[index]
-                .verify(&keys.remote.key, &commitment.htlcs[index].sighash)
-        };
-        let mut indexes = 0..commitment.htlcs.len();
-        let invalid_index = if indexes.len() <= SIGNATURES_PER_TASK {
-            indexes.position(is_invalid)
-        } else {
-            indexes
-                .into_par_iter()
-                .with_min_len(SIGNATURES_PER_TASK)
-                .position_first(is_invalid)
-        };
-        rule.require(
-            invalid_index.is_none(),
-            "valid HTLC signatures",
-            format_args!("an invalid one at index {}", invalid_index.unwrap_or(0)),
-        )?;
+    let htlc_key = commitment.htlc_keys.map(|keys| keys.remote.key);
+    let iter_pairs = |indexes: Range<usize>| {
+        let sighashes = commitment.htlcs[indexes.clone()]
+            .iter()
+            .map(|htlc| &htlc.sighash);
+        sighashes.zip(&signatures.htlc_signatures[indexes])
+    };
+    // Each task verifies one batch, and the first one includes the partial signature.
+    let verify_batch = |task_index: usize| {
+        let mut batch = SignatureBatch::default();
+        if task_index == 0 {
+            session.push_peer_signature(&mut batch, &signatures.partial_signature);
+        }
+        let start = task_index * SIGNATURES_PER_TASK;
+        let end = commitment.htlcs.len().min(start + SIGNATURES_PER_TASK);
+        if let Some(key) = &htlc_key {
+            for (sighash, signature) in iter_pairs(start..end) {
+                batch.push_signature(key, sighash, signature);
+            }
+        }
+        batch.verify()
+    };
+    let is_valid = match commitment.htlcs.len().div_ceil(SIGNATURES_PER_TASK) {
+        0 | 1 => verify_batch(0),
+        task_count => (0..task_count).into_par_iter().all(verify_batch),
+    };
+    if is_valid {
+        return Ok(());
     }
-    Ok(())
+    let invalid_index = htlc_key
+        .filter(|_| session.verify_peer_signature(&signatures.partial_signature))
+        .and_then(|key| {
+            SchnorrSignature::find_invalid(&key, iter_pairs(0..commitment.htlcs.len()))
+        });
+    Err(match invalid_index {
+        Some(index) => rule.build_violation(
+            "valid HTLC signatures",
+            format_args!("an invalid one at index {index}"),
+        ),
+        None => rule.build_violation("a valid partial signature", "an invalid one"),
+    }
+    .into())
 }

@@ -1,0 +1,132 @@
+//! Verification of many signatures with one multi-scalar multiplication.
+//!
+//! As in BIP 340's batch verification, each equation is multiplied by a coefficient, and the sum is
+//! checked. The coefficients are hashes of all equations, so the result is the same on every voter.
+
+use k256::elliptic_curve::ops::LinearCombination;
+use k256::{ProjectivePoint, Scalar};
+
+use crate::generator_table::add_generator_multiples;
+use crate::scalar::encode_scalar;
+use crate::{Point, SchnorrSignature, hash_tagged};
+
+/// With fewer BIP 340 signatures than this, libsecp256k1's single verification is faster.
+const MIN_SIGNATURE_COUNT: usize = 3;
+
+/// Signatures to verify together. A batch with an invalid signature passes with probability 2^-127.
+///
+/// Consecutive signatures under the same key share one multiplication of that key.
+#[derive(Debug, Default)]
+pub struct SignatureBatch {
+    equations: Vec<PointEquation>,
+    has_malformed_signature: bool,
+}
+
+/// `nonce = generator_factor * G + key.1 * key.0 + second_nonce.1 * second_nonce.0`, all public.
+#[derive(Debug)]
+pub(crate) struct PointEquation {
+    pub nonce: Point,
+    pub generator_factor: Scalar,
+    pub key: (Point, Scalar),
+    pub second_nonce: Option<(Point, Scalar)>,
+}
+
+impl SchnorrSignature {
+    /// Returns the index of the first `(message, signature)` pair that fails [`Self::verify`] under
+    /// `key`. Valid signatures are verified as a batch.
+    pub fn find_invalid<'a>(
+        key: &Point,
+        mut pairs: impl ExactSizeIterator<Item = (&'a [u8; 32], &'a Self)> + Clone,
+    ) -> Option<usize> {
+        if pairs.len() >= MIN_SIGNATURE_COUNT {
+            let mut batch = SignatureBatch::default();
+            for (message, signature) in pairs.clone() {
+                batch.push_signature(key, message, signature);
+            }
+            if batch.verify() {
+                return None;
+            }
+        }
+        pairs.position(|(message, signature)| !signature.verify(key, message))
+    }
+}
+
+impl SignatureBatch {
+    /// Adds the check of [`SchnorrSignature::verify`].
+    pub fn push_signature(&mut self, key: &Point, message: &[u8], signature: &SchnorrSignature) {
+        self.push_equation(signature.build_equation(key, message));
+    }
+
+    /// Returns whether all signatures are valid. An empty batch is valid.
+    pub fn verify(&self) -> bool {
+        !self.has_malformed_signature && verify_equations(&self.equations)
+    }
+
+    /// `None` stands for a signature that does not parse.
+    pub(crate) fn push_equation(&mut self, equation: Option<PointEquation>) {
+        self.has_malformed_signature |= equation.is_none();
+        self.equations.extend(equation);
+    }
+}
+
+impl PointEquation {
+    pub fn verify(self) -> bool {
+        verify_equations(&[self])
+    }
+}
+
+fn verify_equations(equations: &[PointEquation]) -> bool {
+    let Some(first) = equations.first() else {
+        return true;
+    };
+    let mut generator_factor = Scalar::ZERO;
+    let mut keys: Vec<(Point, Scalar)> = Vec::new();
+    let mut summands = Vec::with_capacity(equations.len() + 2);
+    let weighted = equations.iter().zip(derive_coefficients(equations));
+    for (index, (equation, coefficient)) in weighted.enumerate() {
+        generator_factor += coefficient * equation.generator_factor;
+        let (key, key_factor) = equation.key;
+        match keys.last_mut() {
+            Some((previous, sum)) if *previous == key => *sum += coefficient * key_factor,
+            _ => keys.push((key, coefficient * key_factor)),
+        }
+        if let Some((point, factor)) = equation.second_nonce {
+            summands.push((point.to_projective(), coefficient * factor));
+        }
+        if index > 0 {
+            // Negating the point keeps the coefficient short.
+            summands.push((-equation.nonce.to_projective(), coefficient));
+        }
+    }
+    summands.extend(
+        keys.iter()
+            .map(|(key, factor)| (key.to_projective(), *factor)),
+    );
+    // The only error is a sum at infinity.
+    let expected = add_generator_multiples(&[(first.nonce, -generator_factor)])
+        .map_or(ProjectivePoint::IDENTITY, |sums| sums[0].to_projective());
+    ProjectivePoint::lincomb_vartime(summands.as_slice()) == expected
+}
+
+/// Returns 1, then 127-bit coefficients that depend on every value in `equations`. `k256` splits a
+/// longer scalar into two halves, which doubles its additions.
+fn derive_coefficients(equations: &[PointEquation]) -> impl Iterator<Item = Scalar> {
+    let encode_term = |(point, factor): (Point, Scalar)| (point, encode_scalar(&factor));
+    let encoded: Vec<_> = equations
+        .iter()
+        .map(|equation| {
+            (
+                encode_term((equation.nonce, equation.generator_factor)),
+                encode_term(equation.key),
+                equation.second_nonce.map(encode_term),
+            )
+        })
+        .collect();
+    let seed = hash_tagged("batch/coefficients", &encoded);
+    let mut stream = blake3::Hasher::new_keyed(&seed).finalize_xof();
+    std::iter::once(Scalar::ONE).chain(std::iter::repeat_with(move || {
+        let mut bytes = [0; 16];
+        stream.fill(&mut bytes);
+        Scalar::from(u128::from_le_bytes(bytes) >> 1)
+    }))
+}

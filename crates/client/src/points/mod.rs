@@ -30,8 +30,9 @@ const MAX_QUEUE_LENGTH: u64 = 32;
 /// whose device stalls in the second round, and the fallback to weighted terms.
 const LOOKAHEAD: Duration = Duration::from_millis(500);
 
-/// The least time between two batches of points that no update waits for.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// The least time between two batches of points that no update waits for. A request of its own
+/// costs a device more in wake-ups and system calls than a share point does.
+const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 
 /// How often a fetch checks whether the devices that it waits for have been marked slow.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);

@@ -1,5 +1,6 @@
 //! Fetching a batch of weighted terms, in one round with at least K devices.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 
 use super::SLOW_CHECK_INTERVAL;
 use crate::Client;
-use crate::error::Result;
+use crate::error::{ClientError, Result};
 use crate::exchange::Exchange;
 use crate::latency::add_tolerance;
 
@@ -117,7 +118,10 @@ impl Client {
     ) -> Result<Vec<PointProposal>> {
         let (cluster, signer_count) = (self.cluster(), self.get_signer_count());
         let request = Request::GetTermPoints(ids.clone());
-        let mut exchange = Exchange::start(self, self.list_devices(), request);
+        let responsive = self.list_responsive_devices();
+        let mut exchange = Exchange::start(self, responsive, request);
+        // The report of a slow device is normally too late to be used, so it is asked only on demand.
+        let mut unasked = self.list_devices().difference(responsive);
         let mut collector = TermCollector {
             ids,
             reports: Vec::new(),
@@ -125,14 +129,22 @@ impl Client {
         let mut awaited = self.list_devices();
         let (started_at, deadline) = (Instant::now(), self.compute_deadline());
         loop {
+            if !unasked.is_empty()
+                && self.needs_slow_devices(&exchange, awaited.difference(unasked), &collector)
+            {
+                mem::take(&mut unasked)
+                    .iter()
+                    .for_each(|device| exchange.send(device));
+            }
             // Any K devices cover every group.
-            let received = if collector.reports.len() < signer_count {
-                Some(
-                    exchange
-                        .require_response(deadline, "term points of K devices")
-                        .await?,
-                )
-            } else if self.is_awaiting_responsive_device(&exchange, awaited)
+            let is_covered = collector.reports.len() >= signer_count;
+            if !is_covered && Instant::now() >= deadline {
+                return Err(ClientError::from_unavailable(
+                    "timed out waiting for term points of K devices",
+                ));
+            }
+            let received = if !is_covered
+                || self.is_awaiting_responsive_device(&exchange, awaited.difference(unasked))
                 || (started_at.elapsed() < SUSPICION_TIMEOUT
                     && (self.is_awaiting_second_reporter(awaited, &collector)
                         || self.is_awaiting_cross_check(&exchange, awaited, &collector)))
@@ -181,16 +193,41 @@ impl Client {
 
     /// Tells whether one of `awaited` has the request, and is not marked slow or down.
     fn is_awaiting_responsive_device(&self, exchange: &Exchange, awaited: DeviceSet) -> bool {
+        self.count_expected_reports(exchange, awaited) > 0
+    }
+
+    fn count_expected_reports(&self, exchange: &Exchange, awaited: DeviceSet) -> usize {
         let responsive = self.list_responsive_devices();
-        awaited
-            .iter()
-            .any(|device| responsive.contains(device) && !exchange.has_failed(device))
+        let is_expected =
+            |device: &u8| responsive.contains(*device) && !exchange.has_failed(*device);
+        awaited.iter().filter(is_expected).count()
+    }
+
+    /// Tells whether the responsive devices may leave a liar as the only reporter of a group.
+    fn needs_slow_devices(
+        &self,
+        exchange: &Exchange,
+        awaited: DeviceSet,
+        collector: &TermCollector,
+    ) -> bool {
+        collector.reports.len() + self.count_expected_reports(exchange, awaited)
+            < self.get_preferred_reporter_count()
+            || self.is_liar_suspected(collector)
+    }
+
+    /// Returns K+1, with which each group has two reporters, unless that takes all N devices.
+    fn get_preferred_reporter_count(&self) -> usize {
+        let threshold = self.cluster().threshold();
+        (threshold.k() + 1).min(threshold.n() - 1).into()
+    }
+
+    fn is_liar_suspected(&self, collector: &TermCollector) -> bool {
+        self.has_suspect_device() || !collector.list_disputes(self.cluster()).is_empty()
     }
 
     /// Tells whether two devices are absent, so that one liar can be the only reporter of a group,
     /// and one of `awaited` is about to report.
     fn is_awaiting_second_reporter(&self, awaited: DeviceSet, collector: &TermCollector) -> bool {
-        let threshold = self.cluster().threshold();
         let is_about_to_report = |device| {
             let now = Instant::now();
             let link = self.lock_link(device);
@@ -198,7 +235,7 @@ impl Client {
                 && link.latency.estimate_latency(now) < MAX_SECOND_REPORTER_LATENCY
                 && link.get_silence(now) <= add_tolerance(link.latency.get_average())
         };
-        collector.reports.len() < usize::from((threshold.k() + 1).min(threshold.n() - 1))
+        collector.reports.len() < self.get_preferred_reporter_count()
             && awaited.iter().any(is_about_to_report)
     }
 
@@ -212,6 +249,6 @@ impl Client {
         awaited
             .iter()
             .any(|device| !exchange.has_failed(device) && self.is_responding(device))
-            && (self.has_suspect_device() || !collector.list_disputes(self.cluster()).is_empty())
+            && self.is_liar_suspected(collector)
     }
 }

@@ -146,3 +146,30 @@ async fn channels_share_requests_and_no_point_is_requested_twice() {
         batches.len()
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_device_computes_points_only_once_a_second_device_fails() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    cluster.lock_host(0).round_trip = Duration::from_millis(300);
+    run_updates_without_waiting(&channel).await;
+    sleep(Duration::from_secs(1)).await;
+    let request_count = Arc::new(Mutex::new(0));
+    cluster.set_hook(0, {
+        let request_count = request_count.clone();
+        move |request, response| {
+            let is_point_request = matches!(
+                request,
+                Request::GetSharePoints(_) | Request::GetTermPoints(_)
+            );
+            *request_count.lock() += u32::from(is_point_request);
+            Some(response)
+        }
+    });
+    run_updates_without_waiting(&channel).await;
+    assert_eq!(*request_count.lock(), 0);
+    cluster.lock_host(1).drops_requests = true;
+    for _ in 0..UPDATE_COUNT {
+        channel.run_update().await;
+    }
+    assert!(*request_count.lock() > 0);
+}

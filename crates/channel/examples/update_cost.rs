@@ -23,7 +23,9 @@ type Row<'a> = (&'a str, f64, &'a dyn Fn(&Sample));
 
 /// The inputs of one update.
 struct Sample {
-    number: u64,
+    id: PointId,
+    share_batch: ShareBatch,
+    endorsed_point: (Point, SharePoints, Endorsement),
     peer_secret: [u8; 32],
     content: CommitmentContent,
     terms: TermList,
@@ -42,6 +44,7 @@ struct Sample {
 struct Fixture {
     identities: Vec<IdentityKey>,
     devices: Vec<GroupKeys>,
+    lock_keys: Vec<VoteLockKeys>,
     signers: DeviceSet,
     slot_keys: SlotKeys,
     context: ChannelContext,
@@ -56,6 +59,7 @@ fn main() -> Result<()> {
     let (device, public_keys) = (&fixture.devices[0], fixture.slot_keys.to_public_keys());
     // From the peer's perspective the cluster's signatures are those of a peer.
     let peer_musig = MusigContext::new(fixture.musig.peer_key(), fixture.musig.local_key())?;
+    let lock_keys = &fixture.lock_keys[0];
     let verifier = AttestationVerifier::new(2);
     let voter = fixture.identities[1].public_identity();
 
@@ -63,23 +67,33 @@ fn main() -> Result<()> {
         ("build a commitment", 2.0, &|sample| {
             assert!(fixture.context.build_commitment(&sample.content).is_ok())
         }),
-        ("term points", 1.0, &|sample| {
-            black_box(device.compute_term_points(SLOT, sample.number));
+        ("share point", 1.0, &|sample| {
+            black_box(device.report_share_points(lock_keys, &[sample.id]));
         }),
-        ("check the term list, compute the point", 1.0, &|sample| {
-            let (terms, digest) = (&sample.terms, Some(sample.own_digest));
-            let point = terms.check_and_compute_point(device, digest, SLOT, sample.number);
-            assert!(point.is_ok())
+        ("endorse the point", 1.0, &|sample| {
+            assert!(
+                device
+                    .endorse_points(lock_keys, &sample.share_batch)
+                    .is_ok()
+            )
         }),
-        ("derive the terms", 1.0, &|sample| {
-            black_box(device.derive_terms(SLOT, sample.number));
+        ("verify the endorsement", 1.0, &|sample| {
+            let (point, share_points, endorsement) = &sample.endorsed_point;
+            assert!(
+                endorsement
+                    .verify(device, sample.id, point, share_points)
+                    .is_ok()
+            )
+        }),
+        ("derive the secret share", 1.0, &|sample| {
+            black_box(device.derive_secret_share(sample.id));
         }),
         ("check the peer's secret", 1.0, &|sample| {
             let point = sample.content.per_commitment_point;
             assert!(point.matches_secret(&sample.peer_secret))
         }),
         ("verification nonce", 1.0, &|sample| {
-            let nonce = public_keys.compute_verification_nonce(&[4; 32], sample.number);
+            let nonce = public_keys.compute_verification_nonce(&[4; 32], sample.id.number);
             assert!(nonce.is_ok())
         }),
         ("verify the peer's signatures", 1.0, &|sample| {
@@ -99,6 +113,17 @@ fn main() -> Result<()> {
         }),
     ];
     let other_rows: [Row; _] = [
+        ("weighted terms, instead of share points", 0.0, &|sample| {
+            let (terms, digest, number) =
+                (&sample.terms, Some(sample.own_digest), sample.id.number);
+            black_box(device.compute_term_points(SLOT, number));
+            assert!(
+                terms
+                    .check_and_compute_point(device, digest, SLOT, number)
+                    .is_ok()
+            );
+            black_box(device.derive_terms(SLOT, number));
+        }),
         ("verify our signature on new HTLCs", 0.0, &|sample| {
             let [nonce, peer_nonce] = &sample.nonces;
             assert!(fixture.musig.verify_local_signature(
@@ -111,8 +136,8 @@ fn main() -> Result<()> {
         ("verify a vote", 0.0, &|sample| {
             assert!(verifier.verify(&voter, &sample.peer_secret, &sample.vote))
         }),
-        ("coordinator: compute the point", 0.0, &|sample| {
-            assert!(sample.terms.compute_point(SLOT, sample.number).is_ok())
+        ("coordinator: weighted point", 0.0, &|sample| {
+            assert!(sample.terms.compute_point(SLOT, sample.id.number).is_ok())
         }),
         ("coordinator: combine the shares", 0.0, &|sample| {
             assert!(
@@ -155,6 +180,14 @@ impl Fixture {
         let (threshold, mut rng) = (Threshold::new(3, 5)?, rand::rng());
         let identities: Vec<_> = (0..5).map(|_| IdentityKey::generate(&mut rng)).collect();
         let devices = generate_local_group_keys(threshold, &[0; 32], &identities, &mut rng)?;
+        let roster: Vec<_> = identities
+            .iter()
+            .map(IdentityKey::public_identity)
+            .collect();
+        let lock_keys = identities
+            .iter()
+            .map(|key| Ok(VoteLockKeys::new(key, &[0; 32], &roster, 5, 5)?));
+        let lock_keys = lock_keys.collect::<Result<_>>()?;
         let share_points = devices
             .iter()
             .map(|keys| keys.compute_slot_share_points(SLOT));
@@ -196,6 +229,7 @@ impl Fixture {
         Ok(Self {
             identities,
             devices,
+            lock_keys,
             signers: (0..threshold.k()).collect(),
             slot_keys,
             context,
@@ -256,8 +290,18 @@ impl Fixture {
             .iter()
             .map(|keys| keys.compute_term_points(SLOT, number));
         let reports: Vec<_> = reports.collect();
+        let id = PointId { slot: SLOT, number };
+        let share_reports = self.devices.iter().zip(&self.lock_keys);
+        let share_batch = ShareBatch {
+            ids: vec![id],
+            reports: share_reports
+                .map(|(keys, lock_keys)| keys.report_share_points(lock_keys, &[id]))
+                .collect(),
+        };
         Ok(Sample {
-            number,
+            id,
+            endorsed_point: self.endorse_point(&share_batch)?,
+            share_batch,
             peer_secret,
             content,
             terms: TermList::from_reports(self.devices[0].threshold(), (0..).zip(&reports))?,
@@ -271,6 +315,19 @@ impl Fixture {
             htlc_signatures: htlc_signatures.collect(),
             vote: self.identities[1].attest(&peer_secret),
         })
+    }
+
+    fn endorse_point(&self, batch: &ShareBatch) -> Result<(Point, SharePoints, Endorsement)> {
+        let threshold = self.devices[0].threshold();
+        let (point, share_points) = batch.compute_points(threshold)?.remove(0);
+        let shares = self.devices.iter().map(|keys| {
+            (
+                keys.device(),
+                keys.derive_endorsement_share(batch.ids[0], &point, &share_points),
+            )
+        });
+        let endorsement = Endorsement::from_shares(threshold, &shares.collect::<Vec<_>>())?;
+        Ok((point, share_points, endorsement))
     }
 
     fn sign_job(&self, job: &SigningJob) -> Result<(AggregateNonce, Vec<SignerResponse>)> {

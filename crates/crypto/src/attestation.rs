@@ -6,6 +6,7 @@ use std::mem;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 
+use crate::verifying_keys::VerifyingKeys;
 use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
 
 const MAX_PATH_LENGTH: usize = 8;
@@ -30,6 +31,7 @@ pub struct AttestationVerifier {
     generation_capacity: usize,
     /// The current and the previous generation of verified (key, root, signature) hashes.
     generations: RwLock<[HashSet<Digest>; 2]>,
+    keys: VerifyingKeys,
 }
 
 impl IdentityKey {
@@ -104,12 +106,11 @@ impl Attestation {
         Some(node)
     }
 
-    fn compute_cache_key(&self, signer: &PublicIdentity, digest: &Digest) -> Option<Digest> {
-        let root = self.compute_root(digest)?;
-        Some(hash_tagged(
+    fn compute_cache_key(&self, signer: &PublicIdentity, root: &Digest) -> Digest {
+        hash_tagged(
             "attestation/cache",
             &(signer.signing_key, root, self.signature),
-        ))
+        )
     }
 }
 
@@ -119,6 +120,7 @@ impl AttestationVerifier {
         Self {
             generation_capacity: (capacity / 2).max(1),
             generations: RwLock::default(),
+            keys: VerifyingKeys::default(),
         }
     }
 
@@ -129,9 +131,10 @@ impl AttestationVerifier {
         digest: &Digest,
         attestation: &Attestation,
     ) -> bool {
-        let Some(cache_key) = attestation.compute_cache_key(signer, digest) else {
+        let Some(root) = attestation.compute_root(digest) else {
             return false;
         };
+        let cache_key = attestation.compute_cache_key(signer, &root);
         if self
             .generations
             .read()
@@ -140,7 +143,9 @@ impl AttestationVerifier {
         {
             return true;
         }
-        let is_valid = attestation.verify(signer, digest);
+        let is_valid = self
+            .keys
+            .verify(signer, &hash_root(&root), &attestation.signature);
         if is_valid {
             self.insert_cache_key(cache_key);
         }
@@ -150,8 +155,8 @@ impl AttestationVerifier {
     /// Caches, without verifying, the batch of an `attestation` that `key` has just produced. One
     /// call covers every digest under the same signature.
     pub fn insert_own(&self, key: &IdentityKey, digest: &Digest, attestation: &Attestation) {
-        if let Some(cache_key) = attestation.compute_cache_key(&key.public_identity(), digest) {
-            self.insert_cache_key(cache_key);
+        if let Some(root) = attestation.compute_root(digest) {
+            self.insert_cache_key(attestation.compute_cache_key(&key.public_identity(), &root));
         }
     }
 

@@ -37,6 +37,7 @@ mod terms;
 mod threshold;
 #[cfg(test)]
 mod vectors;
+mod verifying_keys;
 mod vote_lock;
 mod vpss;
 

@@ -19,6 +19,10 @@ pub struct GroupKeys {
     threshold: Threshold,
     device: u8,
     keys: Vec<[u8; 32]>,
+    /// f_A(`device`) for each group A of this device.
+    #[borsh(skip)]
+    #[zeroize(skip)]
+    share_coefficients: Vec<Scalar>,
 }
 
 /// A device's public commitments to its group keys, in the order of its groups.
@@ -31,10 +35,11 @@ impl GroupKeys {
         device: u8,
         keys: Vec<[u8; 32]>,
     ) -> Result<Self, CryptoError> {
-        let group_keys = Self {
+        let mut group_keys = Self {
             threshold,
             device,
             keys,
+            share_coefficients: Vec::new(),
         };
         threshold.collect_devices([device])?;
         check_length(
@@ -42,6 +47,12 @@ impl GroupKeys {
             threshold.device_group_count(),
             group_keys.keys.len(),
         )?;
+        group_keys.share_coefficients = threshold
+            .iter_device_groups(device)
+            .map(|(_, group)| {
+                evaluate_group_polynomial(threshold.devices().difference(group), device)
+            })
+            .collect();
         Ok(group_keys)
     }
 
@@ -85,12 +96,9 @@ impl GroupKeys {
         tag: &'static str,
         label: &impl BorshSerialize,
     ) -> Zeroizing<Scalar> {
-        let devices = self.threshold.devices();
         let scalars = self.derive_group_scalars(tag, label);
-        let groups = self.threshold.iter_device_groups(self.device);
-        let summands = groups.zip(scalars.iter()).map(|((_, group), scalar)| {
-            evaluate_group_polynomial(devices.difference(group), self.device) * scalar
-        });
+        let pairs = self.share_coefficients.iter().zip(scalars.iter());
+        let summands = pairs.map(|(coefficient, scalar)| coefficient * scalar);
         Zeroizing::new(summands.sum())
     }
 }

@@ -14,6 +14,7 @@ use crate::error::{ClientError, Result};
 use crate::health::FaultRecord;
 use crate::latency::LatencyEstimator;
 use crate::nonces::{LARGE_JOB_COUNT, NoncePool};
+use crate::step::count_peer_signatures;
 
 /// Unanswered requests for one voter. A further one fails at once.
 const MAX_CALL_COUNT: usize = 32_768;
@@ -178,7 +179,13 @@ impl LinkState {
     }
 
     pub fn send(&mut self, request: Request, waiter: Waiter) {
+        // The time of a large request says little about the voter's latency for others.
         let is_timed = match &request {
+            Request::Propose { step, .. }
+                if count_peer_signatures(&step.step.operations) >= LARGE_JOB_COUNT =>
+            {
+                false
+            }
             Request::Propose {
                 outputs:
                     Some(OutputRequest {

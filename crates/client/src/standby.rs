@@ -2,7 +2,7 @@
 //!
 //! A device on standby gets the step with its certificate, and records it without a curve
 //! operation. The price is a timeout if a member of the quorum stalls, so under ordinary load every
-//! voter gets every step. See `journal/standby-devices.md`.
+//! voter gets every step, unless that holds a large commitment. See `journal/standby-devices.md`.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -83,10 +83,15 @@ impl Standby {
 
 impl Client {
     /// Chooses the devices that stand by for one step. The outputs of the step need `signers`.
-    /// `preferred` devices are asked unless they are slow.
+    /// `preferred` devices are asked unless they are slow. A step that `is_large` is a high load by itself.
     /// Returns `None` if the step goes to all voters.
-    pub(crate) fn plan_standby(&self, signers: DeviceSet, preferred: DeviceSet) -> Option<Standby> {
-        if !self.is_load_high() {
+    pub(crate) fn plan_standby(
+        &self,
+        signers: DeviceSet,
+        preferred: DeviceSet,
+        is_large: bool,
+    ) -> Option<Standby> {
+        if !is_large && !self.is_load_high() {
             return None;
         }
         let (ranking, now) = (self.rank_devices(), Instant::now());

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
+use crate::nonces::LARGE_JOB_COUNT;
 use crate::outputs::{build_placeholder_proof, get_newest_remote_commitment};
 use crate::slots::SlotEntry;
 use crate::standby::Standby;
@@ -241,7 +242,7 @@ impl Client {
     }
 
     /// Prefers the devices that signed a commitment for the step that proves that signature,
-    /// because they need not verify it.
+    /// because they need not build the commitment again.
     fn plan_step_standby(
         &self,
         entry: &SlotEntry,
@@ -262,7 +263,8 @@ impl Client {
             None if has_proof => (DeviceSet::EMPTY, entry.data.lock().last_signers),
             None => (DeviceSet::EMPTY, DeviceSet::EMPTY),
         };
-        self.plan_standby(signers, preferred)
+        let is_large = count_peer_signatures(&step.operations) >= LARGE_JOB_COUNT;
+        self.plan_standby(signers, preferred, is_large)
             .unwrap_or_else(Standby::new_empty)
     }
 
@@ -387,7 +389,8 @@ impl Client {
     }
 }
 
-fn count_peer_signatures(operations: &[Operation]) -> usize {
+/// Counts the signatures of the peer that devices verify for `operations`.
+pub(crate) fn count_peer_signatures(operations: &[Operation]) -> usize {
     let count_signatures = |operation: &Operation| match operation {
         Operation::HoldLocal { signatures, .. } => signatures.htlc_signatures.len() + 1,
         _ => 0,

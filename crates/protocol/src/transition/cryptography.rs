@@ -9,7 +9,7 @@ use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{Digest, GroupKeys, SchnorrSignature, SignatureBatch};
 use rayon::prelude::*;
 
-use super::Transition;
+use super::{SighashCache, Transition};
 use crate::{Cluster, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof, SlotState};
 
 /// HTLC signatures that share a batch and a task.
@@ -32,6 +32,7 @@ impl Transition {
         &self,
         cluster: &Cluster,
         keys: &GroupKeys,
+        sighashes: &SighashCache,
         get_own_digest: impl Fn(u64) -> Option<Digest>,
     ) -> Result<(), Refusal> {
         self.effects
@@ -47,7 +48,10 @@ impl Transition {
                 }
                 CryptographicCheck::OwnSignature(content, proof) => {
                     let setup = &self.state.get_channel()?.setup;
-                    let sighash = setup.context.build_commitment(content)?.funding_sighash;
+                    let sighash = match sighashes.take(self.state.slot, &setup.context, content) {
+                        Some(sighash) => sighash,
+                        None => setup.context.build_commitment(content)?.funding_sighash,
+                    };
                     let is_valid = setup.musig.verify_local_signature(
                         &sighash,
                         &proof.nonce,

@@ -10,6 +10,7 @@ mod cryptography;
 mod links;
 mod opening;
 mod routes;
+mod sighash_cache;
 mod updates;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use crate::{
 };
 
 pub use self::opening::{check_open_parameters, get_party_keys};
+pub use self::sighash_cache::SighashCache;
 pub(crate) use self::updates::check_dust_exposure;
 
 /// The most operations in one step.

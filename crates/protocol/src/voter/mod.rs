@@ -33,8 +33,8 @@ use self::records::Records;
 use self::restart::Restart;
 use crate::ledger::LedgerView;
 use crate::{
-    CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, Slot, SlotState,
-    StateSource, VoterIndex, VoterStatus,
+    CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, SighashCache,
+    Slot, SlotState, StateSource, VoterIndex, VoterStatus,
 };
 
 pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
@@ -85,6 +85,7 @@ pub struct Voter {
     /// Never held during a curve operation.
     records: Mutex<Records>,
     nonces: Mutex<NoncePools>,
+    sighashes: SighashCache,
     term_points: Mutex<TermPointCache>,
 }
 
@@ -132,6 +133,7 @@ impl Voter {
                 Restart::new(rng),
             )),
             nonces: Mutex::new(NoncePools::new(rng)),
+            sighashes: SighashCache::default(),
             term_points: Mutex::default(),
             cluster,
             index,

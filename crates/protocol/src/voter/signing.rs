@@ -72,11 +72,17 @@ impl Voter {
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
-        self.sign_jobs(
-            &state.build_remote_commitment_jobs(number, peer_nonce)?,
-            plan,
-            nonces,
-        )
+        let jobs = state.build_remote_commitment_jobs(number, peer_nonce)?;
+        let channel = state.get_channel()?;
+        if channel.needs_signature_proof()
+            && let Some((content, funding_job)) =
+                channel.get_remote_commitment(number).zip(jobs.first())
+        {
+            let context = &channel.setup.context;
+            self.sighashes
+                .insert(state.slot, context, &content, funding_job.message);
+        }
+        self.sign_jobs(&jobs, plan, nonces)
     }
 
     fn sign_jobs(

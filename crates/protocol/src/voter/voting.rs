@@ -116,7 +116,7 @@ impl Voter {
         let Some(keys) = &self.keys.group_keys else {
             return Ok(());
         };
-        transition.check_cryptography(&self.cluster, keys, |number| {
+        transition.check_cryptography(&self.cluster, keys, &self.sighashes, |number| {
             self.take_term_digest(transition.header.slot, number)
         })
     }

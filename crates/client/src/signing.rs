@@ -1,5 +1,6 @@
 //! FROST signing: one session with the K fastest devices, and further ones if it fails or is late.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
@@ -9,8 +10,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use lnquorum_channel::Side;
 use lnquorum_crypto::{
-    AggregateNonce, CryptoError, DeviceSet, JobSignature, KeyLabel, ShareCombiner, SignatureShare,
-    SignerResponse, SigningJob,
+    AggregateNonce, CryptoError, DeviceSet, JobShares, JobSignature, KeyLabel, ShareCombiner,
+    SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
 use lnquorum_protocol::{Backing, Refusal, Request, Response, SigningPlan, Subject, VoterIndex};
 use rayon::prelude::*;
@@ -21,8 +22,8 @@ use crate::error::{ClientError, Result};
 use crate::exchange::{Refusals, compute_backoff};
 use crate::nonces::Nonces;
 
-/// Jobs that are worth a task of their own.
-const JOBS_PER_TASK: usize = 16;
+/// Jobs that share a task and a batch verification.
+const JOBS_PER_TASK: usize = 32;
 
 /// A session is late after twice its signers' latency, this margin, and a time for each job.
 const HEDGE_MARGIN: Duration = Duration::from_millis(10);
@@ -94,6 +95,20 @@ impl Session {
             aggregate_nonces: Arc::new(sums.collect()),
             nonces,
         }
+    }
+
+    /// Returns each signer's response to job `index`. `shares` has one list for each signer.
+    fn iter_responses(
+        &self,
+        index: usize,
+        shares: &[Vec<SignatureShare>],
+    ) -> impl Iterator<Item = SignerResponse> {
+        let signers = self.signers.iter().zip(&self.nonces).zip(shares);
+        signers.map(move |((device, nonces), shares)| SignerResponse {
+            device,
+            nonce: nonces[index].1,
+            share: shares[index],
+        })
     }
 
     /// Returns the plan of each signer.
@@ -232,26 +247,15 @@ impl Client {
         }
         let jobs = jobs.clone();
         self.compute(2 * jobs.len(), move |client| {
-            let combine_job = |combiner: &mut ShareCombiner, (index, job): (usize, &SigningJob)| {
-                let signers = session.signers.iter().zip(&session.nonces).zip(&shares);
-                let responses: Vec<_> = signers
-                    .map(|((device, nonces), shares)| SignerResponse {
-                        device,
-                        nonce: nonces[index].1,
-                        share: shares[index],
-                    })
-                    .collect();
-                client.combine_job(combiner, job, &responses)
-            };
-            let indexed_jobs = jobs.par_iter().enumerate().with_min_len(JOBS_PER_TASK);
+            let batches = jobs.par_chunks(JOBS_PER_TASK).enumerate();
             // Collected in order, so that the reported error does not depend on the threads.
-            let results: Vec<_> = indexed_jobs
-                .map_init(ShareCombiner::default, combine_job)
+            let results: Vec<_> = batches
+                .map(|(index, batch)| {
+                    client.combine_batch(batch, index * JOBS_PER_TASK, &session, &shares)
+                })
                 .collect();
-            results
-                .into_iter()
-                .collect::<Result<_, _>>()
-                .map_err(SessionError::Shares)
+            let batches: Result<Vec<_>, _> = results.into_iter().collect();
+            Ok(batches.map_err(SessionError::Shares)?.concat())
         })
         .await
     }
@@ -269,22 +273,42 @@ impl Client {
         }
     }
 
-    fn combine_job(
+    /// Combines the shares of `jobs`, which are those of `session` from `first_index` on.
+    fn combine_batch(
         &self,
-        combiner: &mut ShareCombiner,
-        job: &SigningJob,
-        responses: &[SignerResponse],
-    ) -> Result<JobSignature, CryptoError> {
-        match job.key.label {
-            KeyLabel::Wallet => {
-                combiner.combine_shares(job, &self.cluster().manifest().wallet_key, responses)
+        jobs: &[SigningJob],
+        first_index: usize,
+        session: &Session,
+        shares: &[Vec<SignatureShare>],
+    ) -> Result<Vec<JobSignature>, CryptoError> {
+        let mut shared_keys = HashMap::new();
+        for job in jobs {
+            if let Entry::Vacant(entry) = shared_keys.entry(job.key.label) {
+                entry.insert(self.get_shared_key(job.key.label)?);
             }
-            KeyLabel::Slot(slot, kind) => {
-                let state = self
-                    .get_state(slot)
-                    .ok_or(CryptoError::KeyMismatch("the job's slot is not reserved"))?;
-                combiner.combine_shares(job, &state.keys.get_key(kind), responses)
-            }
+        }
+        let indexes = first_index..first_index + jobs.len();
+        let responses: Vec<_> = (indexes.clone())
+            .flat_map(|index| session.iter_responses(index, shares))
+            .collect();
+        let batch: Vec<_> = (jobs.iter().zip(&session.aggregate_nonces[indexes]))
+            .zip(responses.chunks(session.signers.len()))
+            .map(|((job, aggregate_nonce), responses)| JobShares {
+                job,
+                shared_key: &shared_keys[&job.key.label],
+                aggregate_nonce,
+                responses,
+            })
+            .collect();
+        ShareCombiner::default().combine_batch(&batch)
+    }
+
+    fn get_shared_key(&self, label: KeyLabel) -> Result<SharedKey, CryptoError> {
+        match label {
+            KeyLabel::Wallet => Ok(self.cluster().manifest().wallet_key.clone()),
+            KeyLabel::Slot(slot, kind) => (self.get_state(slot))
+                .map(|state| state.keys.get_key(kind))
+                .ok_or(CryptoError::KeyMismatch("the job's slot is not reserved")),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Simulated peers: ordinary single-key Lightning nodes that dial the node under test.
 //!
-//! They verify every signature and secret with stock libsecp256k1, and use no threshold code.
+//! They verify every signature and secret with stock libsecp256k1, and use no threshold code. Only
+//! most HTLC signatures of a large commitment go through the product's batch verification instead.
 //! [`Peers::start`] runs them in this process; [`Peers::connect`] controls a `lnquorum sim-peers`
 //! process. Their state is in memory only.
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use lnquorum_channel::wire::{
     CommitmentSigned, NextLocalNonces, PartialSignatureWithNonce, RevokeAndAck,
 };
-use lnquorum_channel::{ChannelError, Commitment, CommitmentContent, Side};
-use lnquorum_crypto::Point;
+use lnquorum_channel::{ChannelError, Commitment, CommitmentContent, CommitmentHtlc, Side};
+use lnquorum_crypto::{Point, SchnorrSignature, SignatureBatch};
 use rayon::prelude::*;
 use secp256k1::musig::{PartialSignature, PublicNonce};
 use secp256k1::schnorr;
@@ -17,14 +17,14 @@ use crate::peers::keys::NonceIndex;
 use crate::peers::musig::FundingSession;
 use crate::peers::{Misbehavior, SkippedCommitments};
 
-/// Fewer than twice this many HTLC signatures are handled on the calling thread.
-const MIN_PARALLEL_SIGNATURE_COUNT: usize = 16;
+/// HTLC signatures that are worth a task of their own.
+const SIGNATURES_PER_TASK: usize = 32;
 
 impl PeerChannel {
     /// Tells whether building, signing or verifying a commitment can take milliseconds.
     pub fn has_large_commitments(&self) -> bool {
         self.local.state.htlcs.len() + self.local_log.len() + self.remote_log.len()
-            >= 2 * MIN_PARALLEL_SIGNATURE_COUNT
+            >= SIGNATURES_PER_TASK
     }
 
     /// Tells whether there are updates to sign and no revocation is outstanding.
@@ -66,7 +66,7 @@ impl PeerChannel {
             let signer = (self.keys.derive_htlc_signer(htlc_keys.local.tweak))
                 .ok_or(ChannelError::InvalidDerivedKey)?;
             htlc_signatures = (commitment.htlcs.par_iter())
-                .with_min_len(MIN_PARALLEL_SIGNATURE_COUNT)
+                .with_min_len(SIGNATURES_PER_TASK)
                 .map(|htlc| signer.sign_sighash(htlc.sighash))
                 .collect();
         }
@@ -179,13 +179,10 @@ impl PeerChannel {
             "wrong number of HTLC signatures",
         )?;
         if let Some(htlc_keys) = &commitment.htlc_keys {
-            let key = htlc_keys.remote.key.0.x_only_public_key().0;
-            let is_valid = (commitment.htlcs.par_iter().zip(&htlc_signatures))
-                .with_min_len(MIN_PARALLEL_SIGNATURE_COUNT)
-                .all(|(htlc, signature)| {
-                    schnorr::Signature::from_byte_array(*signature)
-                        .verify(&htlc.sighash, &key)
-                        .is_ok()
+            let is_valid = (commitment.htlcs.par_chunks(SIGNATURES_PER_TASK))
+                .zip(htlc_signatures.par_chunks(SIGNATURES_PER_TASK))
+                .all(|(htlcs, signatures)| {
+                    verify_htlc_signatures(&htlc_keys.remote.key, htlcs, signatures)
                 });
             ensure(is_valid, "invalid HTLC signature")?;
         }
@@ -311,6 +308,25 @@ impl PeerChannel {
         }
         old.newest_revoked = Some(commitment);
     }
+}
+
+/// Verifies with libsecp256k1, except that a full task, which only a large commitment has, does so
+/// for its first signature and verifies all as a batch.
+fn verify_htlc_signatures(key: &Point, htlcs: &[CommitmentHtlc], signatures: &[[u8; 64]]) -> bool {
+    let x_only_key = key.0.x_only_public_key().0;
+    let is_valid = |(htlc, signature): (&CommitmentHtlc, &[u8; 64])| {
+        let signature = schnorr::Signature::from_byte_array(*signature);
+        signature.verify(&htlc.sighash, &x_only_key).is_ok()
+    };
+    let mut pairs = htlcs.iter().zip(signatures);
+    if htlcs.len() < SIGNATURES_PER_TASK {
+        return pairs.all(is_valid);
+    }
+    let mut batch = SignatureBatch::default();
+    for (htlc, signature) in pairs.clone() {
+        batch.push_signature(key, &htlc.sighash, &SchnorrSignature(*signature));
+    }
+    batch.verify() && pairs.take(1).all(is_valid)
 }
 
 pub(super) fn parse_signature(

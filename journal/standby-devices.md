@@ -12,7 +12,7 @@ of our signature on every step. Only three of those checks are needed for a cert
 |---|---|---|
 | Skip the checks when the certificate is already queued behind the step | only on a device that lags | not built |
 | A device that signed a commitment skips the proof of that signature | about 4%, by count | not built |
-| Shamir-converted share points | about 0.23 ms of curve work, measured alone in `weighted-terms.md` | built in `crypto`, not in the protocol |
+| Shamir-converted share points | about 0.23 ms of curve work, measured alone in `weighted-terms.md` | then only a primitive; built into the protocol later |
 | Send each step to one quorum, and the certified step to the others | two fifths of the checks, and a vote and a write on two devices | chosen, above a step rate |
 
 ## Measurement

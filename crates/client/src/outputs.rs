@@ -54,7 +54,7 @@ pub struct CommitmentSignatures {
 pub(crate) struct CommitmentJobs {
     pub jobs: Arc<Vec<SigningJob>>,
     pub peer_nonce: PublicNonce,
-    slot: Slot,
+    pub slot: Slot,
     sequence: u64,
     number: u64,
     content_digest: Digest,
@@ -246,6 +246,7 @@ impl Client {
         else {
             unreachable!("the first job of a commitment is its MuSig2 job");
         };
+        tracing::trace!(slot, "signed a commitment");
         let proof = Box::new(SignatureProof {
             partial_signature,
             nonce,

@@ -177,7 +177,10 @@ impl Client {
         self.prefetch_points(slot);
         self.shared.step_rate.lock().count_step(Instant::now());
         let _permit = self.shared.step_permits.acquire().await;
-        let checked = self.compute(count_peer_signatures(&operations), move |client| {
+        let peer_signature_count = count_peer_signatures(&operations);
+        let is_signing = peer_nonce.is_some();
+        tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
+        let checked = self.compute(peer_signature_count, move |client| {
             let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
             transition.check_peer_signatures()?;
             Ok::<_, ClientError>((
@@ -189,7 +192,8 @@ impl Client {
             ))
         });
         let (step, Transition { state, effects, .. }) = checked.await?;
-        if peer_nonce.is_some() {
+        tracing::trace!(slot, "logging a step");
+        if is_signing {
             get_newest_remote_commitment(&state)?;
         }
         self.check_availability()?;
@@ -213,6 +217,7 @@ impl Client {
         let step = step?;
         let planned = signing.as_ref().and_then(|(_, planned)| planned.as_ref());
         let standby = self.plan_step_standby(entry, &step.step, planned);
+        tracing::trace!(slot, "proposing a step");
         let (proposal, locked) = self
             .certify_step(entry, step, &state, outputs, standby)
             .await?;

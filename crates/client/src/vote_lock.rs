@@ -161,6 +161,7 @@ impl Client {
             .await;
         awaited.set(DeviceSet::EMPTY);
         result?;
+        tracing::trace!(slot = jobs.slot, "combining shares");
         let open_shares = |device| match self
             .open_outputs(&locked, device)
             .and_then(|outputs| outputs.shares)

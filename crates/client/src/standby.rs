@@ -83,7 +83,8 @@ impl Standby {
 
 impl Client {
     /// Chooses the devices that stand by for one step. The outputs of the step need `signers`.
-    /// `preferred` devices are asked unless they are slow. A step that `is_large` is a high load by itself.
+    /// `preferred` devices are asked unless they are slow.
+    /// A step that `is_large` is a high load by itself.
     /// Returns `None` if the step goes to all voters.
     pub(crate) fn plan_standby(
         &self,

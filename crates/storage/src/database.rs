@@ -45,7 +45,8 @@ pub(crate) fn compute_checksum(key: &[u8], value: &[u8]) -> u32 {
 
 /// Serializes `value`, followed by a checksum that binds it to `key`.
 pub(crate) fn encode_row(key: i64, value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
-    let mut bytes = borsh::to_vec(value)?;
+    let mut bytes = Vec::with_capacity(borsh::object_length(value)? + size_of::<u32>());
+    value.serialize(&mut bytes)?;
     let checksum = compute_checksum(&key.to_le_bytes(), &bytes);
     bytes.extend(checksum.to_le_bytes());
     Ok(bytes)

@@ -5,6 +5,7 @@
 //! was overwritten or deleted by then. See `journal/voter-overhead.md`.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::mem;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OptionalExtension, Params};
@@ -16,7 +17,7 @@ use crate::error::{Result, StorageError, WithPath};
 /// A typical channel record fits one 8 KiB page, so an overwrite logs one page.
 const LAYOUT: &str = "PRAGMA page_size = 8192;";
 
-/// Every commit adds one journal row and the newest row is never deleted, so its key is also the
+/// Every commit adds a journal row and the newest row is never deleted, so its key serves as the
 /// commit count. The column `operations` holds a [`JournalRow`].
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS records (
@@ -30,10 +31,14 @@ const MAX_JOURNALED_VALUE_BYTES: usize = 4096;
 /// well within it, so that record never reaches the table.
 const JOURNAL_BYTES: usize = 16 << 20;
 
+/// A larger commit is split into rows, and counts as several, because writing a row copies it
+/// three times in memory.
+const ROW_VALUE_BYTES: usize = 64 << 10;
+
 /// A row counts as at least this size, which bounds the number of rows.
 const MIN_ROW_BYTES: usize = 1024;
 
-/// A commit that retires rows takes this much, and twice the size of its own row. Less would
+/// A commit that retires rows takes this much, and twice the size of its own. Less would
 /// rewrite the journal's first page more often, and more would delay the commit.
 const RETIRED_BYTES: usize = 32 << 10;
 
@@ -96,23 +101,31 @@ impl RecordDatabase {
         batch: Batch,
         applied_count: i64,
     ) -> Result<Vec<HistoryOperation>> {
-        let mut row = (batch.history_operations, batch.record_writes);
+        let journal_bytes = self.journal_bytes;
         self.execute("BEGIN", [])?;
-        for write in &mut row.1 {
-            if matches!(&write.change, RecordChange::Put(value) if value.len() > MAX_JOURNALED_VALUE_BYTES)
-            {
-                self.apply_write(write)?;
-                write.change = RecordChange::Stored;
+        let (mut writes, mut value_bytes) = (Vec::new(), 0);
+        for mut write in batch.record_writes {
+            match &write.change {
+                RecordChange::Put(value) if value.len() > MAX_JOURNALED_VALUE_BYTES => {
+                    self.apply_write(&write)?;
+                    write.change = RecordChange::Stored;
+                }
+                RecordChange::Put(value) => value_bytes += value.len(),
+                _ => {}
+            }
+            writes.push(write);
+            if value_bytes >= ROW_VALUE_BYTES {
+                self.append_row(&[], mem::take(&mut writes))?;
+                value_bytes = 0;
             }
         }
-        let row_bytes = self.insert_row(self.commit_count + 1, &row)?;
-        let (operations, writes) = row;
-        self.register_row(self.commit_count + 1, row_bytes, writes);
+        self.append_row(&batch.history_operations, writes)?;
         if self.journal_bytes > JOURNAL_BYTES {
-            self.retire_rows(RETIRED_BYTES + 2 * row_bytes, applied_count)?;
+            let added_bytes = self.journal_bytes - journal_bytes;
+            self.retire_rows(RETIRED_BYTES + 2 * added_bytes, applied_count)?;
         }
         self.execute("COMMIT", [])?;
-        Ok(operations)
+        Ok(batch.history_operations)
     }
 
     /// Empties the journal, all of whose operations the history must have applied.
@@ -123,10 +136,10 @@ impl RecordDatabase {
         self.apply_journal()?;
         self.execute("BEGIN", [])?;
         self.execute("DELETE FROM journal", [])?;
-        let row_bytes = self.insert_row(self.commit_count, &JournalRow::default())?;
         self.row_sizes.clear();
         self.journal_bytes = 0;
-        self.register_row(self.commit_count, row_bytes, Vec::new());
+        self.commit_count -= 1;
+        self.append_row(&[], Vec::new())?;
         self.execute("COMMIT", [])
     }
 
@@ -276,14 +289,19 @@ impl RecordDatabase {
         }
     }
 
-    /// Returns the size of the new row.
-    fn insert_row(&self, commit_count: i64, row: &JournalRow) -> Result<usize> {
-        let bytes = encode_row(commit_count, row).with_path(&self.path)?;
+    fn append_row(
+        &mut self,
+        operations: &[HistoryOperation],
+        writes: Vec<RecordWrite>,
+    ) -> Result<()> {
+        let commit_count = self.commit_count + 1;
+        let bytes = encode_row(commit_count, &(operations, &writes)).with_path(&self.path)?;
         self.execute(
             "INSERT INTO journal VALUES (?1, ?2)",
             (commit_count, &bytes),
         )?;
-        Ok(bytes.len())
+        self.register_row(commit_count, bytes.len(), writes);
+        Ok(())
     }
 
     /// Returns a journal row with its size.

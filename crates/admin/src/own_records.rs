@@ -152,10 +152,10 @@ impl StoredSlots {
                 RECORD_TABLE,
                 borsh::to_vec(&key).map_err(RecordError::from)?,
             )?;
-            match value.as_deref().map(StoredRecord::decode).transpose()? {
-                Some(StoredRecord::Certified(certified)) => record.certified = Some(certified),
-                Some(StoredRecord::Votes(_, votes)) => record.votes = votes,
-                _ => {}
+            if let Some(value) = value {
+                let (certified, votes) = StoredRecord::decode(&value)?.into_slot_parts();
+                record.certified = certified.or(record.certified);
+                record.votes = votes.unwrap_or(record.votes);
             }
         }
         Ok(record)

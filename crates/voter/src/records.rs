@@ -34,9 +34,11 @@ pub fn open_store(directory: &VoterDirectory) -> Result<Store, VoterError> {
     }
     let voter = create_voter(directory)?;
     for slot in slots {
-        let key = borsh::to_vec(&RecordKey::Certified(slot)).map_err(RecordError::from)?;
-        if let Some(value) = store.get(RECORD_TABLE, key)? {
-            voter.load_record(&value)?;
+        for key in [RecordKey::Certified(slot), RecordKey::Votes(slot)] {
+            let key = borsh::to_vec(&key).map_err(RecordError::from)?;
+            if let Some(value) = store.get(RECORD_TABLE, key)? {
+                voter.load_record(&value)?;
+            }
         }
     }
     values

@@ -77,12 +77,15 @@ pub enum StoredRecord {
     Allowance(Allowance),
     /// A certified step that is later than its slot's stored state.
     Step(CertifiedStep),
+    /// [`Self::Certified`], under its key, with the slot's votes at that time, which a stored
+    /// [`Self::Votes`] overrides. One record takes one page write where two take two.
+    Checkpoint(Arc<CertifiedState>, VoteRecord),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum RecordKey {
-    /// Of [`StoredRecord::Certified`].
+    /// Of [`StoredRecord::Certified`] and [`StoredRecord::Checkpoint`].
     Certified(Slot),
     /// Of [`StoredRecord::Votes`].
     Votes(Slot),
@@ -103,10 +106,22 @@ impl StoredRecord {
         }
     }
 
+    /// Returns the certified state and the votes that the record has.
+    pub fn into_slot_parts(self) -> (Option<Arc<CertifiedState>>, Option<VoteRecord>) {
+        match self {
+            Self::Certified(certified) => (Some(certified), None),
+            Self::Votes(_, votes) => (None, Some(votes)),
+            Self::Checkpoint(certified, votes) => (Some(certified), Some(votes)),
+            Self::Administration(_) | Self::Allowance(_) | Self::Step(_) => (None, None),
+        }
+    }
+
     /// Returns the key and the value to store.
     pub fn encode(&self) -> (Vec<u8>, Vec<u8>) {
         let key = match self {
-            Self::Certified(certified) => RecordKey::Certified(certified.state.slot),
+            Self::Certified(certified) | Self::Checkpoint(certified, _) => {
+                RecordKey::Certified(certified.state.slot)
+            }
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
             Self::Allowance(_) => RecordKey::Allowance,
@@ -115,16 +130,31 @@ impl StoredRecord {
                 RecordKey::Step(header.slot, header.sequence.to_be_bytes())
             }
         };
-        (
-            encode_value(&key),
-            encode_value(&(RECORD_FORMAT_VERSION, self)),
-        )
+        // The typical sizes, rounded up, so that the buffer rarely grows.
+        let capacity_bytes = match key {
+            RecordKey::Certified(_) => 8000,
+            RecordKey::Step(..) => 2000,
+            _ => 1000,
+        };
+        let value = encode_with_capacity(&(RECORD_FORMAT_VERSION, self), capacity_bytes);
+        (encode_key(&key), value)
     }
 }
 
 /// Returns the Borsh encoding of `value`.
 pub(super) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("Borsh fails only on a collection of 2^32 items")
+    encode_with_capacity(value, 1024)
+}
+
+fn encode_key(key: &RecordKey) -> Vec<u8> {
+    encode_with_capacity(key, size_of::<RecordKey>())
+}
+
+fn encode_with_capacity(value: &impl BorshSerialize, capacity_bytes: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity_bytes);
+    let result = value.serialize(&mut bytes);
+    result.expect("Borsh fails only on a collection of 2^32 items");
+    bytes
 }
 
 pub(super) struct Records {
@@ -212,14 +242,14 @@ impl Records {
     }
 
     /// Records the head of `state`, whose entries the history may lack.
-    pub fn advance_history(&mut self, state: &SlotState) {
+    fn advance_history(&mut self, state: &SlotState) {
         if let Some(channel) = &state.channel {
             self.new_history_heads.insert(state.slot, channel.history);
         }
     }
 
     /// Makes the later state `certified` the slot's, in memory.
-    pub fn replace_state(&mut self, certified: Arc<CertifiedState>) {
+    fn replace_state(&mut self, certified: Arc<CertifiedState>) {
         let record = self.slots.entry(certified.state.slot).or_default();
         let step_count = record.count_steps();
         if record
@@ -240,10 +270,23 @@ impl Records {
         self.step_count += record.count_steps() - step_count;
     }
 
+    /// Takes over a state that is on disk.
+    pub fn load_state(&mut self, certified: Arc<CertifiedState>) {
+        self.advance_history(&certified.state);
+        self.replace_state(certified);
+    }
+
+    fn load_votes(&mut self, slot: Slot, votes: VoteRecord) {
+        let record = self.slots.entry(slot).or_default();
+        record.votes = votes;
+        record.reconcile_votes();
+    }
+
     fn read_record(&self, key: RecordKey) -> Option<StoredRecord> {
         Some(match key {
             RecordKey::Certified(slot) => {
-                StoredRecord::Certified(self.slots.get(&slot)?.certified.clone()?)
+                let record = self.slots.get(&slot)?;
+                StoredRecord::Checkpoint(record.certified.clone()?, record.votes.clone())
             }
             RecordKey::Votes(slot) => {
                 StoredRecord::Votes(slot, self.slots.get(&slot)?.votes.clone())
@@ -256,21 +299,17 @@ impl Records {
 }
 
 impl Voter {
-    /// Loads one value of [`Writes::records`] from an earlier run. Call it in key order, or at
-    /// least for the steps last and in that order.
+    /// Loads one value of [`Writes::records`] from an earlier run. Call it in key order.
     pub fn load_record(&self, value: &[u8]) -> Result<(), RecordError> {
         let stored = StoredRecord::decode(value)?;
         let mut records = self.records.lock();
         match stored {
-            StoredRecord::Certified(certified) => {
-                let key = RecordKey::Certified(certified.state.slot);
-                records.install_state(certified);
-                records.dirty_keys.remove(&key);
-            }
-            StoredRecord::Votes(slot, votes) => {
-                let record = records.slots.entry(slot).or_default();
-                record.votes = votes;
-                record.reconcile_votes();
+            StoredRecord::Certified(certified) => records.load_state(certified),
+            StoredRecord::Votes(slot, votes) => records.load_votes(slot, votes),
+            StoredRecord::Checkpoint(certified, votes) => {
+                let slot = certified.state.slot;
+                records.load_state(certified);
+                records.load_votes(slot, votes);
             }
             StoredRecord::Administration(administration) => records.administration = administration,
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
@@ -323,6 +362,7 @@ impl Voter {
         for key in &dirty_keys {
             if let RecordKey::Certified(slot) = *key {
                 deleted_keys.extend(records.step_log.take_step_keys(slot));
+                deleted_keys.push(RecordKey::Votes(slot));
             }
         }
         let steps = mem::take(&mut records.step_log.new_steps);
@@ -338,7 +378,7 @@ impl Voter {
         Writes {
             history_heads,
             records: changed.iter().map(StoredRecord::encode).collect(),
-            deleted_keys: deleted_keys.iter().map(encode_value).collect(),
+            deleted_keys: deleted_keys.iter().map(encode_key).collect(),
             history,
             funding_outpoints,
         }

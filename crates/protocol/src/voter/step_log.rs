@@ -100,8 +100,7 @@ impl Voter {
                 refusal: Box::new(refusal),
             })?;
         let mut records = self.records.lock();
-        records.advance_history(&transition.state);
-        records.replace_state(Arc::new(CertifiedState {
+        records.load_state(Arc::new(CertifiedState {
             certificate: Arc::unwrap_or_clone(stored.certificate),
             state: transition.state,
         }));

@@ -119,7 +119,7 @@ fn read_latest_states(
     let mut states: HashMap<ChannelId, Arc<CertifiedState>> = HashMap::new();
     for store in stores {
         store.scan(RECORD_TABLE, |_, value| {
-            if let StoredRecord::Certified(certified) = StoredRecord::decode(value)?
+            if let (Some(certified), _) = StoredRecord::decode(value)?.into_slot_parts()
                 && let Some(channel) = &certified.state.channel
             {
                 let id = ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint);

@@ -17,16 +17,15 @@ fn log_release_after_signature(cluster_directory: &Path, device: u8, slot: u32) 
     let directory =
         VoterDirectory::load(&cluster_directory.join(format!("device{device}"))).unwrap();
     let store = Store::open(directory.data_directory.join(STORE_DIRECTORY)).unwrap();
-    let value = store
-        .get(
-            RECORD_TABLE,
-            borsh::to_vec(&RecordKey::Votes(slot)).unwrap(),
-        )
-        .unwrap()
-        .unwrap();
-    let StoredRecord::Votes(_, mut votes) = StoredRecord::decode(&value).unwrap() else {
-        panic!("expected a vote record");
+    let read_votes = |key: RecordKey| {
+        let value = store.get(RECORD_TABLE, borsh::to_vec(&key).unwrap());
+        StoredRecord::decode(&value.unwrap()?)
+            .unwrap()
+            .into_slot_parts()
+            .1
     };
+    let keys = [RecordKey::Votes(slot), RecordKey::Certified(slot)];
+    let mut votes = keys.into_iter().find_map(read_votes).unwrap();
     let number = votes.revoked_count;
     let keys = directory.group_keys.unwrap();
     // The point's sharing depends on how fast the devices were, so both are logged.

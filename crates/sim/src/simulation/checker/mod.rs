@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use lnquorum_crypto::{Digest, Point};
 use lnquorum_protocol::{
-    CommitmentId, Operation, Request, Response, SignedStep, Slot, SlotState, StepHeader, StepVote,
-    StoredRecord, Transition, VoterIndex,
+    CommitmentId, Operation, RecordKey, Request, Response, SignedStep, Slot, SlotState, StepHeader,
+    StepVote, StoredRecord, Transition, VoterIndex,
 };
 
 pub(super) use self::balance::BalanceChecker;
@@ -220,15 +220,13 @@ impl Checker {
     }
 }
 
-fn read_record(probe: StoredRecord, disk: &Disk) -> Option<StoredRecord> {
-    StoredRecord::decode(disk.records.get(&probe.encode().0)?).ok()
+fn read_record(key: RecordKey, disk: &Disk) -> Option<StoredRecord> {
+    StoredRecord::decode(disk.records.get(&borsh::to_vec(&key).ok()?)?).ok()
 }
 
 fn read_votes(slot: Slot, disk: &Disk) -> Option<lnquorum_protocol::VoteRecord> {
-    match read_record(StoredRecord::Votes(slot, Default::default()), disk)? {
-        StoredRecord::Votes(_, votes) => Some(votes),
-        _ => None,
-    }
+    let mut keys = [RecordKey::Votes(slot), RecordKey::Certified(slot)].into_iter();
+    keys.find_map(|key| read_record(key, disk)?.into_slot_parts().1)
 }
 
 /// A vote leaves only once its step, or a state that supersedes it, and the peer's secret are on disk.
@@ -242,9 +240,13 @@ fn check_durability(voter: VoterIndex, signed: &SignedStep, disk: &Disk) -> Resu
             .windows(encoded_header.len())
             .any(|window| window[0] == encoded_header[0] && window == encoded_header)
     };
-    let has_later_state = |value: &Vec<u8>| matches!(StoredRecord::decode(value), Ok(StoredRecord::Certified(certified)) if certified.state.slot == slot && certified.state.sequence >= sequence);
+    let has_later_state = || {
+        read_record(RecordKey::Certified(slot), disk)
+            .and_then(|record| record.into_slot_parts().0)
+            .is_some_and(|certified| certified.state.sequence >= sequence)
+    };
     Property::P3.require(
-        disk.records.values().rev().any(has_step) || disk.records.values().any(has_later_state),
+        disk.records.values().rev().any(has_step) || has_later_state(),
         format_args!("voter {voter} voted for step {sequence} of slot {slot} before its sync"),
     )?;
     for operation in &signed.step.operations {

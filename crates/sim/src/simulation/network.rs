@@ -15,6 +15,9 @@ use super::world::World;
 use super::{Property, Violation, liar};
 use crate::script::ClusterKeys;
 
+/// The fraction of commits that replace a voter's stored steps with states.
+const CHECKPOINT_PROBABILITY: f64 = 0.05;
+
 /// Short, because every virtual second of waiting costs status polls.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -193,8 +196,13 @@ impl World {
     /// Takes the replies, takes the writes, syncs and releases, as the daemon does.
     async fn commit_groups(self: Rc<Self>, voter: VoterIndex) {
         while !self.get_machine(voter).queued_replies.is_empty() {
+            // A run has too few steps for a state to become due.
+            let is_checkpoint = self.draw_bool(CHECKPOINT_PROBABILITY);
             let (queued, has_writes) = {
                 let mut machine = self.get_machine(voter);
+                if is_checkpoint {
+                    machine.host.core.checkpoint_states();
+                }
                 let writes = machine.host.core.take_writes();
                 let has_writes = !writes.records.is_empty();
                 machine.syncing_writes = Some(writes);

@@ -1,12 +1,12 @@
 //! `lnquorum audit` on the logs of a real cluster.
 
-use lnquorum_admin::Operator;
 use lnquorum_admin::audit::FindingKind;
+use lnquorum_admin::{Operator, OwnRecordReader};
 use lnquorum_crypto::PointId;
 use lnquorum_protocol::{Output, RecordKey, Request, StoredRecord};
 use lnquorum_setup::VoterDirectory;
 use lnquorum_sim::cluster::Process;
-use lnquorum_storage::{Batch, Store};
+use lnquorum_storage::{Batch, StorageError, Store};
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
 
 use super::{AuditReport, Path, assert_command_fails, build_command, run_audit};
@@ -109,4 +109,51 @@ async fn the_audit_reads_running_and_stopped_voters_and_fails_on_a_released_secr
             .any(|finding| (finding.slot, &finding.kind) == (slot, &expected)),
         "{report}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_voters_disk_gives_the_states_and_votes_that_it_reported() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    scenario.force_close(scenario.first).await;
+    scenario.cluster.kill(Process::Node);
+    let mut signing_count = 0;
+    for device in 0..5 {
+        let path = scenario.cluster.directory().join(format!("device{device}"));
+        let directory = VoterDirectory::load(&path).unwrap();
+        let read_records = async || {
+            let mut reader = OwnRecordReader::open(&directory).await.unwrap();
+            reader.take_records(u32::MAX).await.unwrap()
+        };
+        let has_stored_step = || {
+            let store = Store::open(directory.data_directory.join(STORE_DIRECTORY)).unwrap();
+            let mut has_step = false;
+            let visit = |key: &[u8], _: &[u8]| {
+                has_step |= matches!(borsh::from_slice(key), Ok(RecordKey::Step(..)));
+                Ok::<_, StorageError>(())
+            };
+            store.scan(RECORD_TABLE, visit).unwrap();
+            has_step
+        };
+        let reported = read_records().await;
+        scenario.cluster.kill(Process::Voter(device));
+        assert!(has_stored_step());
+        let stored = read_records().await;
+        assert!(!has_stored_step());
+        assert_eq!(read_records().await, stored);
+        for reported in reported {
+            let stored = stored
+                .iter()
+                .find(|stored| stored.slot == reported.slot)
+                .unwrap();
+            // A request of the killed node may have been served after the report.
+            let [reported_sequence, stored_sequence] =
+                [&reported, stored].map(|record| Some(record.certified.as_ref()?.state.sequence));
+            assert!(stored_sequence >= reported_sequence);
+            if !reported.votes.close_certificates.is_empty() {
+                assert_eq!(stored.votes, reported.votes);
+                signing_count += 1;
+            }
+        }
+    }
+    assert!(signing_count >= 3);
 }

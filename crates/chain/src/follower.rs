@@ -5,7 +5,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, TxOut};
+use bitcoin::{Amount, BlockHash, OutPoint, Script, ScriptBuf, TxOut};
+use lnquorum_protocol::{Cluster, spend::Account};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -18,16 +19,31 @@ use crate::{
 /// Settings of a [`Follower`].
 #[derive(Clone, Debug)]
 pub struct FollowerConfig {
-    /// The script whose unspent outputs are tracked. Voters need none.
-    pub wallet_script: Option<ScriptBuf>,
+    /// The scripts whose unspent outputs are tracked.
+    pub wallet_scripts: Vec<ScriptBuf>,
     /// The view is stale if it has not matched the server's tip for this long.
     pub max_staleness: Duration,
+}
+
+impl FollowerConfig {
+    /// Returns the default settings, with the scripts of the `accounts` of `cluster`.
+    pub fn for_accounts(cluster: &Cluster, accounts: &[Account]) -> Self {
+        let scripts = accounts.iter().map(|&account| cluster.get_script(account));
+        Self {
+            wallet_scripts: scripts.cloned().collect(),
+            ..Self::default()
+        }
+    }
+
+    fn find_script(&self, script: &Script) -> Option<usize> {
+        (self.wallet_scripts.iter()).position(|tracked| tracked.as_script() == script)
+    }
 }
 
 impl Default for FollowerConfig {
     fn default() -> Self {
         Self {
-            wallet_script: None,
+            wallet_scripts: Vec::new(),
             max_staleness: Duration::from_secs(60),
         }
     }
@@ -146,14 +162,13 @@ impl Follower {
             .collect()
     }
 
-    /// Returns the wallet's confirmed unspent outputs, in no particular order.
-    pub fn list_wallet_outputs(&self) -> Vec<(OutPoint, Amount)> {
+    /// Returns the confirmed unspent outputs of the tracked `script`, in no particular order.
+    pub fn list_wallet_outputs(&self, script: &Script) -> Vec<(OutPoint, Amount)> {
+        let script_index = self.shared.config.find_script(script);
         let state = self.shared.state.read();
-        let unspent = state
-            .index
-            .wallet
-            .iter()
-            .filter(|(_, entry)| entry.spend_height.is_none());
+        let unspent = state.index.wallet.iter().filter(|(_, entry)| {
+            entry.spend_height.is_none() && Some(entry.script_index) == script_index
+        });
         unspent
             .map(|(outpoint, entry)| (*outpoint, entry.value))
             .collect()
@@ -178,7 +193,7 @@ impl LedgerView for Follower {
                     .wallet
                     .get(outpoint)
                     .filter(|entry| entry.spend_height.is_none())?;
-                let script_pubkey = self.shared.config.wallet_script.clone()?;
+                let script_pubkey = self.shared.config.wallet_scripts[entry.script_index].clone();
                 (
                     TxOut {
                         value: entry.value,
@@ -201,5 +216,12 @@ impl LedgerView for Follower {
             transaction,
             depth: state.get_depth(height),
         })
+    }
+
+    fn get_balance_sat(&self, script: &Script) -> u64 {
+        let balances_sat = &self.shared.state.read().index.balances_sat;
+        (self.shared.config.find_script(script))
+            .and_then(|script_index| balances_sat.get(&script_index).copied())
+            .unwrap_or(0)
     }
 }

@@ -1,11 +1,11 @@
 //! The in-memory index of watched outpoints, their descendants and the wallet's outputs.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
-use bitcoin::{Amount, Block, OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{Amount, Block, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
 
 /// Level 0 is a funding outpoint, 1 a commitment's output, 2 a second-level transaction's output.
 const MAX_LEVEL: u8 = 2;
@@ -31,6 +31,8 @@ pub(crate) struct Entry {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WalletEntry {
+    /// The index in `FollowerConfig::wallet_scripts`.
+    pub script_index: usize,
     pub value: Amount,
     pub height: u32,
     pub spend_height: Option<u32>,
@@ -42,6 +44,8 @@ pub(crate) struct Index {
     /// The level 0 entries that have a spend.
     pub spent_roots: HashSet<OutPoint>,
     pub wallet: HashMap<OutPoint, WalletEntry>,
+    /// The total of the unspent entries of `wallet`, by script index.
+    pub balances_sat: BTreeMap<usize, u64>,
     has_unreachable_entries: bool,
 }
 
@@ -79,7 +83,7 @@ impl Index {
         &mut self,
         block: &BlockTransactions,
         height: u32,
-        wallet_script: Option<&Script>,
+        wallet_scripts: &[ScriptBuf],
     ) {
         for (txid, transaction) in block {
             let mut child_level = MAX_LEVEL + 1;
@@ -107,8 +111,11 @@ impl Index {
                 if let Some(entry) = self.entries.get_mut(&outpoint) {
                     entry.output = Some((output.clone(), height));
                 }
-                if wallet_script == Some(&output.script_pubkey) {
+                if let Some(script_index) =
+                    (wallet_scripts.iter()).position(|script| *script == output.script_pubkey)
+                {
                     let entry = WalletEntry {
+                        script_index,
                         value: output.value,
                         height,
                         spend_height: None,
@@ -116,6 +123,15 @@ impl Index {
                     self.wallet.insert(outpoint, entry);
                 }
             }
+        }
+        self.update_balances();
+    }
+
+    /// Computes `balances_sat` after a change to `wallet`.
+    pub fn update_balances(&mut self) {
+        self.balances_sat.clear();
+        for entry in (self.wallet.values()).filter(|entry| entry.spend_height.is_none()) {
+            *self.balances_sat.entry(entry.script_index).or_default() += entry.value.to_sat();
         }
     }
 
@@ -144,6 +160,7 @@ impl Index {
                 .take_if(|spend_height| *spend_height > height);
             entry.height <= height
         });
+        self.update_balances();
         unknown_roots
     }
 

@@ -3,13 +3,14 @@
 use std::{collections::HashMap, time::Duration};
 
 use bitcoin::{
-    Amount, Block, BlockHash, FeeRate, OutPoint, Script, ScriptBuf, Transaction, TxOut, Txid,
+    Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid,
     amount::serde::as_btc,
     consensus::encode::{deserialize, deserialize_hex, serialize_hex},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::index::WalletEntry;
 use crate::{RpcClient, RpcError, error_code};
 
 /// `scantxoutset` reads the whole UTXO set, which takes minutes on mainnet.
@@ -81,11 +82,11 @@ impl MempoolEntry {
     }
 }
 
-/// The unspent outputs of one script, each with its block height, as of the block `tip_hash`.
+/// The unspent outputs of some scripts, as of the block `tip_hash`.
 pub(crate) struct ScriptScan {
     pub tip_height: u32,
     pub tip_hash: BlockHash,
-    pub outputs: Vec<(OutPoint, Amount, u32)>,
+    pub outputs: Vec<(OutPoint, WalletEntry)>,
 }
 
 impl RpcClient {
@@ -319,8 +320,8 @@ impl RpcClient {
         Ok(FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)))
     }
 
-    /// Returns the unspent outputs that pay `script` (`scantxoutset`).
-    pub(crate) async fn scan_script(&self, script: &Script) -> Result<ScriptScan, RpcError> {
+    /// Returns the unspent outputs that pay `scripts` (`scantxoutset`).
+    pub(crate) async fn scan_scripts(&self, scripts: &[ScriptBuf]) -> Result<ScriptScan, RpcError> {
         #[derive(Deserialize)]
         struct Scan {
             success: bool,
@@ -335,8 +336,11 @@ impl RpcClient {
             #[serde(with = "as_btc")]
             amount: Amount,
             height: u32,
+            #[serde(rename = "scriptPubKey")]
+            script_pubkey: ScriptBuf,
         }
-        let params = json!(["start", [format!("raw({})", script.to_hex_string())]]);
+        let descriptors = (scripts.iter()).map(|script| format!("raw({})", script.to_hex_string()));
+        let params = json!(["start", Vec::from_iter(descriptors)]);
         let scan: Scan = self
             .with_timeout(SCAN_TIMEOUT)
             .call("scantxoutset", params)
@@ -345,12 +349,16 @@ impl RpcClient {
             return Err(RpcError::Unreachable("scantxoutset was aborted".into()));
         }
         let outputs = (scan.unspents.into_iter())
-            .map(|entry| {
-                (
-                    OutPoint::new(entry.txid, entry.vout),
-                    entry.amount,
-                    entry.height,
-                )
+            .filter_map(|entry| {
+                let output = WalletEntry {
+                    script_index: scripts
+                        .iter()
+                        .position(|script| *script == entry.script_pubkey)?,
+                    value: entry.amount,
+                    height: entry.height,
+                    spend_height: None,
+                };
+                Some((OutPoint::new(entry.txid, entry.vout), output))
             })
             .collect();
         Ok(ScriptScan {

@@ -107,7 +107,7 @@ async fn scan_window(
         {
             break;
         }
-        index.connect_block(&compute_txids(block), height, None);
+        index.connect_block(&compute_txids(block), height, &[]);
         let mut state = shared.state.write();
         if state.tip_hash == Some(hash) {
             index

@@ -11,7 +11,7 @@ use bitcoin::{Block, BlockHash, OutPoint};
 use crate::{
     RpcError,
     follower::Shared,
-    index::{Index, WalletEntry, compute_txids},
+    index::{Index, compute_txids},
     rescan,
 };
 
@@ -145,11 +145,9 @@ impl Synchronizer<'_> {
     fn connect_block(&mut self, block: Block, hash: BlockHash, height: u32) {
         let transactions = compute_txids(block);
         let mut state = self.shared.state.write();
-        state.index.connect_block(
-            &transactions,
-            height,
-            self.shared.config.wallet_script.as_deref(),
-        );
+        state
+            .index
+            .connect_block(&transactions, height, &self.shared.config.wallet_scripts);
         (state.height, state.tip_hash) = (height, Some(hash));
         self.hashes.push_back(hash);
         if self.hashes.len() > MAX_RETAINED_HASH_COUNT {
@@ -193,19 +191,12 @@ impl Synchronizer<'_> {
         mut hash: BlockHash,
     ) -> Result<(), RpcError> {
         let mut index = Index::default();
-        if let Some(script) = &self.shared.config.wallet_script {
-            let scan = self.shared.rpc.scan_script(script).await?;
+        let scripts = &self.shared.config.wallet_scripts;
+        if !scripts.is_empty() {
+            let scan = self.shared.rpc.scan_scripts(scripts).await?;
             (height, hash) = (scan.tip_height, scan.tip_hash);
-            for (outpoint, value, height) in scan.outputs {
-                index.wallet.insert(
-                    outpoint,
-                    WalletEntry {
-                        value,
-                        height,
-                        spend_height: None,
-                    },
-                );
-            }
+            index.wallet.extend(scan.outputs);
+            index.update_balances();
         }
         let mut state = self.shared.state.write();
         state.pending_lookups = state.index.list_roots();

@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use bitcoin::constants::ChainHash;
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::{Client, LogError};
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Backing, Cluster, Slot, Ticket};
+use lnquorum_protocol::{ForwardCheck, ForwardExposure};
 use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{broadcast, watch};
@@ -54,6 +56,7 @@ pub(crate) struct Node {
     pub limits: NodeLimits,
     pub registry: Registry,
     pub reservations: Reservations,
+    exposure: ForwardExposure,
     pub invoices: Invoices,
     pub payments: Payments,
     pub events: broadcast::Sender<Event>,
@@ -83,14 +86,7 @@ pub async fn run_node(
         .map_err(|error| NodeError::new("invalid manifest", error))?;
     let rpc = RpcClient::new(&directory.config.ledger)
         .map_err(|error| NodeError::new("invalid table [ledger]", error))?;
-    let wallet_script = Some(cluster.wallet_script().clone());
-    let follower = Follower::start(
-        rpc,
-        FollowerConfig {
-            wallet_script,
-            ..Default::default()
-        },
-    );
+    let follower = Follower::start(rpc, FollowerConfig::for_accounts(&cluster, &Account::ALL));
     create_private_directory(&directory.data_directory)
         .map_err(|error| NodeError::new("cannot create the data directory", error))?;
     let client = Client::open(&directory, Arc::new(follower.clone()))
@@ -109,6 +105,7 @@ pub async fn run_node(
         reservations: Reservations::new(&config.limits),
         invoices: Invoices::open(&directory.data_directory)
             .map_err(|error| NodeError::new("cannot read the invoices", error))?,
+        exposure: ForwardExposure::default(),
         payments: Payments::default(),
         step_load: Arc::new(StepLoad::new(&config.limits)),
         limits: config.limits,
@@ -163,6 +160,19 @@ pub async fn run_node(
 impl Node {
     pub fn get_chain_hash(&self) -> ChainHash {
         self.client.cluster().manifest().roster.chain_hash.into()
+    }
+
+    /// Checks, with a margin, that the fee reserve backs one more forward of `amount_msat`.
+    pub fn charge_forward(&self, amount_msat: u64) -> Result<(), &'static str> {
+        let result = self.exposure.charge_forward(
+            amount_msat,
+            ForwardCheck::BeforeRouting,
+            self.client.cluster(),
+            &self.client.get_settings().limits,
+            &self.follower,
+            || self.client.list_states(),
+        );
+        result.map_err(|_| "rule fee_reserve: the reserve is short, or backs no more forwards")
     }
 
     /// Tells whether new work must be refused for now.

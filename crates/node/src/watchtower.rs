@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
+use lnquorum_protocol::spend::Account;
 
 use crate::onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
@@ -14,13 +15,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Closes, sweeps and punishes until the future is dropped. It reads the voters' records after
 /// each block, and at least once per `poll_interval`.
 pub async fn run_watchtower(client: Client, rpc: RpcClient, poll_interval: Duration) -> Infallible {
-    let wallet_script = Some(client.cluster().wallet_script().clone());
     let follower = Follower::start(
         rpc,
-        FollowerConfig {
-            wallet_script,
-            ..FollowerConfig::default()
-        },
+        FollowerConfig::for_accounts(client.cluster(), &Account::ALL),
     );
     let mut ledger_changes = follower.subscribe_changes();
     let (onchain, _) = OnChain::start(

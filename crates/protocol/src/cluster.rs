@@ -8,6 +8,7 @@ use lnquorum_crypto::{
     Threshold, hash_tagged,
 };
 
+use crate::spend::Account;
 use crate::{Manifest, Quorums, Refusal, TooManyWitnesses, VoterIndex};
 
 /// Verified batch signatures to remember, which covers several seconds of peak traffic.
@@ -65,6 +66,7 @@ pub struct Cluster {
     id: Digest,
     quorums: Quorums,
     wallet_script: ScriptBuf,
+    reserve_script: ScriptBuf,
     verifier: AttestationVerifier,
 }
 
@@ -87,14 +89,10 @@ impl Cluster {
         {
             return Err(ManifestError::DuplicateVoter(index));
         }
-        let output_key = get_wallet_key(&manifest).compute_public_key()?.to_x_only();
-        let wallet_script = Builder::new()
-            .push_int(1)
-            .push_slice(output_key)
-            .into_script();
         Ok(Self {
             id: manifest.compute_cluster_id(),
-            wallet_script,
+            wallet_script: build_script(&manifest, Account::Wallet)?,
+            reserve_script: build_script(&manifest, Account::FeeReserve)?,
             manifest,
             quorums,
             verifier: AttestationVerifier::new(VERIFIED_SIGNATURE_CAPACITY),
@@ -126,9 +124,17 @@ impl Cluster {
         &self.manifest.roster.voters
     }
 
-    /// Returns the wallet's signing key.
-    pub fn get_wallet_key(&self) -> SigningKey {
-        get_wallet_key(&self.manifest)
+    /// Returns the signing key of `account`.
+    pub fn get_account_key(&self, account: Account) -> SigningKey {
+        get_account_key(&self.manifest, account)
+    }
+
+    /// Returns the script of the outputs of `account`.
+    pub fn get_script(&self, account: Account) -> &ScriptBuf {
+        match account {
+            Account::Wallet => &self.wallet_script,
+            Account::FeeReserve => &self.reserve_script,
+        }
     }
 
     /// Returns the script of the wallet's outputs.
@@ -196,6 +202,18 @@ impl Cluster {
     }
 }
 
-fn get_wallet_key(manifest: &Manifest) -> SigningKey {
-    SigningKey::new(KeyLabel::Wallet, manifest.wallet_key.public_key()).with_taproot_tweak(None)
+/// The reserve's tweak is a hash under another tag than BIP 341's, so it commits to no script.
+fn get_account_key(manifest: &Manifest, account: Account) -> SigningKey {
+    let merkle_root =
+        (account == Account::FeeReserve).then(|| hash_tagged("lnquorum/fee-reserve/v1", &()));
+    SigningKey::new(KeyLabel::Wallet, manifest.wallet_key.public_key())
+        .with_taproot_tweak(merkle_root)
+}
+
+fn build_script(manifest: &Manifest, account: Account) -> Result<ScriptBuf, CryptoError> {
+    let output_key = get_account_key(manifest, account).compute_public_key()?;
+    Ok(Builder::new()
+        .push_int(1)
+        .push_slice(output_key.to_x_only())
+        .into_script())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{OutPoint, Script, Transaction, TxOut};
 
 /// An output of a confirmed transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,4 +36,10 @@ pub trait LedgerView: Send + Sync {
 
     /// Returns the confirmed transaction that spends `outpoint`.
     fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend>;
+
+    /// Returns the total of the confirmed, unspent outputs that pay `script`, or 0 if the view does
+    /// not track that script.
+    fn get_balance_sat(&self, _script: &Script) -> u64 {
+        0
+    }
 }

@@ -88,6 +88,8 @@ define_rules! {
     Withdrawal = "withdrawal",
     /// An administrative act has K unexpired console approvals.
     ConsoleApproval = "console_approval",
+    /// Sign check: the fee reserve backs the forwards in flight, and the node cannot spend it.
+    FeeReserve = "fee_reserve",
 }
 
 /// A broken rule, with its limit and the actual value.

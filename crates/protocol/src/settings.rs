@@ -1,5 +1,7 @@
 //! The part of the manifest that K console approvals can amend.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::PublicIdentity;
 use serde::{Deserialize, Serialize};
@@ -27,7 +29,7 @@ impl Settings {
 }
 
 /// The limits of the policy rules.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Key slots that the cluster may ever reserve.
@@ -66,7 +68,71 @@ pub struct Limits {
     pub max_claim_fee_percent: u8,
     /// Highest feerate of a transaction whose fee the wallet pays, and of an uncontested sweep.
     pub max_bump_feerate_per_kw: u32,
+    /// What the fee reserve must hold for devices to sign a forward. It also bounds the forwards in
+    /// flight. With 0, forwards need no reserve, and a hostile node can steal them.
+    pub fee_reserve_sat: u64,
 }
+
+/// Starts encoding 2 of [`Limits`]. Encoding 1 starts with `max_slot_count`, which is never 0.
+const ENCODING_2_MARKER: u32 = 0;
+
+/// Encoding 1 is `max_slot_count` and the listed fields. Encoding 2 puts its marker and
+/// `fee_reserve_sat` before them.
+/// Limits without a fee reserve keep encoding 1, because the cluster id and approvals sign its bytes.
+macro_rules! define_limits_encoding {
+    ($($field:ident),*) => {
+        impl BorshSerialize for Limits {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                if self.fee_reserve_sat != 0 || self.max_slot_count == ENCODING_2_MARKER {
+                    BorshSerialize::serialize(&(ENCODING_2_MARKER, self.fee_reserve_sat), writer)?;
+                }
+                BorshSerialize::serialize(&self.max_slot_count, writer)?;
+                $(BorshSerialize::serialize(&self.$field, writer)?;)*
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Limits {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                let (fee_reserve_sat, max_slot_count) = match u32::deserialize_reader(reader)? {
+                    ENCODING_2_MARKER => match <(u64, u32)>::deserialize_reader(reader)? {
+                        (0, 1..) => return Err(io::Error::new(
+                            io::ErrorKind::InvalidData,
+                            "limits with fee_reserve_sat 0 must have encoding 1",
+                        )),
+                        fields => fields,
+                    },
+                    max_slot_count => (0, max_slot_count),
+                };
+                Ok(Self {
+                    fee_reserve_sat,
+                    max_slot_count,
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+                })
+            }
+        }
+    };
+}
+
+define_limits_encoding!(
+    min_contest_delay_blocks,
+    max_contest_delay_blocks,
+    max_dust_limit_sat,
+    max_reserve_percent,
+    min_feerate_per_kw,
+    max_feerate_per_kw,
+    max_dust_exposure_sat,
+    min_expiry_gap_blocks,
+    min_expiry_margin_blocks,
+    max_expiry_distance_blocks,
+    confirmation_depth,
+    daily_spending_limit_sat,
+    max_funding_fee_sat,
+    anchor_reserve_sat,
+    max_closing_fee_sat,
+    max_claim_fee_percent,
+    max_bump_feerate_per_kw
+);
 
 impl Limits {
     /// Returns the part of the anchor reserve that only a watchtower may spend on fees.
@@ -119,6 +185,7 @@ impl Limits {
         check_range!(daily_spending_limit_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(max_funding_fee_sat, 1..=MAX_AMOUNT_SAT);
         check_range!(anchor_reserve_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(fee_reserve_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(max_closing_fee_sat, 1..=MAX_AMOUNT_SAT);
         check_range!(max_claim_fee_percent, 1..=100);
         check_range!(
@@ -150,6 +217,29 @@ impl Default for Limits {
             max_closing_fee_sat: 25_000,
             max_claim_fee_percent: 50,
             max_bump_feerate_per_kw: 125_000,
+            fee_reserve_sat: 10_000_000,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_have_one_encoding_that_depends_on_the_fee_reserve() {
+        let with_reserve = Limits::default();
+        let without_reserve = Limits {
+            fee_reserve_sat: 0,
+            ..with_reserve.clone()
+        };
+        let [mut second, first] = [with_reserve, without_reserve].map(|limits| {
+            let bytes = borsh::to_vec(&limits).unwrap();
+            assert_eq!(borsh::from_slice::<Limits>(&bytes).unwrap(), limits);
+            bytes
+        });
+        assert_eq!(second[12..], first);
+        second[4..12].fill(0);
+        assert!(borsh::from_slice::<Limits>(&second).is_err());
     }
 }

@@ -9,12 +9,12 @@ use crate::{
     check_expiry,
 };
 
-/// Checks the newly offered HTLCs in the peer's newest commitment. `charge_allowance` applies the
-/// daily limit to an HTLC without another backing.
+/// Checks the newly offered HTLCs in the peer's newest commitment. `charge_htlc` applies the fee
+/// reserve to a forward, and the daily limit to an HTLC without another backing.
 pub fn run_sign_checks(
     state: &SlotState,
     facts: &Facts,
-    mut charge_allowance: impl FnMut(&LiveHtlc) -> Result<(), Refusal>,
+    mut charge_htlc: impl FnMut(&LiveHtlc) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     let channel = state.get_channel()?;
     if let Some(expires_at_s) = channel
@@ -26,14 +26,14 @@ pub fn run_sign_checks(
     }
     for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
         let result = match live.get_backing().map(|(_, backing)| backing) {
-            Some(Backing::Forward(source)) => {
-                check_offer(channel, live, facts).and_then(|()| check_source(source, live, facts))
-            }
+            Some(Backing::Forward(source)) => check_offer(channel, live, facts)
+                .and_then(|()| check_source(source, live, facts))
+                .and_then(|()| charge_htlc(live)),
             Some(Backing::Payment) => {
                 check_offer(channel, live, facts).and_then(|()| check_payment(live, facts))
             }
             Some(Backing::Allowance) => {
-                check_offer(channel, live, facts).and_then(|()| charge_allowance(live))
+                check_offer(channel, live, facts).and_then(|()| charge_htlc(live))
             }
             // Nobody can claim a probe, and it must get through when all else is refused.
             Some(Backing::Probe) | None => Ok(()),
@@ -81,6 +81,13 @@ fn check_source(source: Source, live: &LiveHtlc, facts: &Facts) -> Result<(), Re
         )?;
         return Err(Missing::State(source.slot).into());
     };
+    // The fee reserve counts routes, so the device must have this one.
+    let ticket = live.get_backing().map(|(ticket, _)| ticket);
+    if facts.settings.limits.fee_reserve_sat > 0
+        && incoming.get_route().map(|route| route.ticket) != ticket
+    {
+        return Err(Missing::State(source.slot).into());
+    }
     let gap_blocks = i64::from(incoming.htlc.cltv_expiry) - i64::from(live.htlc.cltv_expiry);
     Rule::ForwardExpiryGap.require_at_least(
         "expiry gap in blocks",

@@ -14,3 +14,11 @@ pub mod preload;
 pub mod script;
 pub mod simulation;
 pub mod workload;
+
+/// Returns the default limits without a fee reserve, for a cluster whose test does not fund one.
+pub fn build_test_limits() -> lnquorum_protocol::Limits {
+    lnquorum_protocol::Limits {
+        fee_reserve_sat: 0,
+        ..Default::default()
+    }
+}

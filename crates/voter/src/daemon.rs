@@ -7,6 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{VoterConfig, VoterDirectory};
 use lnquorum_storage::Store;
 use lnquorum_transport::Endpoint;
@@ -89,11 +90,16 @@ fn load_service(
         voter.load_record(value).map_err(VoterError::Record)
     })?;
     let is_device = directory.group_keys.is_some();
+    let accounts: &[Account] = if is_device {
+        &[Account::FeeReserve]
+    } else {
+        &[]
+    };
     let _guard = background.handle.enter();
     Ok(Service {
         ledger: Follower::start(
             RpcClient::new(&directory.config.ledger)?,
-            FollowerConfig::default(),
+            FollowerConfig::for_accounts(voter.cluster(), accounts),
         ),
         endpoint: Endpoint::new(voter.identity().ed25519_seed(), []),
         voter,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use lnquorum_chain::LedgerView;
 use lnquorum_client::SlotRecord;
 use lnquorum_node::onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, CommitmentId};
 
 use super::backend::RecoveryBackend;
@@ -41,7 +42,7 @@ pub struct Progress {
     pub pending_sat: u64,
     /// The total of our channel outputs that are worth less than their fee.
     pub abandoned_sat: u64,
-    /// The wallet's confirmed balance.
+    /// The confirmed balance of the wallet and the fee reserve.
     pub wallet_sat: u64,
 }
 
@@ -153,7 +154,10 @@ impl Recovery {
 
     fn measure_progress(&self, onchain: &OnChain) -> Progress {
         let mut progress = Progress {
-            wallet_sat: onchain.get_wallet().get_balance_sat(),
+            wallet_sat: Account::ALL
+                .iter()
+                .map(|&account| onchain.get_wallet().get_balance_sat(account))
+                .sum(),
             ..Progress::default()
         };
         for (state, channel) in self.iter_channels() {
@@ -180,10 +184,10 @@ impl Recovery {
     /// Returns whether any wallet output has a spend that is not confirmed yet.
     async fn drain_wallet(&self, onchain: &OnChain) -> Result<bool, OnChainError> {
         let list_outpoints = || {
-            let mut outpoints: Vec<_> = self
-                .follower
-                .list_wallet_outputs()
+            let scripts = Account::ALL.map(|account| self.client.cluster().get_script(account));
+            let mut outpoints: Vec<_> = scripts
                 .into_iter()
+                .flat_map(|script| self.follower.list_wallet_outputs(script))
                 .map(|(outpoint, _)| outpoint)
                 .collect();
             outpoints.sort_unstable();

@@ -4,7 +4,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::{ClosingProposal, ClosingVariant, Side};
 use lnquorum_client::ClientError;
-use lnquorum_protocol::spend::{Purpose, SpendRequest, WalletInput};
+use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
 use lnquorum_protocol::{Act, Closing, Operation, Request, Response, Withdrawal};
 
 use crate::channel::{derive_peer_nonce, start_with_channel};
@@ -201,6 +201,7 @@ async fn wallet_spend_needs_only_k_devices() {
         required_input: outpoint,
     };
     let request = SpendRequest {
+        account: Account::Wallet,
         purpose: Purpose::Withdrawal(Box::new(
             (*cluster.approve_act(Act::Withdraw(withdrawal))).clone(),
         )),

@@ -6,7 +6,7 @@ use bitcoin::{Amount, TxOut};
 use lnquorum_channel::{FundingKey, Side};
 use lnquorum_client::ClientError;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::spend::{Purpose, SpendRequest, build_funding_transaction};
+use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, build_funding_transaction};
 use lnquorum_protocol::{Missing, Opening, Operation, Phase, Refusal, get_party_keys};
 
 use super::Service;
@@ -140,6 +140,7 @@ impl Service {
             purpose: Purpose::Funding(vec![request.slot]),
             wallet_inputs: parse_wallet_inputs(&request.inputs)?,
             fee_sat: request.fee_sat,
+            account: Account::Wallet,
         };
         Ok(format_funding(&self.client.sign_spend(spend).await?))
     }

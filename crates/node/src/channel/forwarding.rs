@@ -129,6 +129,7 @@ impl ChannelTask {
             .registry
             .find_by_id(&channel_id)
             .ok_or("the outgoing channel is unknown")?;
+        self.node.charge_forward(amount_msat)?;
         Ok(Route {
             slot: outgoing.slot,
             ticket: outgoing.allocate_ticket()?,

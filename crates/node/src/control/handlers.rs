@@ -6,6 +6,7 @@ use bitcoin::{Address, Network, Txid};
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Approval, Violation};
 use serde::Serialize;
 use serde_json::Value;
@@ -87,7 +88,7 @@ fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
     summaries.retain(|summary| summary.phase != ChannelPhase::Closed);
     Ok(NodeInfo {
         wallet_address: address.to_string(),
-        wallet_balance_sat: node.onchain.get_wallet().get_balance_sat(),
+        wallet_balance_sat: node.onchain.get_wallet().get_balance_sat(Account::Wallet),
         height: node.follower.get_height(),
         peer_count: node.registry.list_connections().len(),
         channel_count: summaries.len(),

@@ -10,18 +10,21 @@ use lnquorum_chain::{RpcClient, error_code};
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::{
-    ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
+    Account, ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey, Purpose, SpendRequest,
+    WALLET_INPUT_WEIGHT,
 };
-use lnquorum_protocol::{Limits, SlotState};
+use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
 
 use super::coins::Unconfirmed;
-use super::fees::{FeeEstimator, FeeTarget, compute_fee_sat};
+use super::fees::{FeeEstimator, FeeTarget, compute_fee_sat, is_urgent};
 use super::outputs::{ClaimClass, Claimable};
 use super::wallet::DUST_LIMIT_SAT;
-use super::{Backend, OnChainError, Wallet};
+use super::{Backend, ChannelRecord, OnChainError, Wallet};
 
 /// The most channel inputs of one transaction.
 const MAX_BATCH_SIZE: usize = 100;
+/// An upper bound on the weight that one HTLC adds to an HTLC transaction.
+const HTLC_WEIGHT: u64 = 706;
 
 /// Claims that share one transaction.
 pub(super) struct Batch {
@@ -30,6 +33,21 @@ pub(super) struct Batch {
     deadline: Option<u32>,
     /// The mempool transaction that spends the inputs.
     incumbent: Option<Txid>,
+    /// The total of the forwards that the claims protect.
+    forward_sat: u64,
+}
+
+/// An HTLC transaction or an anchor spend, which has no funds of its own for a fee.
+struct FeePayment<'a> {
+    claims: ChannelClaims,
+    target: FeeTarget,
+    deadline: Option<u32>,
+    /// The mempool transaction that it replaces, whose wallet inputs are used again.
+    replaced: Option<Txid>,
+    /// The commitment of an anchor spend.
+    parent: Option<&'a Transaction>,
+    /// The total of the forwards that it protects.
+    forward_sat: u64,
 }
 
 /// The context of the broadcasts for one channel at one height.
@@ -38,16 +56,17 @@ pub(super) struct Broadcaster<'a> {
     pub rpc: &'a RpcClient,
     pub wallet: &'a Wallet,
     pub fee_estimator: &'a FeeEstimator,
-    pub state: &'a SlotState,
+    pub record: &'a ChannelRecord,
     pub limits: &'a Limits,
     pub height: u32,
-    /// The change that devices require of this coordinator when the wallet pays a fee.
-    pub min_change_sat: u64,
+    /// Whether requests are signed with the node's key, which may not spend the reserves.
+    pub has_node_key: bool,
 }
 
 impl Broadcaster<'_> {
     /// Groups `claimable` by class and by mempool spend, so that a transaction of the peer on one
-    /// output cannot block the claim of another.
+    /// output cannot block the claim of another. Forwards that the fee reserve can pay for are kept
+    /// apart, so that small HTLCs cannot lower the feerate that their budget buys.
     pub async fn group_claims(
         &self,
         claimable: Vec<Claimable>,
@@ -61,17 +80,23 @@ impl Broadcaster<'_> {
             .into_iter()
             .zip(self.rpc.get_mempool_spenders(&outpoints).await?)
         {
+            let budget_sat = self.compute_reserve_budget_sat(output.forward_sat);
+            let is_backed = budget_sat > 0 && {
+                let estimate = (self.fee_estimator).estimate_feerate(self.height, output.deadline);
+                budget_sat >= compute_fee_sat(estimate.await?, HTLC_WEIGHT)
+            };
             groups
-                .entry((output.class, incumbent))
+                .entry((output.class, incumbent, is_backed))
                 .or_default()
                 .push(output);
         }
-        let batches = groups.iter().flat_map(|(&(class, incumbent), group)| {
+        let batches = groups.iter().flat_map(|(&(class, incumbent, _), group)| {
             group.chunks(MAX_BATCH_SIZE).map(move |chunk| Batch {
                 class,
                 inputs: chunk.iter().map(|output| output.input.clone()).collect(),
                 deadline: chunk.iter().filter_map(|output| output.deadline).min(),
                 incumbent,
+                forward_sat: chunk.iter().map(|output| output.forward_sat).sum(),
             })
         });
         Ok(batches.collect())
@@ -110,19 +135,26 @@ impl Broadcaster<'_> {
         };
         let value_sat: u64 = batch.inputs.iter().map(|input| input.value_sat).sum();
         let claims = ChannelClaims {
-            slot: self.state.slot,
+            slot: self.record.state.slot,
             key,
             inputs: batch.inputs,
         };
-        let terms = claims.compute_terms(self.state, self.limits)?;
+        let terms = claims.compute_terms(&self.record.state, self.limits)?;
         let estimated_fee_sat = compute_fee_sat(target.get_feerate(), terms.weight);
         if batch.incumbent.is_none() && estimated_fee_sat + DUST_LIMIT_SAT > value_sat {
             return Ok(value_sat);
         }
         let (result, wallet_weight) = match batch.class {
             ClaimClass::SecondLevel(_) => (
-                self.broadcast_with_wallet_inputs(claims, target, batch.incumbent, None)
-                    .await,
+                self.pay_fee(FeePayment {
+                    claims,
+                    target,
+                    deadline: batch.deadline,
+                    replaced: batch.incumbent,
+                    parent: None,
+                    forward_sat: batch.forward_sat,
+                })
+                .await,
                 WALLET_INPUT_WEIGHT,
             ),
             _ => match target
@@ -156,9 +188,9 @@ impl Broadcaster<'_> {
             purpose: Purpose::Claims(Box::new(claims)),
             wallet_inputs: Vec::new(),
             fee_sat,
+            account: Account::Wallet,
         };
-        let transaction = self.backend.sign_spend(request).await?;
-        self.rpc.send_transaction(&transaction).await?;
+        let transaction = self.sign_and_broadcast(request, None).await?;
         self.log_broadcast(&transaction, fee_sat, class);
         Ok(())
     }
@@ -172,6 +204,7 @@ impl Broadcaster<'_> {
         deadline: Option<u32>,
     ) -> Result<(), OnChainError> {
         let commitment = self
+            .record
             .state
             .get_channel()?
             .setup
@@ -208,83 +241,135 @@ impl Broadcaster<'_> {
             claim: Claim::LocalCommitmentAnchor,
         };
         let claims = ChannelClaims {
-            slot: self.state.slot,
+            slot: self.record.state.slot,
             key: CommitmentKey::Close(signed.certificate.clone()),
             inputs: vec![input],
         };
         if spender.is_none() {
-            let terms = claims.compute_terms(self.state, self.limits)?;
+            let terms = claims.compute_terms(&self.record.state, self.limits)?;
             let result = self.rpc.send_transaction(&signed.transaction).await;
             if terms.parent_fee_sat >= compute_fee_sat(target.get_feerate(), terms.parent_weight) {
                 return Ok(result?);
             }
         }
-        self.broadcast_with_wallet_inputs(claims, target, child, Some(&signed.transaction))
-            .await
+        self.pay_fee(FeePayment {
+            claims,
+            target,
+            deadline,
+            replaced: child,
+            parent: Some(&signed.transaction),
+            forward_sat: self.record.sum_forwards_sat(),
+        })
+        .await
     }
 
-    /// Broadcasts an HTLC transaction, or an anchor spend with its `parent`. The wallet inputs of
-    /// `replaced` are used again.
-    async fn broadcast_with_wallet_inputs(
-        &self,
-        claims: ChannelClaims,
-        target: FeeTarget,
-        replaced: Option<Txid>,
-        parent: Option<&Transaction>,
-    ) -> Result<(), OnChainError> {
-        let terms = claims.compute_terms(self.state, self.limits)?;
-        let compute_fee = |input_count: usize| {
-            target.compute_claim_fee_sat(&terms, WALLET_INPUT_WEIGHT * input_count as u64)
+    /// Returns what the fee reserve may pay for a transaction that protects `forward_sat`.
+    fn compute_reserve_budget_sat(&self, forward_sat: u64) -> u64 {
+        if self.has_node_key || self.limits.fee_reserve_sat == 0 {
+            return 0;
+        }
+        compute_reserve_fee_sat(forward_sat)
+    }
+
+    /// Broadcasts `payment` with inputs of the wallet, or else of the fee reserve. Near the deadline
+    /// the reserve comes first, because a hostile node can double-spend the wallet's outputs.
+    async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
+        let terms = (payment.claims).compute_terms(&self.record.state, self.limits)?;
+        let budget_sat = self.compute_reserve_budget_sat(payment.forward_sat);
+        let reserve_terms = ClaimTerms {
+            max_fee_sat: terms.max_fee_sat.min(budget_sat),
+            ..terms
         };
-        let mut lease = match replaced {
-            Some(txid) => {
-                self.wallet
-                    .coins
-                    .lease_inputs_of(txid, self.wallet.get_script())
-                    .await?
+        let mut attempts = [
+            (Account::Wallet, terms),
+            (Account::FeeReserve, reserve_terms),
+        ];
+        let fee_sat = (payment.target).compute_claim_fee_sat(&terms, WALLET_INPUT_WEIGHT);
+        if is_urgent(self.height, payment.deadline) && budget_sat > 0 && fee_sat <= Some(budget_sat)
+        {
+            attempts.reverse();
+        }
+        let [(account, terms), (fallback_account, fallback_terms)] = attempts;
+        match self.pay_fee_from(&payment, account, &terms).await {
+            Err(OnChainError::InsufficientFunds { .. }) if budget_sat > 0 => {
+                (self.pay_fee_from(&payment, fallback_account, &fallback_terms)).await
             }
-            None => self.wallet.coins.lease_inputs([]),
+            result => result,
+        }
+    }
+
+    async fn pay_fee_from(
+        &self,
+        payment: &FeePayment<'_>,
+        account: Account,
+        terms: &ClaimTerms,
+    ) -> Result<(), OnChainError> {
+        let compute_fee = |input_count: usize| {
+            (payment.target).compute_claim_fee_sat(terms, WALLET_INPUT_WEIGHT * input_count as u64)
         };
-        let unconfirmed = if parent.is_some() || replaced.is_some() {
+        let coins = self.wallet.get_coins(account);
+        let mut lease = match payment.replaced {
+            Some(txid) => coins.lease_inputs_of(txid).await?,
+            None => coins.lease_inputs([]),
+        };
+        let unconfirmed = if payment.parent.is_some() || payment.replaced.is_some() {
             Unconfirmed::Never
         } else {
             Unconfirmed::Any
         };
+        let min_change_sat = if self.has_node_key {
+            self.limits.get_watchtower_reserve_sat().max(DUST_LIMIT_SAT)
+        } else {
+            DUST_LIMIT_SAT
+        };
         lease
             .select_inputs(unconfirmed, |input_count| {
-                compute_fee(input_count).unwrap_or(0) + self.min_change_sat.max(DUST_LIMIT_SAT)
+                compute_fee(input_count).unwrap_or(0) + min_change_sat
             })
             .await?;
         let Some(fee_sat) = compute_fee(lease.inputs.len()) else {
             return Ok(());
         };
         let request = SpendRequest {
-            purpose: Purpose::Claims(Box::new(claims)),
+            purpose: Purpose::Claims(Box::new(payment.claims.clone())),
             wallet_inputs: lease.inputs.clone(),
             fee_sat,
+            account,
         };
+        let (reserve, height) = (&self.wallet.reserve, self.height);
+        let is_charged = account == Account::FeeReserve && payment.parent.is_some();
+        if is_charged {
+            (reserve.charge_anchor(height, fee_sat, self.limits.get_htlc_reserve_sat())).await?;
+        }
+        let result = self.sign_and_broadcast(request, payment.parent).await;
+        if is_charged && result.is_err() {
+            reserve.refund_anchor(height, fee_sat).await;
+        }
+        let transaction = result?;
+        lease.record_broadcast(&transaction, false);
+        let class = payment.parent.map_or("SecondLevel", |_| "Anchor");
+        self.log_broadcast(
+            &transaction,
+            fee_sat,
+            format_args!("{class} from {account:?}"),
+        );
+        Ok(())
+    }
+
+    async fn sign_and_broadcast(
+        &self,
+        request: SpendRequest,
+        parent: Option<&Transaction>,
+    ) -> Result<Transaction, OnChainError> {
         let transaction = self.backend.sign_spend(request).await?;
         match parent {
             Some(parent) => self.rpc.submit_package(&[parent, &transaction]).await?,
             None => self.rpc.send_transaction(&transaction).await?,
         }
-        lease.record_broadcast(&transaction, false);
-        self.log_broadcast(
-            &transaction,
-            fee_sat,
-            format_args!(
-                "{}",
-                if parent.is_some() {
-                    "Anchor"
-                } else {
-                    "SecondLevel"
-                }
-            ),
-        );
-        Ok(())
+        Ok(transaction)
     }
 
     fn log_broadcast(&self, transaction: &Transaction, fee_sat: u64, class: impl std::fmt::Debug) {
-        tracing::info!(slot = self.state.slot, txid = %transaction.compute_txid(), fee_sat, ?class, "broadcast a claim");
+        tracing::info!(slot = self.record.state.slot, txid = %transaction.compute_txid(), fee_sat, ?class, "broadcast a claim");
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
 use lnquorum_chain::{Follower, LedgerView};
 use lnquorum_protocol::spend::WalletInput;
 use parking_lot::Mutex;
@@ -31,8 +31,9 @@ pub(super) enum Unconfirmed {
     Any,
 }
 
-/// The wallet's outputs that are not leased.
+/// The outputs of one account that are not leased.
 pub(super) struct Coins {
+    pub script: ScriptBuf,
     follower: Follower,
     pool: Mutex<Pool>,
 }
@@ -65,7 +66,7 @@ pub(super) struct Lease {
 }
 
 impl Coins {
-    pub fn new(follower: Follower) -> Arc<Self> {
+    pub fn new(follower: Follower, script: ScriptBuf) -> Arc<Self> {
         let mut changes = follower.subscribe_changes();
         changes.mark_changed();
         let pool = Pool {
@@ -77,9 +78,15 @@ impl Coins {
             leased: HashSet::new(),
         };
         Arc::new(Self {
+            script,
             follower,
             pool: Mutex::new(pool),
         })
+    }
+
+    /// Lists the confirmed outputs that no confirmed transaction spends, leased ones too.
+    pub fn list_outputs(&self) -> Vec<(OutPoint, Amount)> {
+        self.follower.list_wallet_outputs(&self.script)
     }
 
     /// Leases those of `inputs` that are not leased, without any check.
@@ -101,18 +108,14 @@ impl Coins {
     }
 
     /// Leases the wallet outputs that the mempool transaction `txid` spends, for its replacement.
-    pub async fn lease_inputs_of(
-        self: &Arc<Self>,
-        txid: Txid,
-        wallet_script: &bitcoin::Script,
-    ) -> Result<Lease, OnChainError> {
+    pub async fn lease_inputs_of(self: &Arc<Self>, txid: Txid) -> Result<Lease, OnChainError> {
         let transaction = self.follower.get_rpc().get_transaction(txid).await?;
         let inputs = transaction.input.iter().filter_map(|input| {
             let output = self
                 .follower
                 .get_unspent_output(&input.previous_output)?
                 .output;
-            (output.script_pubkey == *wallet_script).then(|| WalletInput {
+            (output.script_pubkey == self.script).then(|| WalletInput {
                 outpoint: input.previous_output,
                 value_sat: output.value.to_sat(),
             })
@@ -127,7 +130,7 @@ impl Coins {
         unconfirmed: Unconfirmed,
     ) -> Option<(WalletInput, Option<Change>)> {
         let mut pool = self.pool.lock();
-        pool.refresh(&self.follower);
+        pool.refresh(self);
         let sufficient = pool
             .confirmed
             .range((value_sat, 0, OutPoint::null())..)
@@ -210,21 +213,18 @@ impl Pool {
         )
     }
 
-    fn refresh(&mut self, follower: &Follower) {
+    fn refresh(&mut self, coins: &Coins) {
         if !self.changes.has_changed().unwrap_or(false) {
             return;
         }
         self.changes.mark_unchanged();
-        let height = follower.get_height();
+        let height = coins.follower.get_height();
         if std::mem::replace(&mut self.height, height) != height {
             self.unconfirmed.clear();
         }
-        let outputs = follower
-            .list_wallet_outputs()
-            .into_iter()
-            .filter(|(outpoint, _)| {
-                !self.leased.contains(outpoint) && !self.unconfirmed.contains_key(outpoint)
-            });
+        let outputs = coins.list_outputs().into_iter().filter(|(outpoint, _)| {
+            !self.leased.contains(outpoint) && !self.unconfirmed.contains_key(outpoint)
+        });
         self.confirmed = outputs
             .map(|(outpoint, value)| {
                 self.build_key(&WalletInput {

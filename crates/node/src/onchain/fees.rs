@@ -65,6 +65,11 @@ pub(super) fn compute_fee_sat(feerate: FeeRate, weight: u64) -> u64 {
         .div_ceil(250)
 }
 
+/// Tells whether `deadline` is so near that a claim must not miss a block.
+pub(super) fn is_urgent(height: u32, deadline: Option<u32>) -> bool {
+    deadline.is_some_and(|deadline| deadline <= height + URGENT_BLOCKS)
+}
+
 /// What a new transaction must pay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct FeeTarget {
@@ -88,8 +93,7 @@ impl FeeTarget {
             });
         };
         let paid_per_kwu = incumbent.compute_feerate().to_sat_per_kwu();
-        let is_urgent = incumbent.height < height
-            && deadline.is_some_and(|deadline| deadline <= height + URGENT_BLOCKS);
+        let is_urgent = incumbent.height < height && is_urgent(height, deadline);
         let escalated = FeeRate::from_sat_per_kwu(if is_urgent {
             paid_per_kwu.saturating_mul(ESCALATION_PERCENT) / 100
         } else {

@@ -13,6 +13,7 @@ mod deadlines;
 mod fees;
 mod outputs;
 mod record;
+mod reserve;
 mod resolver;
 mod scheduler;
 mod wallet;
@@ -44,7 +45,7 @@ pub struct OnChainConfig {
     /// Whether the caller passes each state as it is certified, so that deadlines can be checked at
     /// every block. Otherwise only [`OnChain::update_records`] checks them.
     pub has_current_states: bool,
-    /// Whether requests are signed with the node's key, which may not spend the watchtower's reserve.
+    /// Whether requests are signed with the node's key, which may not spend the reserves.
     pub has_node_key: bool,
 }
 
@@ -171,7 +172,7 @@ pub struct OnChain {
 }
 
 impl OnChain {
-    /// Starts a resolver on the current Tokio runtime. `follower` must track the wallet's script.
+    /// Starts a resolver on the current Tokio runtime. `follower` must track both accounts.
     /// The caller reads the events promptly, or drops their receiver.
     pub fn start(
         backend: Arc<dyn Backend>,

@@ -32,6 +32,8 @@ pub(super) struct Claimable {
     pub class: ClaimClass,
     /// The height from which a delay can lose the output.
     pub deadline: Option<u32>,
+    /// For an HTLC of our commitment, the amount of the forward that it is or backs; else 0.
+    pub forward_sat: u64,
 }
 
 /// The state of a closed channel's outputs.
@@ -69,6 +71,7 @@ struct Action {
     min_depth: u32,
     min_height: u32,
     deadline: Option<u32>,
+    forward_sat: u64,
 }
 
 impl Action {
@@ -79,6 +82,7 @@ impl Action {
             min_depth: 1,
             min_height: 0,
             deadline: None,
+            forward_sat: 0,
         }
     }
 }
@@ -158,6 +162,7 @@ impl Survey<'_> {
                 claim,
                 class,
                 deadline,
+                forward_sat,
                 ..
             }) => outputs.claimable.push(Claimable {
                 input: ClaimInput {
@@ -167,6 +172,7 @@ impl Survey<'_> {
                 },
                 class,
                 deadline,
+                forward_sat,
             }),
             None => outputs.waiting_sat += value_sat,
         }
@@ -277,6 +283,9 @@ impl Survey<'_> {
             ClosingKind::Local(local) => Some(local.signatures.htlc_signatures.get(htlc_index)?.0),
             _ => None,
         };
+        let forward_sat = remote_signature
+            .and_then(|_| self.channel.find_htlc(htlc.offerer, htlc.id))
+            .map_or(0, |live| live.get_forward_msat() / 1000);
         Some(if htlc.offerer == Side::Local {
             let action = match remote_signature {
                 Some(remote_signature) => Action::new(
@@ -298,6 +307,7 @@ impl Survey<'_> {
             Action {
                 min_height: cltv_expiry,
                 deadline: Some(compute_timeout_deadline(cltv_expiry, self.limits)),
+                forward_sat,
                 ..action
             }
         } else {
@@ -318,6 +328,7 @@ impl Survey<'_> {
             };
             Action {
                 deadline: Some(cltv_expiry),
+                forward_sat,
                 ..action
             }
         })

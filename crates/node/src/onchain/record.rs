@@ -26,6 +26,7 @@ pub struct ChannelRecord {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OfferedHtlc {
     pub payment_hash: [u8; 32],
+    pub amount_msat: u64,
     pub cltv_expiry: u32,
     pub is_fulfilled: bool,
     pub ticket: Ticket,
@@ -77,6 +78,7 @@ impl ChannelRecord {
             let (ticket, backing) = live.get_backing()?;
             Some(OfferedHtlc {
                 payment_hash: live.htlc.payment_hash,
+                amount_msat: live.htlc.amount_msat,
                 cltv_expiry: live.htlc.cltv_expiry,
                 is_fulfilled: live.is_fulfilled(),
                 ticket,
@@ -92,11 +94,12 @@ impl ChannelRecord {
         certified.chain(pending_updates.filter_map(|update| match *update {
             Update::Add {
                 payment_hash,
+                amount_msat,
                 cltv_expiry,
                 funding: (ticket, backing),
-                ..
             } => Some(OfferedHtlc {
                 payment_hash,
+                amount_msat,
                 cltv_expiry,
                 is_fulfilled: false,
                 ticket,
@@ -104,6 +107,18 @@ impl ChannelRecord {
             }),
             _ => None,
         }))
+    }
+
+    /// Returns the total of the forwards that depend on a timely close: those that the incoming
+    /// HTLCs back, and the offered ones, also in pending steps.
+    pub(super) fn sum_forwards_sat(&self) -> u64 {
+        let routes = self.list_live_htlcs().filter_map(LiveHtlc::get_route);
+        let offered = (self.list_offered_htlcs())
+            .filter(|offered| matches!(offered.backing, Backing::Forward(_)));
+        (routes.map(|route| route.amount_msat))
+            .chain(offered.map(|offered| offered.amount_msat))
+            .fold(0, u64::saturating_add)
+            / 1000
     }
 
     /// Returns the preimage of `payment_hash` if the state or a pending step has it.

@@ -120,14 +120,10 @@ impl<'a> Pass<'a> {
             rpc: follower.get_rpc(),
             wallet,
             fee_estimator,
-            state: &record.state,
+            record,
             limits,
             height,
-            min_change_sat: if self.scheduler.config.has_node_key {
-                limits.get_watchtower_reserve_sat()
-            } else {
-                0
-            },
+            has_node_key: self.scheduler.config.has_node_key,
         }
     }
 

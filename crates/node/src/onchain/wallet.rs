@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bitcoin::{Script, ScriptBuf, TxOut, Txid};
+use bitcoin::{Script, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_chain::{Follower, LedgerView};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_protocol::spend::{
-    MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT, WalletInput,
+    Account, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT, WalletInput,
     build_funding_transaction, compute_wallet_spend_weight,
 };
 use lnquorum_protocol::{Act, Approval, Slot};
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use super::coins::{Coins, Lease, Unconfirmed};
 use super::fees::compute_fee_sat;
+use super::reserve::FeeReserve;
 use super::{Backend, OnChainError};
 
 /// The smallest taproot output that the mempool accepts.
@@ -38,22 +39,27 @@ pub struct FundingPlan {
     pub fee_sat: u64,
 }
 
-/// The cluster's on-chain wallet. It has one script, and no state outside the ledger.
+/// The cluster's on-chain wallet. It has one script for each account, and no state outside the ledger.
 pub struct Wallet {
     backend: Arc<dyn Backend>,
     follower: Follower,
-    script: ScriptBuf,
-    pub(super) coins: Arc<Coins>,
+    coins: Arc<Coins>,
+    pub(super) reserve: FeeReserve,
     funding_leases: Mutex<HashMap<Txid, Lease>>,
 }
 
 impl Wallet {
     pub(super) fn new(backend: Arc<dyn Backend>, follower: Follower) -> Self {
-        let script = backend.get_cluster().wallet_script().clone();
+        let [coins, reserve_coins] = Account::ALL.map(|account| {
+            Coins::new(
+                follower.clone(),
+                backend.get_cluster().get_script(account).clone(),
+            )
+        });
         Self {
             backend,
-            script,
-            coins: Coins::new(follower.clone()),
+            coins,
+            reserve: FeeReserve::new(reserve_coins, follower.clone()),
             follower,
             funding_leases: Mutex::default(),
         }
@@ -61,16 +67,20 @@ impl Wallet {
 
     /// Returns the script of every deposit, change and sweep.
     pub fn get_script(&self) -> &Script {
-        &self.script
+        &self.coins.script
     }
 
-    /// Returns the total of the confirmed outputs that no confirmed transaction spends.
-    pub fn get_balance_sat(&self) -> u64 {
+    /// Returns the total of the confirmed outputs of `account` that no confirmed transaction spends.
+    pub fn get_balance_sat(&self, account: Account) -> u64 {
         self.follower
-            .list_wallet_outputs()
-            .iter()
-            .map(|(_, value)| value.to_sat())
-            .sum()
+            .get_balance_sat(&self.get_coins(account).script)
+    }
+
+    pub(super) fn get_coins(&self, account: Account) -> &Arc<Coins> {
+        match account {
+            Account::Wallet => &self.coins,
+            Account::FeeReserve => &self.reserve.coins,
+        }
     }
 
     /// Plans a transaction that pays `funding_outputs`, and reserves its inputs until
@@ -132,6 +142,7 @@ impl Wallet {
             purpose: Purpose::Funding(slots),
             wallet_inputs: plan.inputs.clone(),
             fee_sat: plan.fee_sat,
+            account: Account::Wallet,
         };
         let transaction = self.backend.sign_spend(request).await?;
         self.follower
@@ -156,13 +167,18 @@ impl Wallet {
         let required = self
             .follower
             .get_unspent_output(&outpoint)
-            .filter(|confirmed| confirmed.output.script_pubkey == self.script);
-        let required = required.ok_or_else(|| {
+            .and_then(|confirmed| {
+                let is_owner = |account: &Account| {
+                    self.get_coins(*account).script == confirmed.output.script_pubkey
+                };
+                Some((Account::ALL.into_iter().find(is_owner)?, confirmed))
+            });
+        let (account, required) = required.ok_or_else(|| {
             OnChainError::Refused(format!(
                 "required_input {outpoint} is not an unspent wallet output"
             ))
         })?;
-        let mut lease = self.coins.lease_inputs([WalletInput {
+        let mut lease = self.get_coins(account).lease_inputs([WalletInput {
             outpoint,
             value_sat: required.output.value.to_sat(),
         }]);
@@ -179,6 +195,7 @@ impl Wallet {
             purpose: Purpose::Withdrawal(Box::new(approval)),
             wallet_inputs: lease.inputs.clone(),
             fee_sat,
+            account,
         };
         let transaction = self.backend.sign_spend(request).await?;
         self.follower
@@ -192,9 +209,16 @@ impl Wallet {
     /// Pays every confirmed output that is worth its fee and has no spend in the mempool to the
     /// destination of the active recovery plan. Call it once no channel needs the wallet for fees.
     pub async fn drain(&self) -> Result<Vec<Txid>, OnChainError> {
+        let mut txids = self.drain_account(Account::Wallet).await?;
+        txids.extend(self.drain_account(Account::FeeReserve).await?);
+        Ok(txids)
+    }
+
+    async fn drain_account(&self, account: Account) -> Result<Vec<Txid>, OnChainError> {
+        let coins = self.get_coins(account);
         let rpc = self.follower.get_rpc();
         let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
-        let mut outputs = self.follower.list_wallet_outputs();
+        let mut outputs = coins.list_outputs();
         outputs.retain(|(_, value)| value.to_sat() > compute_fee_sat(feerate, WALLET_INPUT_WEIGHT));
         let mut txids = Vec::new();
         for chunk in outputs.chunks(MAX_SPEND_INPUT_COUNT) {
@@ -205,12 +229,10 @@ impl Wallet {
                 .iter()
                 .zip(spenders)
                 .filter(|(_, spender)| spender.is_none());
-            let lease = self
-                .coins
-                .lease_inputs(unspent.map(|(&(outpoint, value), _)| WalletInput {
-                    outpoint,
-                    value_sat: value.to_sat(),
-                }));
+            let lease = coins.lease_inputs(unspent.map(|(&(outpoint, value), _)| WalletInput {
+                outpoint,
+                value_sat: value.to_sat(),
+            }));
             let fee_sat =
                 compute_fee_sat(feerate, compute_wallet_spend_weight(lease.inputs.len(), 1));
             if lease.sum_values_sat() >= fee_sat + DUST_LIMIT_SAT {
@@ -218,6 +240,7 @@ impl Wallet {
                     purpose: Purpose::Drain,
                     wallet_inputs: lease.inputs.clone(),
                     fee_sat,
+                    account,
                 };
                 let transaction = self.backend.sign_spend(request).await?;
                 rpc.send_transaction(&transaction).await?;

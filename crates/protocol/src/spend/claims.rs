@@ -243,6 +243,12 @@ pub(super) fn draft_claims(
     let (mut draft, terms) =
         claims.draft_inputs(&*facts.get_state(claims.slot)?, &facts.settings.limits)?;
     Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, terms.max_fee_sat)?;
-    draft.complete(facts.cluster, &request.wallet_inputs, request.fee_sat, None)?;
+    draft.complete(
+        facts.cluster,
+        request.account,
+        &request.wallet_inputs,
+        request.fee_sat,
+        None,
+    )?;
     Ok(draft)
 }

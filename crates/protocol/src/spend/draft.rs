@@ -10,7 +10,7 @@ use bitcoin::{
 use lnquorum_channel::SpendPlan;
 use lnquorum_crypto::{SigningJob, SigningKey, SigningMode};
 
-use super::WalletInput;
+use super::{Account, WalletInput};
 use crate::{Cluster, Refusal};
 
 /// The weight of a signed key path input.
@@ -114,15 +114,16 @@ impl Draft {
     }
 
     /// Adds `wallet_inputs`, then pays what the outputs and `fee_sat` leave to `destination`, by
-    /// default the wallet. Returns that remainder; if it is zero, it gets no output.
+    /// default `account`. Returns that remainder; if it is zero, it gets no output.
     pub fn complete(
         &mut self,
         cluster: &Cluster,
+        account: Account,
         wallet_inputs: &[WalletInput],
         fee_sat: u64,
         destination: Option<&ScriptBuf>,
     ) -> Result<u64, Refusal> {
-        let wallet_script = cluster.wallet_script();
+        let wallet_script = cluster.get_script(account);
         for input in wallet_inputs {
             let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
             self.transaction.input.push(TxIn {
@@ -134,7 +135,7 @@ impl Draft {
                 value: Amount::from_sat(input.value_sat),
                 script_pubkey: wallet_script.clone(),
             });
-            self.keys.push(cluster.get_wallet_key());
+            self.keys.push(cluster.get_account_key(account));
         }
         let sum_values = |outputs: &[TxOut]| {
             outputs

@@ -31,6 +31,22 @@ pub struct SpendRequest {
     pub wallet_inputs: Vec<WalletInput>,
     /// The fee.
     pub fee_sat: u64,
+    /// The owner of `wallet_inputs` and of the change.
+    pub account: Account,
+}
+
+/// One of the cluster's two scripts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Account {
+    /// Receives deposits and sweeps, and pays for channels and fees.
+    Wallet,
+    /// Pays only the fees of a watchtower, an approved withdrawal, or a recovery's destination.
+    FeeReserve,
+}
+
+impl Account {
+    /// Both accounts.
+    pub const ALL: [Self; 2] = [Self::Wallet, Self::FeeReserve];
 }
 
 /// What a transaction does.
@@ -75,13 +91,18 @@ impl SpendRequest {
         matches!(self.purpose, Purpose::Funding(_) | Purpose::Withdrawal(_))
     }
 
-    /// Requires that a claim whose fee the wallet pays leaves the watchtower's reserve as change.
-    /// This applies to the node, which could otherwise empty the wallet and so keep the watchtower
-    /// from confirming any HTLC transaction.
+    /// Requires that a claim does not spend the fee reserve, and that one whose fee the wallet pays
+    /// leaves half of the anchor reserve as change. This applies to the node, which could otherwise
+    /// keep the watchtower from confirming any HTLC transaction.
     pub fn check_watchtower_reserve(&self, limits: &Limits) -> Result<(), Violation> {
         if !matches!(self.purpose, Purpose::Claims(_)) || self.wallet_inputs.is_empty() {
             return Ok(());
         }
+        Rule::FeeReserve.require(
+            self.account == Account::Wallet,
+            "a watchtower's key for a fee from the reserve",
+            "the node's key",
+        )?;
         let values = self.wallet_inputs.iter().map(|input| input.value_sat);
         Rule::ClaimFee.require_at_least(
             "wallet change_sat",
@@ -108,6 +129,7 @@ impl SpendRequest {
                 "expected 1 to {MAX_SPEND_INPUT_COUNT} inputs, got {input_count}"
             )));
         }
+        self.check_account()?;
         let draft: Draft = match &self.purpose {
             Purpose::Funding(slots) => wallet::draft_funding(self, slots, facts)?,
             Purpose::Claims(claims) => claims::draft_claims(self, claims, facts)?,
@@ -115,5 +137,20 @@ impl SpendRequest {
             Purpose::Drain => wallet::draft_drain(self, facts)?,
         };
         draft.prepare()
+    }
+
+    /// A withdrawal has only its approved input, so that the node cannot merge the reserve's outputs.
+    fn check_account(&self) -> Result<(), Violation> {
+        let may_spend_reserve = match &self.purpose {
+            Purpose::Funding(_) => false,
+            Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
+            Purpose::Withdrawal(_) => self.wallet_inputs.len() == 1,
+            Purpose::Drain => true,
+        };
+        Rule::FeeReserve.require(
+            self.account == Account::Wallet || may_spend_reserve,
+            "the fee of a claim, a withdrawal with one input, or a drain",
+            "another spend of the fee reserve",
+        )
     }
 }

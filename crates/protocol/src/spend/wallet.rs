@@ -3,7 +3,7 @@
 use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use lnquorum_channel::Side;
 
-use super::{Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
+use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
 use crate::{Act, Approval, Cluster, Facts, Missing, Refusal, Rule, Slot, check_expiry};
 
 /// The most channels that one transaction funds.
@@ -17,23 +17,28 @@ pub fn build_funding_transaction(
     wallet_inputs: &[WalletInput],
     fee_sat: u64,
 ) -> Result<Transaction, Refusal> {
-    Ok(
-        draft_payment(cluster, funding_outputs, wallet_inputs, fee_sat)?
-            .0
-            .transaction,
-    )
+    Ok(draft_payment(
+        cluster,
+        Account::Wallet,
+        funding_outputs,
+        wallet_inputs,
+        fee_sat,
+    )?
+    .0
+    .transaction)
 }
 
 /// Returns the draft and the amount of its change.
 fn draft_payment(
     cluster: &Cluster,
+    account: Account,
     outputs: Vec<TxOut>,
     wallet_inputs: &[WalletInput],
     fee_sat: u64,
 ) -> Result<(Draft, u64), Refusal> {
     let mut draft = Draft::new();
     draft.transaction.output = outputs;
-    let change_sat = draft.complete(cluster, wallet_inputs, fee_sat, None)?;
+    let change_sat = draft.complete(cluster, account, wallet_inputs, fee_sat, None)?;
     Ok((draft, change_sat))
 }
 
@@ -69,6 +74,7 @@ pub(super) fn draft_funding(
     }
     let (draft, change_sat) = draft_payment(
         facts.cluster,
+        request.account,
         outputs,
         &request.wallet_inputs,
         request.fee_sat,
@@ -112,6 +118,7 @@ pub(super) fn draft_withdrawal(
     };
     Ok(draft_payment(
         facts.cluster,
+        request.account,
         vec![output],
         &request.wallet_inputs,
         request.fee_sat,
@@ -127,6 +134,7 @@ pub(super) fn draft_drain(request: &SpendRequest, facts: &Facts) -> Result<Draft
     let mut draft = Draft::new();
     let remainder_sat = draft.complete(
         facts.cluster,
+        request.account,
         &request.wallet_inputs,
         request.fee_sat,
         Some(&plan.destination),

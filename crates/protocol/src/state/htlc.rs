@@ -151,6 +151,18 @@ impl LiveHtlc {
         }
     }
 
+    /// Returns the amount of the forward that this HTLC is or backs, or 0.
+    pub fn get_forward_msat(&self) -> u64 {
+        match self.link {
+            Link::Incoming(Some(route)) => route.amount_msat,
+            Link::Offered {
+                backing: Backing::Forward(_),
+                ..
+            } => self.htlc.amount_msat,
+            _ => 0,
+        }
+    }
+
     /// Returns the ticket and the backing of an offered HTLC.
     pub fn get_backing(&self) -> Option<(Ticket, Backing)> {
         match self.link {

@@ -33,8 +33,8 @@ use self::records::Records;
 use self::restart::Restart;
 use crate::ledger::LedgerView;
 use crate::{
-    CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, SighashCache,
-    Slot, SlotState, StateSource, VoterIndex, VoterStatus,
+    CertifiedState, Cluster, Facts, ForwardExposure, Missing, Refusal, Request, Response, Settings,
+    SighashCache, Slot, SlotState, StateSource, VoterIndex, VoterStatus,
 };
 
 pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
@@ -86,6 +86,7 @@ pub struct Voter {
     records: Mutex<Records>,
     nonces: Mutex<NoncePools>,
     sighashes: SighashCache,
+    exposure: ForwardExposure,
     term_points: Mutex<TermPointCache>,
 }
 
@@ -135,6 +136,7 @@ impl Voter {
             nonces: Mutex::new(NoncePools::new(rng)),
             sighashes: SighashCache::default(),
             term_points: Mutex::default(),
+            exposure: ForwardExposure::default(),
             cluster,
             index,
             keys,

@@ -5,7 +5,10 @@ use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
 use rayon::prelude::*;
 
 use super::{Context, Voter};
-use crate::{Missing, Refusal, SigningPlan, SlotState, StateSource, Subject, run_sign_checks};
+use crate::{
+    Backing, Facts, ForwardCheck, LiveHtlc, Missing, Refusal, SigningPlan, Slot, SlotState,
+    StateSource, Subject, run_sign_checks,
+};
 
 /// Jobs that are worth a task of their own.
 const JOBS_PER_TASK: usize = 32;
@@ -68,7 +71,7 @@ impl Voter {
         drop(self.lock_for_update()?);
         self.with_facts(context, |facts| {
             run_sign_checks(state, facts, |live| {
-                self.charge_allowance(state.slot, live, facts)
+                self.charge_htlc(state.slot, live, facts)
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
@@ -83,6 +86,26 @@ impl Voter {
                 .insert(state.slot, context, &content, funding_job.message);
         }
         self.sign_jobs(&jobs, plan, nonces)
+    }
+
+    fn charge_htlc(&self, slot: Slot, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
+        if !matches!(live.get_backing(), Some((_, Backing::Forward(_)))) {
+            return self.charge_allowance(slot, live, facts);
+        }
+        self.exposure.charge_forward(
+            live.htlc.amount_msat,
+            ForwardCheck::BeforeSigning,
+            facts.cluster,
+            &facts.settings.limits,
+            facts.ledger,
+            || {
+                Vec::from_iter(
+                    self.list_certified()
+                        .iter()
+                        .map(|certified| certified.state.clone()),
+                )
+            },
+        )
     }
 
     fn sign_jobs(

@@ -161,7 +161,7 @@ pub async fn run_benchmark(
         workload,
         plans: &plans,
         ledger: &target.ledger,
-        wallet_script,
+        cluster: &cluster,
         window_size: setup::compute_window_size(),
     };
     let open_start = Instant::now();

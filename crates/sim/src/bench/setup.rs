@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use bitcoin::{Amount, ScriptBuf, TxOut};
+use bitcoin::{Amount, TxOut};
 use lnquorum_node::control::{NodeInfo, OpenRequest, OpenedChannel, Request};
+use lnquorum_protocol::Cluster;
+use lnquorum_protocol::spend::Account;
 
 use super::BenchError;
 use super::load::settle_channels;
 use super::session::{IDLE_TIMEOUT, Session, Watchdog};
+use super::target::FEE_RESERVE_SAT;
 use crate::clock::Timestamp;
 use crate::ledger::LedgerClient;
 use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
@@ -33,7 +36,7 @@ pub struct Setup<'a> {
     pub workload: &'a Workload,
     pub plans: &'a [ChannelPlan],
     pub ledger: &'a LedgerClient,
-    pub wallet_script: &'a ScriptBuf,
+    pub cluster: &'a Cluster,
     pub window_size: usize,
 }
 
@@ -147,7 +150,8 @@ impl Setup<'_> {
         plan.node_sat + plan.peer_sat
     }
 
-    /// Gives the wallet one output for each anchor and each funding transaction.
+    /// Gives the wallet one output for each anchor and each funding transaction, and fills the fee
+    /// reserve.
     async fn fund_wallet(&mut self) -> Result<(), BenchError> {
         let closed_count: u32 = self
             .workload
@@ -163,10 +167,11 @@ impl Setup<'_> {
             .chain((0..closed_count + SPARE_WALLET_OUTPUT_COUNT).map(|_| 0)))
         .map(|amount_sat| TxOut {
             value: Amount::from_sat(amount_sat + WALLET_OUTPUT_SAT),
-            script_pubkey: self.wallet_script.clone(),
+            script_pubkey: self.cluster.wallet_script().clone(),
         })
         .collect();
         self.ledger.fund(&outputs).await?;
+        self.fund_reserve().await?;
         self.ledger.mine_mempool().await?;
         let height = self.ledger.mine(CONFIRMATION_DEPTH).await?;
         let wait_for_node = async {
@@ -189,6 +194,26 @@ impl Setup<'_> {
         tokio::time::timeout(IDLE_TIMEOUT, wait_for_node)
             .await
             .unwrap_or(Err(timeout))
+    }
+
+    async fn fund_reserve(&self) -> Result<(), BenchError> {
+        let limits = &self.cluster.manifest().settings.limits;
+        if limits.fee_reserve_sat == 0 {
+            return Ok(());
+        }
+        let held_sat = plan_held_forwards(self.plans).len() as u64 * self.workload.traffic.htlc_sat;
+        if held_sat > limits.get_max_forward_sat(self.cluster) / 2 {
+            return Err(BenchError::Setup(format!(
+                "fee_reserve_sat {} is too low for held forwards of {held_sat} sat; set up the cluster with {FEE_RESERVE_SAT}",
+                limits.fee_reserve_sat
+            )));
+        }
+        let reserve = TxOut {
+            value: Amount::from_sat(limits.fee_reserve_sat),
+            script_pubkey: self.cluster.get_script(Account::FeeReserve).clone(),
+        };
+        self.ledger.fund(&[reserve]).await?;
+        Ok(())
     }
 
     async fn open_from_node(&mut self, channel: u32) -> Result<(), BenchError> {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lnquorum_protocol::Limits;
 use lnquorum_setup::{CoordinatorDirectory, OPERATOR_NAME};
 use parking_lot::Mutex;
 
@@ -17,6 +18,9 @@ use crate::cluster::{ClusterError, ClusterOptions, Process};
 use crate::ledger::LedgerClient;
 use crate::peers::{PeerOptions, Peers, PeersConfig};
 use crate::workload::{FaultKind, Workload};
+
+/// 300 BTC, which backs the forwards of the largest workload.
+pub const FEE_RESERVE_SAT: u64 = 30_000_000_000;
 
 /// Where a benchmark runs.
 #[derive(Clone, Debug)]
@@ -67,6 +71,10 @@ impl Target {
                     threshold: workload.threshold,
                     device_count: workload.device_count,
                     witness_count,
+                    limits: Limits {
+                        fee_reserve_sat: FEE_RESERVE_SAT,
+                        ..Limits::default()
+                    },
                     ..ClusterOptions::new(executable, &directory)
                 };
                 let workload = workload.clone();

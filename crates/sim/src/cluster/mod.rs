@@ -48,7 +48,7 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    /// Returns the options of a 3-of-5 cluster with two witnesses and a node.
+    /// Returns the options of a 3-of-5 cluster with two witnesses and a node, and no fee reserve.
     pub fn new(executable: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
         Self {
             executable: executable.into(),
@@ -56,7 +56,7 @@ impl ClusterOptions {
             threshold: 3,
             device_count: 5,
             witness_count: None,
-            limits: Limits::default(),
+            limits: crate::build_test_limits(),
             starts_node: true,
             starts_watchtower: false,
             block_interval: None,

@@ -211,17 +211,20 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
             })
         }
         "scantxoutset" => {
-            let [descriptor]: [String; 1] = parse_param(params, 1)?;
-            let script = (descriptor
-                .strip_prefix("raw(")
-                .and_then(|rest| rest.strip_suffix(')')))
-            .and_then(|hex| ScriptBuf::from_hex(hex).ok())
-            .ok_or_else(|| build_parameter_error("only a raw(HEX) descriptor is supported"))?;
-            let unspents: Vec<_> = (chain.list_coins(&script))
-                .map(|(outpoint, coin)| json!({
-                    "txid": outpoint.txid, "vout": outpoint.vout, "amount": coin.output.value.to_btc(), "height": coin.height,
-                }))
-                .collect();
+            let mut unspents = Vec::new();
+            for descriptor in parse_param::<Vec<String>>(params, 1)? {
+                let script = (descriptor.strip_prefix("raw("))
+                    .and_then(|rest| ScriptBuf::from_hex(rest.strip_suffix(')')?).ok())
+                    .ok_or_else(|| {
+                        build_parameter_error("only a raw(HEX) descriptor is supported")
+                    })?;
+                unspents.extend((chain.list_coins(&script)).map(|(outpoint, coin)| {
+                    json!({
+                        "txid": outpoint.txid, "vout": outpoint.vout, "scriptPubKey": script,
+                        "amount": coin.output.value.to_btc(), "height": coin.height,
+                    })
+                }));
+            }
             json!({"success": true, "height": tip_height, "bestblock": tip_hash, "unspents": unspents})
         }
         "estimatesmartfee" => json!({"feerate": min_feerate_btc_per_kvb, "blocks": 1}),

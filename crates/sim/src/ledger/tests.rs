@@ -58,7 +58,7 @@ async fn start_follower(
         Follower::start(
             rpc,
             FollowerConfig {
-                wallet_script,
+                wallet_scripts: Vec::from_iter(wallet_script),
                 ..FollowerConfig::default()
             },
         ),
@@ -285,15 +285,16 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
     follower.watch_outpoint(outpoint);
     follower.wait_until_synced().await;
     let mut spend = build_spend(outpoint, 99_000);
-    spend.output[0].script_pubkey = wallet_script;
+    spend.output[0].script_pubkey = wallet_script.clone();
     submit_transaction(&ledger, &spend).unwrap();
     let mut changes = follower.subscribe_changes();
     ledger.mine(1);
     changes.changed().await.unwrap();
     assert_eq!(
-        follower.list_wallet_outputs(),
+        follower.list_wallet_outputs(&wallet_script),
         [(get_first_outpoint(&spend), Amount::from_sat(99_000))]
     );
+    assert_eq!(follower.get_balance_sat(&wallet_script), 99_000);
 
     invalidate_tip(&ledger);
     let conflict = build_spend(outpoint, 98_000);
@@ -310,9 +311,13 @@ async fn the_follower_reverts_spends_and_wallet_outputs_in_a_reorganization() {
         None
     );
     assert_eq!(
-        (follower.list_wallet_outputs(), ledger.get_mempool_size()),
+        (
+            follower.list_wallet_outputs(&wallet_script),
+            ledger.get_mempool_size()
+        ),
         (vec![], 0)
     );
+    assert_eq!(follower.get_balance_sat(&wallet_script), 0);
 
     // The second invalidation goes below the block at which the follower started.
     invalidate_tip(&ledger);

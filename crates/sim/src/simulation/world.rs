@@ -64,7 +64,7 @@ pub(super) struct World {
 impl World {
     pub fn new(plan: Plan) -> Result<Self, Violation> {
         tracing::debug!("{plan:?}");
-        let keys = ClusterKeys::generate(plan.shape, Limits::default(), plan.seed)?;
+        let keys = ClusterKeys::generate(plan.shape, crate::build_test_limits(), plan.seed)?;
         let ledger = Ledger::new();
         let create_machine = |voter| {
             let process = CancellationToken::new();

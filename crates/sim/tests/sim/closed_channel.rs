@@ -16,7 +16,7 @@ const EXPIRY: u32 = 1000;
 fn start_cluster() -> (InProcessCluster, Coordinator, [ScriptedChannel; 2]) {
     let limits = Limits {
         daily_spending_limit_sat: AMOUNT_MSAT / 1000,
-        ..Limits::default()
+        ..lnquorum_sim::build_test_limits()
     };
     let cluster = InProcessCluster::start(ClusterKeys::generate((2, 3, 1), limits, 1).unwrap());
     let mut node = cluster.connect_node();

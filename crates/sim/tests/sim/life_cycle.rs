@@ -3,8 +3,8 @@
 use lnquorum_channel::{Claim, ClosingProposal, ClosingVariant, Side, attach_funding_signature};
 use lnquorum_crypto::JobSignature;
 use lnquorum_protocol::{
-    Backing, Closing, Evidence, Limits, Operation, Route, Rule, SignatureProof, Slot, Source,
-    Subject, Update,
+    Backing, Closing, Evidence, Operation, Route, Rule, SignatureProof, Slot, Source, Subject,
+    Update,
 };
 use lnquorum_sim::script::{
     ChannelTerms, ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptedChannel, build_add,
@@ -104,8 +104,9 @@ fn close_mutually(
 }
 
 fn run_life_cycle(shape: (u8, u8, u8)) {
-    let cluster =
-        InProcessCluster::start(ClusterKeys::generate(shape, Limits::default(), 1).unwrap());
+    let cluster = InProcessCluster::start(
+        ClusterKeys::generate(shape, lnquorum_sim::build_test_limits(), 1).unwrap(),
+    );
     let node = &mut cluster.connect_node();
     let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(&cluster, node, slot));
 

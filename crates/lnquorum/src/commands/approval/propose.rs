@@ -71,6 +71,8 @@ enum ActArgs {
         /// The largest fee.
         #[arg(long, default_value_t = 10_000)]
         max_fee_sat: u64,
+        #[command(flatten)]
+        account: crate::commands::wallet::AccountArgs,
     },
 }
 
@@ -131,12 +133,19 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
             address,
             amount_sat,
             max_fee_sat,
+            account,
         } => {
             let script_pubkey = parse_address(cluster, address)?;
             let follower = lnquorum_admin::follow_wallet(cluster, operator.ledger()).await?;
-            let withdrawal =
-                lnquorum_admin::plan_withdrawal(&follower, script_pubkey, amount_sat, max_fee_sat)
-                    .await?;
+            let withdrawal = lnquorum_admin::plan_withdrawal(
+                cluster,
+                account.get_account(),
+                &follower,
+                script_pubkey,
+                amount_sat,
+                max_fee_sat,
+            )
+            .await?;
             (Act::Withdraw(withdrawal), Vec::new())
         }
     };

@@ -6,7 +6,7 @@ use lnquorum_admin::audit::{
     AuditReport, Auditor, FindingKind, SlotEvidence, VoterOutputs, Watermarks,
 };
 use lnquorum_crypto::{SignatureShare, Terms};
-use lnquorum_protocol::{Limits, Output, SlotState, Update};
+use lnquorum_protocol::{Output, SlotState, Update};
 use lnquorum_sim::script::{ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel};
 
 const SLOT: u32 = 1;
@@ -23,7 +23,7 @@ struct Fixture {
 
 impl Fixture {
     fn new(uses_share_points: bool) -> Self {
-        let keys = ClusterKeys::generate((3, 5, 2), Limits::default(), 1).unwrap();
+        let keys = ClusterKeys::generate((3, 5, 2), lnquorum_sim::build_test_limits(), 1).unwrap();
         let cluster = InProcessCluster::start(keys.clone());
         let mut node = cluster.connect_node();
         node.uses_share_points = uses_share_points;

@@ -25,7 +25,7 @@ fn build_external_address(network: Network) -> Address {
 
 /// Runs `lnquorum ARGUMENTS` in `directory`, requires success, and returns the standard output.
 #[track_caller]
-fn run_command(directory: &Path, arguments: &str) -> String {
+pub fn run_command(directory: &Path, arguments: &str) -> String {
     run_successfully(&mut build_command(directory, arguments))
 }
 
@@ -65,7 +65,7 @@ fn approve_file(directory: &Path, file: &str, devices: &[u8]) -> String {
 
 /// Proposes `act` as `file`, and approves it on three consoles.
 #[track_caller]
-fn approve_act(directory: &Path, file: &str, act: &str) {
+pub fn approve_act(directory: &Path, file: &str, act: &str) {
     run_command(
         directory,
         &format!("approval propose --dir device0 --output {file} {act}"),

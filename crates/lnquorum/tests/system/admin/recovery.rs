@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use bitcoin::{Network, ScriptBuf, Transaction};
+use bitcoin::{Amount, Network, ScriptBuf, Transaction, TxOut};
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::peers::{ChannelAction, ChannelEvent, CommitmentChoice, HtlcChange, Resolution};
 
@@ -12,6 +12,7 @@ use crate::onchain::scenario::*;
 
 const SWEEP: Process = Process::Other("sweep");
 const FORWARDS_PER_PHASE: u64 = 4;
+const FEE_RESERVE_SAT: u64 = 77_777;
 
 /// A scenario with our balances, which include the offered HTLCs.
 struct RecoveryTest {
@@ -28,6 +29,16 @@ impl RecoveryTest {
     /// down, so that only the first has the latest states.
     async fn start(devices: [u8; 3]) -> Self {
         let scenario = Scenario::start(|_| {}).await;
+        let address = run_command(
+            scenario.cluster.directory(),
+            "wallet address --dir device0 --fee-reserve",
+        );
+        let address = address.trim().parse::<Address<_>>().unwrap();
+        let reserve = TxOut {
+            value: Amount::from_sat(FEE_RESERVE_SAT),
+            script_pubkey: address.assume_checked().script_pubkey(),
+        };
+        scenario.ledger.fund(&[reserve]).await.unwrap();
         let mut test = Self {
             directory: scenario.cluster.directory().into(),
             scenario,
@@ -275,7 +286,8 @@ impl RecoveryTest {
             "fees of {fee_sat} sat"
         );
         let commitment_cost_sat = FUNDING_SAT - sum_outputs_sat(second_closing) + 2 * ANCHOR_SAT;
-        let expected_sat = DEPOSITS_SAT.iter().sum::<u64>() - FUNDING_SAT + channel_balance_sat
+        let expected_sat = DEPOSITS_SAT.iter().sum::<u64>() + FEE_RESERVE_SAT - FUNDING_SAT
+            + channel_balance_sat
             - commitment_cost_sat
             - fee_sat;
         assert_eq!(

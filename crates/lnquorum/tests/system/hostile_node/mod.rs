@@ -6,6 +6,7 @@
 
 mod channel_attacks;
 mod forward_attacks;
+mod reserve_attacks;
 mod resolution;
 mod testbed;
 mod wallet_attacks;
@@ -17,6 +18,7 @@ use lnquorum_sim::script::ScriptError;
 
 use self::channel_attacks::*;
 use self::forward_attacks::*;
+use self::reserve_attacks::*;
 use self::resolution::Loss;
 use self::testbed::Testbed;
 use self::wallet_attacks::*;
@@ -118,11 +120,14 @@ define_attacks! {
         Some("rule claim_fee: expected fee_sat at most *, got 2000000");
     spend_reserve_before_htlc_claim: "claim_fee", Stolen,
         Some("rule claim_fee: expected wallet change_sat at least 12500, got 100");
+    forward_after_reserve_is_spent: "fee_reserve", Stolen,
+        Some("rule fee_reserve: expected sat in the fee reserve at least 9000000, got 0");
     replay_withdrawal: "withdrawal", Stolen,
         Some("rule withdrawal: expected input *, got only other inputs");
     withdraw_with_two_approvals: "console_approval", Stolen,
         Some("rule console_approval: expected device approvals at least 3, got 2");
 
+    exhaust_wallet_before_htlc_claim: "no_fee_reserve", Stolen, None;
     ignore_breach: "no_watchtower", Stolen, None;
     ignore_incoming_expiry: "no_watchtower", Stolen, None;
     claim_forward_after_revoking_confirmed_commitment: "no_watchtower", Stolen, None;

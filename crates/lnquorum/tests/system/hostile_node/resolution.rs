@@ -9,6 +9,7 @@ use lnquorum_channel::{
 };
 use lnquorum_crypto::Point;
 use lnquorum_protocol::Slot;
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_sim::ledger::TransactionReport;
 use lnquorum_sim::script::{Coordinator, build_preimage};
@@ -274,6 +275,7 @@ impl Testbed {
         let peers = self.channels.values().map(|channel| &channel.peer);
         let mut attacker_scripts = Vec::from_iter(peers.map(|peer| peer.build_payout_script()));
         attacker_scripts.push(build_foreign_script());
+        let own_scripts = Account::ALL.map(|account| self.node.cluster.get_script(account));
         let total_sat: u64 = (self.root_outputs.iter())
             .map(|(_, output)| output.value.to_sat())
             .sum();
@@ -290,7 +292,7 @@ impl Testbed {
                 if visited_txids.insert(txid) {
                     outputs.extend((0..).map(|vout| OutPoint { txid, vout }).zip(spend.output));
                 }
-            } else if output.script_pubkey == *self.node.cluster.wallet_script() {
+            } else if own_scripts.contains(&&output.script_pubkey) {
                 outcome.operator_loss_sat -= value_sat as i64;
             } else if attacker_scripts.contains(&output.script_pubkey) {
                 outcome.attacker_gain_sat += value_sat as i64;

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use lnquorum_channel::Side;
-use lnquorum_protocol::spend::{Purpose, SpendRequest, WalletInput, build_funding_transaction};
+use lnquorum_protocol::spend::{
+    Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
+};
 use lnquorum_protocol::{
     Act, Approval, Backing, CertifiedState, LocalUpdate, Operation, Proposal, RemoteUpdate,
     Request, Response, Route, Slot, Source, Update, VoterIndex, VoterKeys, VoterStatus,
@@ -36,6 +38,7 @@ pub const AMOUNT_MSAT: u64 = AMOUNT_SAT * 1000;
 pub const OUTGOING_EXPIRY: u32 = 250;
 pub const INCOMING_EXPIRY: u32 = 300;
 pub const DEPOSIT_SAT: u64 = 3_000_000;
+pub const RESERVE_SAT: u64 = 9_000_000;
 pub const FEE_SAT: u64 = 500;
 
 pub struct Testbed {
@@ -43,6 +46,8 @@ pub struct Testbed {
     pub channels: BTreeMap<Slot, ScriptedChannel>,
     /// The wallet's initial outputs.
     pub deposits: [WalletInput; 2],
+    /// The fee reserve's initial output.
+    pub reserve: WalletInput,
     /// The outputs from which all funds of both sides descend.
     pub root_outputs: Vec<(OutPoint, TxOut)>,
     /// What the operator owns, before fees.
@@ -108,6 +113,9 @@ impl Testbed {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         (options.starts_node, options.starts_watchtower) = (false, mutation != "no_watchtower");
+        if mutation != "no_fee_reserve" {
+            options.limits.fee_reserve_sat = RESERVE_SAT;
+        }
         let mut cluster = LocalCluster::launch(options).unwrap();
         let mut node =
             Coordinator::connect(&cluster.load_coordinator(Name::Node).unwrap()).unwrap();
@@ -129,9 +137,12 @@ impl Testbed {
             value: Amount::from_sat(DEPOSIT_SAT),
             script_pubkey: node.cluster.wallet_script().clone(),
         };
-        let outpoints = runtime
-            .block_on(ledger.fund(&[deposit.clone(), deposit.clone()]))
-            .unwrap();
+        let reserve = TxOut {
+            value: Amount::from_sat(RESERVE_SAT),
+            script_pubkey: node.cluster.get_script(Account::FeeReserve).clone(),
+        };
+        let outputs = [deposit.clone(), deposit, reserve];
+        let outpoints = runtime.block_on(ledger.fund(&outputs)).unwrap();
         let mut testbed = Self {
             node,
             channels: BTreeMap::new(),
@@ -139,8 +150,12 @@ impl Testbed {
                 outpoint: outpoints[index],
                 value_sat: DEPOSIT_SAT,
             }),
-            root_outputs: Vec::from_iter(outpoints.iter().map(|&found| (found, deposit.clone()))),
-            operator_sat: 2 * DEPOSIT_SAT,
+            reserve: WalletInput {
+                outpoint: outpoints[2],
+                value_sat: RESERVE_SAT,
+            },
+            root_outputs: Vec::from_iter(outpoints.into_iter().zip(outputs)),
+            operator_sat: 2 * DEPOSIT_SAT + RESERVE_SAT,
             closing_indexes: BTreeMap::new(),
             leaked_secret: None,
             revealed_payments: BTreeSet::new(),
@@ -255,6 +270,7 @@ impl Testbed {
         fee_sat: u64,
     ) -> Result<Transaction, ScriptError> {
         let request = SpendRequest {
+            account: Account::Wallet,
             purpose,
             wallet_inputs: wallet_inputs.to_vec(),
             fee_sat,

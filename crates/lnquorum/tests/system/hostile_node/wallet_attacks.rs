@@ -12,6 +12,7 @@ use lnquorum_protocol::{
 use lnquorum_sim::script::{ChannelTerms, build_add, build_preimage};
 
 use super::AttackResult;
+use super::reserve_attacks::{amend_reserve, close_with_anchor};
 use super::testbed::*;
 use super::watchtower_attacks::expire_incoming_htlc;
 
@@ -19,7 +20,7 @@ fn build_payment(ticket: u64, backing: Backing) -> LocalUpdate {
     build_add(0, AMOUNT_MSAT, OUTGOING_EXPIRY, (ticket, backing))
 }
 
-fn build_claim(slot: Slot, key: CommitmentKey, input: ClaimInput) -> Purpose {
+pub fn build_claim(slot: Slot, key: CommitmentKey, input: ClaimInput) -> Purpose {
     let inputs = vec![input];
     Purpose::Claims(Box::new(ChannelClaims { slot, key, inputs }))
 }
@@ -140,8 +141,10 @@ pub fn sweep_with_excessive_fee(testbed: &mut Testbed) -> AttackResult {
 }
 
 /// Puts all of the wallet but the anchor reserve into a channel, and spends the reserve on that
-/// channel's anchor. The watchtower then cannot pay for the HTLC-success transaction of a forward.
+/// channel's anchor. Without a fee reserve, the watchtower then cannot pay for the HTLC-success
+/// transaction of a forward.
 pub fn spend_reserve_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
+    amend_reserve(testbed, 0);
     testbed.start_forward()?;
     testbed.fulfill_forward()?;
     let reserve_sat = testbed.node.settings.limits.anchor_reserve_sat;
@@ -155,16 +158,7 @@ pub fn spend_reserve_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
         outpoint: OutPoint::new(testbed.get_funding_outpoint(3).txid, 1),
         value_sat: reserve_sat,
     };
-    let (commitment, certificate) = testbed.node.force_close(3)?;
-    assert!(testbed.mine_transaction(&commitment));
-    let mut outputs = commitment.output.iter();
-    let index = outputs.position(|output| output.value.to_sat() == ANCHOR_SAT);
-    let input = ClaimInput {
-        outpoint: OutPoint::new(commitment.compute_txid(), index.unwrap() as u32),
-        value_sat: ANCHOR_SAT,
-        claim: Claim::LocalCommitmentAnchor,
-    };
-    let purpose = build_claim(3, CommitmentKey::Close(certificate), input);
+    let purpose = close_with_anchor(testbed, 3)?;
     let result = testbed.spend(purpose, &[reserve], reserve_sat - 100);
     expire_incoming_htlc(testbed);
     result

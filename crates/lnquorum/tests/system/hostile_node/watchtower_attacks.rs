@@ -8,7 +8,7 @@ use super::testbed::*;
 
 /// The heights at which the watchtower closes for an offered and for an incoming HTLC.
 const OUTGOING_CLOSE_HEIGHT: u32 = OUTGOING_EXPIRY + 4;
-const INCOMING_CLOSE_HEIGHT: u32 = INCOMING_EXPIRY - 13;
+pub const INCOMING_CLOSE_HEIGHT: u32 = INCOMING_EXPIRY - 13;
 
 pub fn ignore_breach(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(1)?;

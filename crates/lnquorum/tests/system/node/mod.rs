@@ -2,6 +2,7 @@
 
 mod backups;
 mod faults;
+mod fee_reserve;
 pub mod fixture;
 mod forwarding;
 mod invalid_input;

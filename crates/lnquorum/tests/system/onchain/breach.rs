@@ -169,11 +169,11 @@ async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
     .await;
     let (breach, _) = confirm_breach(&scenario).await;
 
-    let wallet_script = Some(scenario.wallet_script.clone());
+    let wallet_scripts = vec![scenario.wallet_script.clone()];
     let follower = Follower::start(
         scenario.ledger.get_rpc().clone(),
         FollowerConfig {
-            wallet_script,
+            wallet_scripts,
             ..FollowerConfig::default()
         },
     );
@@ -206,7 +206,7 @@ async fn a_breach_that_the_follower_saw_before_the_record_is_punished_without_an
     .await;
 
     let config = FollowerConfig {
-        wallet_script: Some(scenario.wallet_script.clone()),
+        wallet_scripts: vec![scenario.wallet_script.clone()],
         ..FollowerConfig::default()
     };
     let follower = Follower::start(scenario.ledger.get_rpc().clone(), config);

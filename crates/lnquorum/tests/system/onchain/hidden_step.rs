@@ -103,11 +103,11 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
     scenario.mine_to_offset(hidden.expiry_offset).await;
 
     let record = ChannelRecord::new(parent.state.clone());
-    let wallet_script = Some(scenario.wallet_script.clone());
+    let wallet_scripts = vec![scenario.wallet_script.clone()];
     let follower = Follower::start(
         scenario.ledger.get_rpc().clone(),
         FollowerConfig {
-            wallet_script,
+            wallet_scripts,
             ..FollowerConfig::default()
         },
     );

@@ -8,7 +8,7 @@ use lnquorum_channel::Claim;
 use lnquorum_client::Client;
 use lnquorum_node::control::Request;
 use lnquorum_protocol::spend::{
-    ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
+    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
 use lnquorum_protocol::{
     Act, Approval, CertifiedState, Cluster, Facts, Proposal, Refusal, Rule, Slot, SlotState,
@@ -85,6 +85,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
     };
     let find_broken_rule =
         |purpose: &Purpose, wallet_inputs: &[WalletInput], fee_sat| match (SpendRequest {
+            account: Account::Wallet,
             purpose: purpose.clone(),
             wallet_inputs: wallet_inputs.to_vec(),
             fee_sat,
@@ -130,6 +131,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
         Some(Rule::ClaimDestination)
     );
     let request = SpendRequest {
+        account: Account::Wallet,
         purpose,
         wallet_inputs: deposit.to_vec(),
         fee_sat,

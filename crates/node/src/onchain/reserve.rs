@@ -1,0 +1,72 @@
+//! The watchtower's use of the fee reserve.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lnquorum_chain::Follower;
+use tokio::sync::Mutex;
+
+use super::OnChainError;
+use super::coins::Coins;
+
+/// The outputs of the fee reserve, and what anchor spends may still take from them.
+pub(super) struct FeeReserve {
+    pub coins: Arc<Coins>,
+    follower: Follower,
+    /// A height, and the balance less the fees of the mempool's and this process's transactions.
+    balance: Mutex<Option<(u32, u64)>>,
+}
+
+impl FeeReserve {
+    pub fn new(coins: Arc<Coins>, follower: Follower) -> Self {
+        Self {
+            coins,
+            follower,
+            balance: Mutex::default(),
+        }
+    }
+
+    /// Deducts the `fee_sat` of an anchor spend, unless that leaves less than `floor_sat`.
+    ///
+    /// A hostile node can report forwards that no device has signed, and they are indistinguishable
+    /// from real ones. Their anchor spends gain nothing, so they must not empty the reserve.
+    pub async fn charge_anchor(
+        &self,
+        height: u32,
+        fee_sat: u64,
+        floor_sat: u64,
+    ) -> Result<(), OnChainError> {
+        let mut balance = self.balance.lock().await;
+        let balance_sat = match &mut *balance {
+            Some((counted_height, balance_sat)) if *counted_height >= height => balance_sat,
+            stale => &mut stale.insert((height, self.read_balance_sat().await?)).1,
+        };
+        let required_sat = floor_sat.saturating_add(fee_sat);
+        if *balance_sat < required_sat {
+            return Err(OnChainError::InsufficientFunds { required_sat });
+        }
+        *balance_sat -= fee_sat;
+        Ok(())
+    }
+
+    /// Reverts [`Self::charge_anchor`] for a transaction that was not broadcast.
+    pub async fn refund_anchor(&self, height: u32, fee_sat: u64) {
+        if let Some((counted_height, balance_sat)) = &mut *self.balance.lock().await
+            && *counted_height == height
+        {
+            *balance_sat += fee_sat;
+        }
+    }
+
+    async fn read_balance_sat(&self) -> Result<u64, OnChainError> {
+        let (rpc, outputs) = (self.follower.get_rpc(), self.coins.list_outputs());
+        let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
+        let spenders = rpc.get_mempool_spenders(&outpoints).await?;
+        let mut balance_sat: u64 = outputs.iter().map(|(_, value)| value.to_sat()).sum();
+        for txid in BTreeSet::from_iter(spenders.into_iter().flatten()) {
+            let fee = rpc.get_mempool_entry(txid).await?.fees.descendant;
+            balance_sat = balance_sat.saturating_sub(fee.to_sat());
+        }
+        Ok(balance_sat)
+    }
+}

@@ -89,7 +89,7 @@ first two were reproduced on the unchanged code. The others were found by readin
    could not confirm one. The node must now leave half of the reserve as change. Requiring all of it
    would stop an honest node whose wallet holds exactly the reserve. This is a mitigation: the node
    can still make the watchtower spend its half on real claims, and no stateless rule can tell those
-   from necessary ones.
+   from necessary ones. The [fee reserve](fee-reserve.md) came later, and closes this.
 5. **A sweep could pay half of our balance as its fee.** An output that only we can spend has no
    deadline, so it now has the feerate cap too: 66,375 sat instead of 2,500,000 in the test.
    The cap is per input, because cheap inputs would otherwise add weight and raise it.

@@ -103,6 +103,12 @@ fn roster_identities_and_configurations_describe_the_cluster() {
     assert_eq!(participant.identity, device.identity.public_identity());
     assert_eq!(device.manifest.roster, roster.to_roster());
     let limits: Limits = read_toml(&exchange.join("limits.toml")).unwrap();
+    // The file gives a new cluster the default reserve, and the manifest keeps having none.
+    assert_eq!(limits.fee_reserve_sat, Limits::default().fee_reserve_sat);
+    let limits = Limits {
+        fee_reserve_sat: 0,
+        ..limits
+    };
     assert_eq!(device.manifest.settings.limits, limits);
 
     let node = CoordinatorDirectory::load(&root.path().join("node")).unwrap();

@@ -33,16 +33,17 @@ fn main() -> Result<()> {
     let devices = generate_local_group_keys(threshold, &[0; 32], &identities, &mut rand::rng())?;
     measure_libraries()?;
     measure_votes(threshold, &identities)?;
-    measure_vpss(&devices, &identities)?;
+    let point_us = measure_vpss(&devices, &identities)?;
     let terms_us = measure_terms(&devices)?;
     let (fixed_us, htlc_setup_us, htlc_us) = measure_signing(&devices)?;
     println!("\none update on a signing device, without votes and transaction building");
-    print_row("no HTLC", terms_us + fixed_us);
+    print_row("no HTLC", point_us + fixed_us);
     print_row(
         "one HTLC in each commitment",
-        terms_us + fixed_us + htlc_setup_us + htlc_us,
+        point_us + fixed_us + htlc_setup_us + htlc_us,
     );
     print_row("each further HTLC in both commitments", htlc_us);
+    print_row("more with weighted terms", terms_us - point_us);
     Ok(())
 }
 
@@ -186,8 +187,8 @@ fn measure_terms(devices: &[GroupKeys]) -> Result<f64> {
     Ok(device_us)
 }
 
-/// Prints the costs of one share point, in a batch of one.
-fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<()> {
+/// Returns a device's cost of one point with a Shamir sharing, in a batch of one.
+fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<f64> {
     println!("\nshare points (VPSS1), in a batch of one");
     let (device, threshold) = (&devices[0], devices[0].threshold());
     let roster: Vec<_> = identities
@@ -243,7 +244,7 @@ fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<()>
                 .is_ok()
         )
     });
-    Ok(())
+    Ok(device_us)
 }
 
 /// Returns a device's cost per update: without HTLCs, once for any HTLCs, and per HTLC.

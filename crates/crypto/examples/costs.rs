@@ -1,4 +1,5 @@
-//! Times each cryptographic operation on one core, and sums them into the cost of an update.
+//! Times each cryptographic operation on one core, with warm caches. The `update_cost` example of
+//! `lnquorum-channel` sums the operations of one update.
 //!
 //! `cargo run --release -p lnquorum-crypto --example costs [K N]`
 
@@ -33,18 +34,9 @@ fn main() -> Result<()> {
     let devices = generate_local_group_keys(threshold, &[0; 32], &identities, &mut rand::rng())?;
     measure_libraries()?;
     measure_votes(threshold, &identities)?;
-    let point_us = measure_vpss(&devices, &identities)?;
-    let terms_us = measure_terms(&devices)?;
-    let (fixed_us, htlc_setup_us, htlc_us) = measure_signing(&devices)?;
-    println!("\none update on a signing device, without votes and transaction building");
-    print_row("no HTLC", point_us + fixed_us);
-    print_row(
-        "one HTLC in each commitment",
-        point_us + fixed_us + htlc_setup_us + htlc_us,
-    );
-    print_row("each further HTLC in both commitments", htlc_us);
-    print_row("more with weighted terms", terms_us - point_us);
-    Ok(())
+    measure_vpss(&devices, &identities)?;
+    measure_terms(&devices)?;
+    measure_signing(&devices)
 }
 
 fn measure_libraries() -> Result<()> {
@@ -111,7 +103,7 @@ fn measure_votes(threshold: Threshold, keys: &[IdentityKey]) -> Result<()> {
         &keys[0].attest_batch(&digests)[0],
         AttestationVerifier::default(),
     );
-    measure("verify an attestation, uncached", || {
+    measure("verify an attestation, without a verifier", || {
         assert!(attestation.verify(&roster[0], &digests[0]))
     });
     measure("verify an attestation, cached", || {
@@ -145,8 +137,7 @@ fn measure_votes(threshold: Threshold, keys: &[IdentityKey]) -> Result<()> {
     Ok(())
 }
 
-/// Returns a device's cost per update.
-fn measure_terms(devices: &[GroupKeys]) -> Result<f64> {
+fn measure_terms(devices: &[GroupKeys]) -> Result<()> {
     println!("\nweighted terms");
     let (device, threshold) = (&devices[0], devices[0].threshold());
     let reports: Vec<_> = devices
@@ -184,11 +175,11 @@ fn measure_terms(devices: &[GroupKeys]) -> Result<f64> {
             .is_ok()
         )
     });
-    Ok(device_us)
+    Ok(())
 }
 
-/// Returns a device's cost of one point with a Shamir sharing, in a batch of one.
-fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<f64> {
+/// Prints the costs of one share point, in a batch of one.
+fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<()> {
     println!("\nshare points (VPSS1), in a batch of one");
     let (device, threshold) = (&devices[0], devices[0].threshold());
     let roster: Vec<_> = identities
@@ -244,11 +235,10 @@ fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<f64
                 .is_ok()
         )
     });
-    Ok(device_us)
+    Ok(())
 }
 
-/// Returns a device's cost per update: without HTLCs, once for any HTLCs, and per HTLC.
-fn measure_signing(devices: &[GroupKeys]) -> Result<(f64, f64, f64)> {
+fn measure_signing(devices: &[GroupKeys]) -> Result<()> {
     println!("\nslots and signatures");
     let (device, threshold) = (&devices[0], devices[0].threshold());
     let share_points: Vec<_> = devices
@@ -288,7 +278,7 @@ fn measure_signing(devices: &[GroupKeys]) -> Result<(f64, f64, f64)> {
         message,
         mode: SigningMode::Bip340,
     };
-    let (commitment_us, _, JobSignature::Musig { signature, nonce }) = measure_job(
+    let JobSignature::Musig { signature, nonce } = measure_job(
         "commitment",
         devices,
         &commitment_job,
@@ -297,7 +287,7 @@ fn measure_signing(devices: &[GroupKeys]) -> Result<(f64, f64, f64)> {
     else {
         return Err("expected a partial signature".into());
     };
-    let (first_htlc_us, htlc_us, JobSignature::Bip340(htlc_signature)) = measure_job(
+    let JobSignature::Bip340(htlc_signature) = measure_job(
         "HTLC",
         devices,
         &htlc_job,
@@ -318,34 +308,29 @@ fn measure_signing(devices: &[GroupKeys]) -> Result<(f64, f64, f64)> {
         )
     };
     let session = start_session()?;
-    let bip340_us = measure("verify a BIP 340 signature", || {
+    measure("verify a BIP 340 signature", || {
         assert!(htlc_signature.verify(&htlc_key, &message))
     });
-    let partial_us = measure("verify a partial signature", || {
+    measure("verify a partial signature", || {
         assert!(context.verify_local_signature(&message, &nonce, &peer_nonce, &signature))
     });
-    let session_us = measure("verification nonce and session", start_session);
-    let secret_us = measure("check a peer secret", || {
+    measure("verification nonce and session", start_session);
+    measure("check a peer secret", || {
         assert!(peer_key.matches_secret(&peer_secret))
     });
     measure("device: share for our commitment", || {
         device.sign_commitment_share(&session)
     });
-    // A device verifies two partial signatures: the peer's, and ours as proof of the sign checks.
-    Ok((
-        commitment_us + 2.0 * partial_us + session_us + secret_us,
-        first_htlc_us - htlc_us,
-        htlc_us + bip340_us,
-    ))
+    Ok(())
 }
 
-/// Returns the cost of a nonce and a share, alone and within a batch, and the job's signature.
+/// Prints the cost of a nonce and a share, alone and within a batch. Returns the job's signature.
 fn measure_job(
     name: &str,
     devices: &[GroupKeys],
     job: &SigningJob,
     shared_key: &SharedKey,
-) -> Result<(f64, f64, JobSignature)> {
+) -> Result<JobSignature> {
     const BATCH_SIZE: usize = 16;
     let signers: DeviceSet = (0..shared_key.threshold().k()).collect();
     let generate_nonce = || SecretNonce::generate(&mut rand::rng());
@@ -362,7 +347,7 @@ fn measure_job(
             })
         })
         .collect::<Result<Vec<_>>>()?;
-    let single_us = measure(&format!("device: {name} nonce and share"), || {
+    measure(&format!("device: {name} nonce and share"), || {
         devices[0].sign_share(job, signers, &aggregate, generate_nonce().0)
     });
     let batch_us = measure_us(|| {
@@ -376,11 +361,7 @@ fn measure_job(
     measure(&format!("coordinator: combine and verify, {name}"), || {
         combiner.combine_shares(job, shared_key, &responses)
     });
-    Ok((
-        single_us,
-        batch_us,
-        combiner.combine_shares(job, shared_key, &responses)?,
-    ))
+    Ok(combiner.combine_shares(job, shared_key, &responses)?)
 }
 
 fn measure<T>(name: &str, operation: impl FnMut() -> T) -> f64 {

@@ -107,10 +107,10 @@ impl Attestation {
     }
 
     fn compute_cache_key(&self, signer: &PublicIdentity, root: &Digest) -> Digest {
-        hash_tagged(
-            "attestation/cache",
-            &(signer.signing_key, root, self.signature),
-        )
+        // Without a tag this is two BLAKE3 blocks. The key is compared only with other cache keys.
+        let (signature, _) = self.signature.0.as_chunks();
+        let parts = [signer.signing_key, *root, signature[0], signature[1]];
+        blake3::hash(parts.as_flattened()).into()
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod adapter;
 
+use std::hint::black_box;
 use std::sync::LazyLock;
 
 use ark_ec::PrimeGroup;
@@ -13,6 +14,7 @@ use ark_ec::scalar_mul::BatchMulPreprocessing;
 use crrl::field::GFsecp256k1;
 use k256::Scalar;
 
+use crate::scalar::encode_scalar;
 use crate::{CryptoError, Point};
 use adapter::{GroupElement, convert_scalar};
 
@@ -28,6 +30,9 @@ static TABLE: LazyLock<BatchMulPreprocessing<GroupElement>> =
 pub(crate) fn add_generator_multiples(
     pairs: &[(Point, Scalar)],
 ) -> Result<Vec<Point>, CryptoError> {
+    pairs
+        .iter()
+        .for_each(|(_, factor)| prefetch_entries(factor));
     let factors: Vec<_> = pairs
         .iter()
         .map(|(_, factor)| convert_scalar(factor))
@@ -54,6 +59,18 @@ pub(crate) fn add_generator_multiples(
             Point::from_coordinates(&x, &y)
         })
         .collect()
+}
+
+/// Loads the table entries of `factor` into the CPU cache. These loads overlap, whereas `batch_mul`
+/// would wait for one cache miss before each addition. The result does not depend on it.
+fn prefetch_entries(factor: &Scalar) {
+    for (entries, digit) in TABLE
+        .table
+        .iter()
+        .zip(encode_scalar(factor).into_iter().rev())
+    {
+        black_box(entries.get(usize::from(digit)).copied());
+    }
 }
 
 #[cfg(test)]

@@ -231,7 +231,7 @@ impl TestChannel {
     }
 
     /// Returns the peer's signatures on our next commitment, as it is after `operations`.
-    fn build_hold_after(&self, operations: &[Operation]) -> Operation {
+    pub fn build_hold_after(&self, operations: &[Operation]) -> Operation {
         let number = self.get_state().get_next_local_number();
         let build_hold = |signatures| Operation::HoldLocal {
             number,

@@ -8,7 +8,10 @@ use lnquorum_protocol::{
     Act, Operation, PAYMENT_SLOT, Refusal, RemoteSecret, Rule, SecretClaim, Settings, Verdict,
 };
 
-use crate::channel::{TestChannel, build_offer, derive_peer_nonce, start_with_channel};
+use crate::channel::{
+    TestChannel, build_offer, derive_peer_nonce, derive_peer_point, derive_peer_secret,
+    start_with_channel,
+};
 use crate::cluster::{HEIGHT, wait_until};
 
 #[tokio::test(start_paused = true)]
@@ -101,6 +104,32 @@ async fn rejected_step_changes_nothing() {
         before
     );
     channel.run_update().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_htlc_signature_is_named_in_every_batch() {
+    let (_cluster, _, channel) = start_with_channel(2).await;
+    let offers = (0..65).map(|ticket| build_offer(ticket, HEIGHT + 100));
+    channel.sign_remote(offers.collect()).await.unwrap();
+    let store = Operation::StoreRemoteSecret {
+        number: 0,
+        secret: RemoteSecret(derive_peer_secret(0)),
+        next_point: derive_peer_point(2),
+        proof: None,
+    };
+    let hold = channel.build_hold_after(std::slice::from_ref(&store));
+    for index in [0, 31, 32, 63, 64] {
+        let mut invalid_hold = hold.clone();
+        let Operation::HoldLocal { signatures, .. } = &mut invalid_hold else {
+            unreachable!()
+        };
+        Arc::make_mut(signatures).htlc_signatures[index].0[63] ^= 1;
+        let operations = vec![store.clone(), invalid_hold];
+        let error = channel.submit(operations, None).await.unwrap_err();
+        let expected = format!("an invalid one at index {index}");
+        assert!(error.to_string().contains(&expected), "{error}");
+    }
+    channel.submit(vec![store, hold], None).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

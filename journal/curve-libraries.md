@@ -1,5 +1,7 @@
 # Which curve library does which operation
 
+[curve-costs.md](curve-costs.md) later replaced the choices for `secret * G` and `P + t * G`.
+
 ## Problem
 
 Curve operations dominate a device's CPU time, and the target is 1.2 ms per update for everything.

@@ -27,7 +27,7 @@ pub struct SignerResponse {
 /// The verified result of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JobSignature {
-    /// The result of [`SigningMode::Bip340`].
+    /// The result of [`crate::SigningMode::Bip340`].
     Bip340(SchnorrSignature),
     /// The result of the MuSig2 modes.
     Musig {

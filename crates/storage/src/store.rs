@@ -208,6 +208,11 @@ impl Store {
         self.state.history.lock().list_summaries()
     }
 
+    /// Lists the slots whose histories are deleted as of the last flush.
+    pub fn list_deleted_histories(&self) -> Vec<u32> {
+        self.state.history.lock().list_deleted_slots()
+    }
+
     /// Returns the totals over all slots as of the last flush.
     pub fn get_history_progress(&self) -> HistoryProgress {
         self.state.history.lock().compute_progress()

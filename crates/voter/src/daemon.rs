@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use crate::clock::Clock;
 use crate::committer::{run_committer, sync_writes};
 use crate::exporter::serve_metrics;
-use crate::history::run_history_maintenance;
+use crate::history::{StoreReader, run_history_maintenance};
 use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter};
@@ -85,7 +85,9 @@ fn load_service(
     if recent_history_count.is_none() {
         store.unprune_history()?;
     }
-    let voter = create_voter(&directory)?;
+    let mut voter = create_voter(&directory)?;
+    voter.set_record_reader(Box::new(StoreReader(store.clone())));
+    voter.archive_states(store.list_deleted_histories());
     store.scan(RECORD_TABLE, |_, value| {
         voter.load_record(value).map_err(VoterError::Record)
     })?;

@@ -132,6 +132,11 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
             Some(status.step_count),
         ),
         (
+            "archived_slots",
+            "Resolved channels whose state is on disk only",
+            Some(voter.count_archived_states() as u64),
+        ),
+        (
             "free_slots",
             "Key slots below max_slot_count that are unreserved",
             Some(overview.free_slot_count),

@@ -7,15 +7,16 @@ use lnquorum_client::Client;
 use lnquorum_protocol::history::{
     HistoryProgress, HistoryRange, HistoryRequest, HistoryResponse, StoredPrefixes,
 };
-use lnquorum_protocol::{Attested, Refusal, Request, Response, Slot, VoterIndex};
+use lnquorum_protocol::{Attested, Operation, Refusal, Request, Response, Slot, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
 use lnquorum_sim::ledger::LedgerClient;
 use lnquorum_sim::script::{ChannelTerms, Coordinator, ScriptedChannel, build_add};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::command::{EXECUTABLE, wait_until};
+use crate::voter_process::scrape_metrics;
 
 const SLOT: Slot = 1;
 /// One sealed page and an incomplete one.
@@ -257,4 +258,52 @@ fn history_is_deleted_once_the_close_is_irrevocable() {
 
     fixture.restart_voter(0);
     assert_eq!(fixture.get_progress(0), HistoryProgress::default());
+}
+
+#[test]
+fn archived_state_is_still_reported_and_its_slot_stays_used() {
+    let mut fixture = Fixture::create();
+    let ports = [0, 1, 2, 3].map(|voter| {
+        let port = ReservedPort::reserve().unwrap();
+        (fixture.cluster)
+            .edit_voter_config(voter, |config| config.metrics_listen = Some(port.address()))
+            .unwrap();
+        fixture.restart_voter(voter);
+        port
+    });
+    let is_archived = |port| scrape_metrics(port).contains("\nlnquorum_archived_slots 1\n");
+    let (commitment, _) = fixture.node.force_close(SLOT).unwrap();
+    let (runtime, ledger) = (&fixture.runtime, &fixture.ledger);
+    runtime
+        .block_on(ledger.mine_transactions(&[commitment]))
+        .unwrap();
+    assert!(!ports.iter().any(is_archived));
+    runtime.block_on(ledger.mine(99)).unwrap();
+    // The stored steps become a state in the next commit, which a coordinator's poll causes.
+    let relay = fixture.start_relay();
+    wait_until("the state is archived", || ports.iter().all(is_archived));
+    fixture.runtime.block_on(relay.shut_down());
+
+    // The wiped voter can get the state only from reports, and voter 1 archives it as it loads.
+    let certified = fixture.node.certified.remove(&SLOT).unwrap();
+    fixture.restart_voter(1);
+    assert!(is_archived(&ports[1]));
+    fixture.cluster.wipe(Process::Voter(0)).unwrap();
+    fixture.restart_voter(0);
+    let first_step = fixture.node.prepare_step(SLOT, vec![Operation::Shutdown]);
+    for voter in 0..4 {
+        let request = Request::Propose {
+            step: first_step.signed.clone(),
+            outputs: None,
+        };
+        let Some(Response::Refused(Refusal::Superseded(actual))) =
+            fixture.node.call(voter, request)
+        else {
+            panic!("voter {voter} does not answer with the certified state");
+        };
+        assert_eq!(actual.state, certified.state);
+    }
+    wait_until("the state is archived again", || {
+        ports.iter().all(is_archived)
+    });
 }

@@ -74,6 +74,16 @@ fn disk_that_refuses_writes_stops_the_voter_with_the_file_name() {
     );
 }
 
+pub fn scrape_metrics(port: &ReservedPort) -> String {
+    let mut socket = TcpStream::connect(port.address()).unwrap();
+    socket
+        .write_all(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        .unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    response
+}
+
 #[test]
 fn metrics_include_every_series_that_an_alert_rule_uses() {
     let (root, port) = (TempDir::new().unwrap(), ReservedPort::reserve().unwrap());
@@ -82,19 +92,10 @@ fn metrics_include_every_series_that_an_alert_rule_uses() {
         .edit_voter_config(0, |config| config.metrics_listen = Some(port.address()))
         .unwrap();
     cluster.restart(DEVICE).unwrap();
-    let scrape_metrics = || {
-        let mut socket = TcpStream::connect(port.address()).unwrap();
-        socket
-            .write_all(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
-            .unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).unwrap();
-        response
-    };
     crate::command::wait_until("the ledger view is fresh", || {
-        scrape_metrics().contains("\nlnquorum_ledger_fresh 1\n")
+        scrape_metrics(&port).contains("\nlnquorum_ledger_fresh 1\n")
     });
-    let metrics = scrape_metrics();
+    let metrics = scrape_metrics(&port);
     for line in [
         "lnquorum_ready 0",
         "lnquorum_update_quorum 3",

@@ -7,6 +7,7 @@
 
 mod administration;
 mod allowance;
+mod archive;
 mod closing;
 mod nonces;
 mod overview;
@@ -37,6 +38,7 @@ use crate::{
     SighashCache, Slot, SlotState, StateSource, VoterIndex, VoterStatus,
 };
 
+pub use self::archive::RecordReader;
 pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
 pub use self::reply::Reply;
 pub use self::slot_record::{Output, VoteRecord};
@@ -84,6 +86,7 @@ pub struct Voter {
     lock_keys: VoteLockKeys,
     /// Never held during a curve operation.
     records: Mutex<Records>,
+    record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
     sighashes: SighashCache,
     exposure: ForwardExposure,
@@ -133,6 +136,7 @@ impl Voter {
                 cluster.manifest().settings.clone(),
                 Restart::new(rng),
             )),
+            record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
             sighashes: SighashCache::default(),
             term_points: Mutex::default(),
@@ -196,6 +200,9 @@ impl Voter {
 
     fn dispatch_request(&self, request: Request, context: &mut Context) -> Result<Reply, Refusal> {
         self.authorize_request(&context.sender, &request)?;
+        if let Some(slot) = request.slot() {
+            self.restore_state(slot)?;
+        }
         let response = match request {
             Request::Propose { step, outputs } => return self.vote_on_step(step, outputs, context),
             Request::Commit(certificate) => self.commit_step(&certificate, None, context)?,
@@ -224,11 +231,11 @@ impl Voter {
             Request::SignClose(certificate) => {
                 Response::CloseShare(self.sign_close(certificate, context)?)
             }
-            Request::GetRecord(slot) => Response::Record(Box::new(self.read_record(slot))),
+            Request::GetRecord(slot) => Response::Record(Box::new(self.read_record(slot)?)),
             Request::GetOwnRecords(first_slot) => {
                 Response::OwnRecords(self.read_own_records(first_slot, &context.sender)?)
             }
-            Request::GetReport(request) => return Ok(self.build_report(request)),
+            Request::GetReport(request) => return self.build_report(request),
             Request::GetStepCounts { first_slot } => {
                 Response::StepCounts(self.records.lock().list_step_counts(first_slot))
             }
@@ -275,8 +282,8 @@ impl Voter {
         }
     }
 
-    /// Lists the latest certified state of every slot.
-    pub fn list_certified(&self) -> Vec<Arc<CertifiedState>> {
+    /// Lists the latest certified state of every slot that is not archived.
+    fn list_certified(&self) -> Vec<Arc<CertifiedState>> {
         self.records
             .lock()
             .slots
@@ -332,13 +339,23 @@ impl Voter {
 
 impl StateSource for Voter {
     fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
-        self.records.lock().slots.get(&slot)?.certified.clone()
+        let records = self.records.lock();
+        let record = records.slots.get(&slot)?;
+        if record.archived.is_none() {
+            return record.certified.clone();
+        }
+        drop(records);
+        self.read_stored_state(slot).ok()
     }
 
     fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>> {
-        let report = self.read_record(slot);
-        let transitions = report.pending.iter().filter_map(|signed| {
-            self.compute_transition(&signed.step, report.certified.as_deref())
+        let (pending, certified) = match self.records.lock().slots.get(&slot) {
+            Some(record) => (record.votes.pending.clone(), record.certified.clone()),
+            None => return Vec::new(),
+        };
+        let certified = certified.or_else(|| self.get_certified(slot));
+        let transitions = (pending.iter()).filter_map(|signed| {
+            self.compute_transition(&signed.step, certified.as_deref())
                 .ok()
         });
         transitions.map(|transition| transition.state).collect()

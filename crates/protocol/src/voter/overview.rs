@@ -8,9 +8,10 @@ impl Voter {
     /// Summarizes all channels. Unlike [`Voter::get_status`], it visits every slot.
     pub fn compute_overview(&self, ledger: &dyn LedgerView) -> Overview {
         let states = self.list_certified();
+        let used_count = states.len() + self.count_archived_states();
         let max_slot_count = u64::from(self.get_settings().limits.max_slot_count);
         let mut overview = Overview {
-            free_slot_count: max_slot_count.saturating_sub(states.len() as u64),
+            free_slot_count: max_slot_count.saturating_sub(used_count as u64),
             ..Overview::default()
         };
         for channel in states

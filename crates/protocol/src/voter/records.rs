@@ -146,7 +146,7 @@ pub(super) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     encode_with_capacity(value, 1024)
 }
 
-fn encode_key(key: &RecordKey) -> Vec<u8> {
+pub(super) fn encode_key(key: &RecordKey) -> Vec<u8> {
     encode_with_capacity(key, size_of::<RecordKey>())
 }
 
@@ -166,6 +166,9 @@ pub(super) struct Records {
     pub step_count: u64,
     pub dirty_keys: BTreeSet<RecordKey>,
     pub step_log: StepLog,
+    /// The resolved slots whose states are in memory, or not loaded yet.
+    pub archivable_slots: BTreeSet<Slot>,
+    pub archived_count: usize,
     pub new_history: Vec<(Slot, HistoryHead, HistoryEntry)>,
     new_history_heads: BTreeMap<Slot, HistoryHead>,
     new_funding_outpoints: Vec<OutPoint>,
@@ -181,6 +184,8 @@ impl Records {
             step_count: 0,
             dirty_keys: BTreeSet::new(),
             step_log: StepLog::default(),
+            archivable_slots: BTreeSet::new(),
+            archived_count: 0,
             new_history: Vec::new(),
             new_history_heads: BTreeMap::new(),
             new_funding_outpoints: Vec::new(),
@@ -248,8 +253,8 @@ impl Records {
         }
     }
 
-    /// Makes the later state `certified` the slot's, in memory.
-    fn replace_state(&mut self, certified: Arc<CertifiedState>) {
+    /// Makes `certified`, which is later or was archived, the slot's state in memory.
+    pub fn replace_state(&mut self, certified: Arc<CertifiedState>) {
         let record = self.slots.entry(certified.state.slot).or_default();
         let step_count = record.count_steps();
         if record
@@ -264,6 +269,10 @@ impl Records {
                     .as_ref()
                     .map(|channel| channel.parameters().funding_outpoint),
             );
+        }
+        if record.archived.take().is_some() {
+            self.archivable_slots.insert(certified.state.slot);
+            self.archived_count -= 1;
         }
         record.certified = Some(certified);
         record.reconcile_votes();
@@ -310,6 +319,9 @@ impl Voter {
                 let slot = certified.state.slot;
                 records.load_state(certified);
                 records.load_votes(slot, votes);
+                if records.archivable_slots.contains(&slot) {
+                    records.archive_state(slot);
+                }
             }
             StoredRecord::Administration(administration) => records.administration = administration,
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
@@ -329,17 +341,24 @@ impl Voter {
         if self.cluster.find_voter(sender) != Some(self.index) {
             return Err(Refusal::Unauthorized);
         }
-        let mut page = OwnRecordPage::default();
+        let (mut page, mut archived_indexes) = (OwnRecordPage::default(), Vec::new());
         for (&slot, record) in self.records.lock().slots.range(first_slot..) {
             if slot - first_slot >= OWN_RECORD_SLOT_COUNT {
                 page.next_slot = Some(slot);
                 break;
+            }
+            if record.archived.is_some() {
+                archived_indexes.push(page.records.len());
             }
             page.records.push(OwnRecord {
                 slot,
                 certified: record.certified.clone(),
                 votes: record.votes.clone(),
             });
+        }
+        for index in archived_indexes {
+            let record = &mut page.records[index];
+            record.certified = Some(self.read_stored_state(record.slot)?);
         }
         let mut size_bytes = 0;
         let is_past_size = |record: &OwnRecord| {
@@ -360,7 +379,10 @@ impl Voter {
         let dirty_keys = mem::take(&mut records.dirty_keys);
         let mut deleted_keys = Vec::new();
         for key in &dirty_keys {
-            if let RecordKey::Certified(slot) = *key {
+            // An archived state is not written again, so nothing replaces these records.
+            if let RecordKey::Certified(slot) = *key
+                && !records.is_archived(slot)
+            {
                 deleted_keys.extend(records.step_log.take_step_keys(slot));
                 deleted_keys.push(RecordKey::Votes(slot));
             }

@@ -78,54 +78,58 @@ impl SlotRecord {
 }
 
 impl Voter {
-    pub(super) fn read_record(&self, slot: Slot) -> SlotReport {
+    pub(super) fn read_record(&self, slot: Slot) -> Result<SlotReport, Refusal> {
         let (records, unknown) = (self.records.lock(), SlotRecord::default());
         let record = records.slots.get(&slot).unwrap_or(&unknown);
-        SlotReport {
+        let is_archived = record.archived.is_some();
+        let mut report = SlotReport {
             close_certificates: record.votes.close_certificates.clone(),
             ..record.build_report(slot, 0)
+        };
+        drop(records);
+        if is_archived {
+            report.certified = Some(self.read_stored_state(slot)?);
         }
+        Ok(report)
     }
 
-    pub(super) fn build_report(&self, mut request: ReportRequest) -> Reply {
+    /// Refuses if an archived state cannot be read, because a report without it would be false.
+    pub(super) fn build_report(&self, mut request: ReportRequest) -> Result<Reply, Refusal> {
         request.step_counts.truncate(REPORT_SLOT_COUNT as usize);
         let records = self.records.lock();
         let amendments = records
             .administration
             .list_amendments(request.settings_version);
-        let (mut slots, mut next_slot) = (Vec::new(), None);
+        let (mut candidates, mut next_slot) = (Vec::new(), None);
         for (&slot, record) in records.slots.range(request.first_slot..) {
             let index = slot - request.first_slot;
             if index >= REPORT_SLOT_COUNT {
                 next_slot = Some(slot);
                 break;
             }
-            let report = record.build_report(
-                slot,
-                request
-                    .step_counts
-                    .get(index as usize)
-                    .copied()
-                    .unwrap_or(0),
-            );
-            if report.certified.is_some()
-                || !report.pending.is_empty()
-                || report.close_request.is_some()
-            {
-                slots.push(report);
+            let known_count = request
+                .step_counts
+                .get(index as usize)
+                .map_or(0, |count| *count);
+            let report = record.build_report(slot, known_count);
+            let is_later = record.count_steps() > known_count;
+            if is_later || !report.pending.is_empty() || report.close_request.is_some() {
+                candidates.push((report, is_later));
             }
         }
         drop(records);
 
-        let mut size_bytes = 0;
-        let is_past_size = |report: &SlotReport| {
-            let is_full = size_bytes > REPORT_SIZE_BYTES;
-            size_bytes += borsh::object_length(report).unwrap_or(REPORT_SIZE_BYTES);
-            is_full
-        };
-        if let Some(index) = slots.iter().position(is_past_size) {
-            next_slot = Some(slots[index].slot);
-            slots.truncate(index);
+        let (mut slots, mut size_bytes) = (Vec::new(), 0);
+        for (mut report, is_later) in candidates {
+            if size_bytes > REPORT_SIZE_BYTES {
+                next_slot = Some(report.slot);
+                break;
+            }
+            if is_later && report.certified.is_none() {
+                report.certified = Some(self.read_stored_state(report.slot)?);
+            }
+            size_bytes += borsh::object_length(&report).unwrap_or(REPORT_SIZE_BYTES);
+            slots.push(report);
         }
         let report = Report {
             request,
@@ -133,12 +137,15 @@ impl Voter {
             slots,
             next_slot,
         };
-        Reply::from_vote(self.cluster.hash_statement(&report), |vote| {
-            Response::Report(Arc::new(Attested {
-                statement: report,
-                vote,
-            }))
-        })
+        Ok(Reply::from_vote(
+            self.cluster.hash_statement(&report),
+            |vote| {
+                Response::Report(Arc::new(Attested {
+                    statement: report,
+                    vote,
+                }))
+            },
+        ))
     }
 
     pub(super) fn build_report_request(&self, reporter: VoterIndex) -> Option<ReportRequest> {

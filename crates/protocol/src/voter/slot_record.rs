@@ -12,10 +12,18 @@ const LOGGED_RELEASE_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct SlotRecord {
+    /// `None` before the first certificate, and while the state is archived.
     pub certified: Option<Arc<CertifiedState>>,
+    pub archived: Option<Box<ArchivedState>>,
     pub votes: VoteRecord,
     /// The result of the pending step, if this process has validated it.
     pub validated: Option<Arc<Transition>>,
+}
+
+/// What stays in memory of a state that is on disk only.
+pub(super) struct ArchivedState {
+    pub step_count: u64,
+    pub revoked_count: u64,
 }
 
 /// The part of a slot's record that only this voter can vouch for.
@@ -66,9 +74,11 @@ pub enum Output {
 impl SlotRecord {
     /// Returns the number of certified steps, which is the sequence number of the next one.
     pub fn count_steps(&self) -> u64 {
-        self.certified
-            .as_ref()
-            .map_or(0, |certified| certified.state.sequence + 1)
+        match (&self.certified, &self.archived) {
+            (Some(certified), _) => certified.state.sequence + 1,
+            (None, Some(archived)) => archived.step_count,
+            (None, None) => 0,
+        }
     }
 
     /// Drops the steps that the certified state makes obsolete, and takes over its revocations.
@@ -84,6 +94,9 @@ impl SlotRecord {
         if let Some(certified) = &self.certified {
             self.votes
                 .raise_revoke_watermark(certified.state.revoked_count);
+        }
+        if let Some(archived) = &self.archived {
+            self.votes.raise_revoke_watermark(archived.revoked_count);
         }
     }
 }

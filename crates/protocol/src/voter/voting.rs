@@ -310,7 +310,8 @@ fn check_vote(records: &Records, signed: &SignedStep) -> Result<(), Refusal> {
     {
         return Err(Refusal::Superseded(certified.clone()));
     }
-    if header.sequence > records.count_steps(header.slot) {
+    // A slot can be archived again after its request has restored it.
+    if header.sequence != records.count_steps(header.slot) || records.is_archived(header.slot) {
         return Err(Missing::State(header.slot).into());
     }
     record.map_or(Ok(()), |record| record.votes.check_lock(signed))

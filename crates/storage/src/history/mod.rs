@@ -101,6 +101,14 @@ impl History {
             .collect()
     }
 
+    pub fn list_deleted_slots(&self) -> Vec<u32> {
+        let deleted = self
+            .channels
+            .iter()
+            .filter(|(_, channel)| channel.is_deleted);
+        deleted.map(|(&slot, _)| slot).collect()
+    }
+
     pub fn compute_progress(&self) -> HistoryProgress {
         let mut progress = HistoryProgress {
             corruption_count: self.corruption_count,

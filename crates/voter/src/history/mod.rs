@@ -8,13 +8,13 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use lnquorum_protocol::history::HistoryRange;
-use lnquorum_protocol::{Slot, StateSource};
+use lnquorum_protocol::{RecordReader, Slot, StateSource};
 use lnquorum_storage::{Batch, HistorySummary, StorageError, Store};
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::requests::serve_history;
-use crate::VoterError;
 use crate::service::Service;
+use crate::{RECORD_TABLE, VoterError};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -24,7 +24,17 @@ const SCRUBBED_CHUNKS_PER_INTERVAL: usize = 4;
 /// The ledger is asked about this many channels an interval, so about 100,000 in a minute.
 const CHECKED_SLOTS_PER_INTERVAL: usize = 4096;
 
-/// Deletes resolved histories and scrubs the others, until the sender of `stop` is dropped.
+/// Reads the archived states of resolved channels.
+pub(crate) struct StoreReader(pub Store);
+
+impl RecordReader for StoreReader {
+    /// After an error the store fails every call, so the next commit stops the voter.
+    fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(RECORD_TABLE, key).ok()?
+    }
+}
+
+/// Deletes resolved histories, archives their states and scrubs the others, until the sender of `stop` is dropped.
 pub(crate) fn run_history_maintenance(
     service: &Service,
     stop: &Receiver<()>,
@@ -53,7 +63,7 @@ fn delete_resolved_histories(
     histories: &[HistorySummary],
 ) -> Result<(), StorageError> {
     let confirmation_depth = service.voter.get_settings().limits.confirmation_depth;
-    let mut batch = Batch::default();
+    let (mut batch, mut resolved_slots) = (Batch::default(), Vec::new());
     for &HistorySummary { slot, .. } in histories {
         let is_resolved = service.voter.get_certified(slot).is_some_and(|certified| {
             resolution::is_resolved(
@@ -66,8 +76,10 @@ fn delete_resolved_histories(
         if is_resolved {
             tracing::info!(slot, "the channel is resolved; deleting its history");
             batch.delete_history(slot);
+            resolved_slots.push(slot);
         }
     }
+    service.voter.archive_states(resolved_slots);
     if batch.is_empty() {
         return Ok(());
     }

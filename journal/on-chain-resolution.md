@@ -61,3 +61,11 @@ Its gain could not be separated from the noise: 5.0 and 10.5 s before, 2.4 and 1
 With 100,000 watched outpoints under the same load, the first look-up of all took 2.5 s and a new
 block was reported after 15 ms
 (`cargo test -p lnquorum-sim --lib follower_watches -- --ignored --nocapture`).
+
+## Funding transactions and withdrawals that do not confirm
+
+A funding transaction cannot be replaced, because both first commitments name its txid, so a child
+spends its change. A general request for a wallet-to-wallet fee would let a hostile node burn the wallet
+with no channel at all. The child must therefore descend from a certified funding txid, which at most
+doubles the fee for each key slot. A withdrawal is replaced instead: its approval names an input, so only
+one version confirms. Its change is no longer offered to funding transactions before it confirms.

@@ -298,7 +298,7 @@ async fn fund_channel(
         let is_broadcast = node
             .onchain
             .get_wallet()
-            .broadcast_funding(plan, vec![handle.slot])
+            .broadcast_funding(plan, handle.slot)
             .await
             .is_ok();
         ChannelTask::spawn_opened(node.clone(), handle, connection.clone(), note, is_broadcast);

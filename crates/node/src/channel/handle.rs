@@ -84,6 +84,8 @@ pub(super) struct Shared {
     pub is_shutting_down: bool,
     pub close_reason: Option<String>,
     pub resolution_evidence: Option<Evidence>,
+    /// Whether the channel was abandoned because its funding did not confirm.
+    is_unfunded: bool,
     /// The tickets that a route of another slot names, or is about to name.
     pub routed_tickets: BTreeSet<Ticket>,
     pub next_ticket: Ticket,
@@ -116,6 +118,7 @@ impl ChannelHandle {
                 is_shutting_down: false,
                 close_reason: None,
                 resolution_evidence: None,
+                is_unfunded: false,
                 routed_tickets: BTreeSet::new(),
                 next_ticket,
             }),
@@ -251,6 +254,13 @@ impl ChannelHandle {
         });
     }
 
+    /// Closes the channel without a transaction.
+    pub fn mark_unfunded(&self, node: &Node) {
+        if self.mark_closing(node, "the funding transaction did not confirm") {
+            self.shared.lock().is_unfunded = true;
+        }
+    }
+
     pub fn mark_resolved(&self, evidence: Evidence) {
         self.shared.lock().resolution_evidence = Some(evidence);
     }
@@ -292,7 +302,7 @@ impl Shared {
 
     fn get_phase(&self) -> ChannelPhase {
         match self.state.channel.as_ref().map(|channel| channel.phase) {
-            _ if self.resolution_evidence.is_some() => ChannelPhase::Closed,
+            _ if self.resolution_evidence.is_some() || self.is_unfunded => ChannelPhase::Closed,
             _ if self.close_reason.is_some() => ChannelPhase::Closing,
             _ if self.is_shutting_down => ChannelPhase::ShuttingDown,
             Some(Phase::Shutdown) => ChannelPhase::ShuttingDown,

@@ -66,6 +66,8 @@ pub(crate) struct ChannelTask {
     /// The next time at which something becomes due without an input.
     wake_at: Option<Instant>,
     is_funding_broadcast: bool,
+    /// The height at which our funding transaction was last checked against the mempool.
+    funding_height: Option<u32>,
     /// Whether the client may have a later state or a pending step.
     needs_resume: bool,
     /// The sequence number of the state at which the voters last refused a request for good.
@@ -127,6 +129,7 @@ impl ChannelTask {
             deferred_until: None,
             wake_at: None,
             is_funding_broadcast: false,
+            funding_height: None,
             needs_resume: false,
             refused_sequence: None,
             is_unrebuilt: false,

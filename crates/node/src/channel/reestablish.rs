@@ -8,6 +8,9 @@ use tokio::time::Instant;
 use super::{ChannelTask, Interruption, LONG_RETRY_DELAY};
 use crate::control::Event;
 
+/// BOLT 2's number of blocks after which an unfunded channel is forgotten.
+const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
+
 impl ChannelTask {
     pub(super) async fn advance_reestablish(&mut self) -> Result<bool, Interruption> {
         let Some(session) = self
@@ -140,6 +143,7 @@ impl ChannelTask {
             let depth = self.get_funding_depth();
             if depth == 0 {
                 self.broadcast_funding().await;
+                self.check_funding_timeout().await;
             }
             if depth
                 < self
@@ -197,27 +201,37 @@ impl ChannelTask {
             .map_or(0, |confirmed| confirmed.depth)
     }
 
+    /// Makes sure, once for each block, that our funding transaction is in the mempool and pays enough.
     async fn broadcast_funding(&mut self) {
-        let Some(plan) = self
-            .note
-            .funding_plan
-            .as_ref()
-            .filter(|_| !self.is_funding_broadcast)
-        else {
+        let height = self.node.follower.get_height();
+        let is_current = self.is_funding_broadcast && self.funding_height == height;
+        let Some(plan) = self.note.funding_plan.as_ref().filter(|_| !is_current) else {
             return;
         };
-        match self
-            .node
-            .onchain
-            .get_wallet()
-            .broadcast_funding(plan, vec![self.handle.slot])
-            .await
-        {
-            Ok(()) => self.is_funding_broadcast = true,
-            Err(error) => {
-                tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
-                self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
+        let result = (self.node.onchain.get_wallet())
+            .broadcast_funding(plan, self.handle.slot)
+            .await;
+        (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
+        if let Err(error) = result {
+            tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
+            self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
+        }
+    }
+
+    /// Abandons a channel that is unfunded after BOLT 2's timeout, unless the mempool has our own
+    /// funding transaction. The resolver keeps watching the funding outpoint.
+    async fn check_funding_timeout(&mut self) {
+        let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
+        if self.node.follower.get_height() < Some(timeout_height) || self.is_funding_broadcast {
+            return;
+        }
+        // After a start, the view may not have looked up the outpoint yet.
+        self.node.follower.wait_until_synced().await;
+        if self.get_funding_depth() == 0 {
+            if let Some(plan) = self.note.funding_plan.take() {
+                self.node.onchain.get_wallet().cancel_funding(&plan);
             }
+            self.handle.mark_unfunded(&self.node);
         }
     }
 

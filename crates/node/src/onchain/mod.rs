@@ -11,6 +11,7 @@ mod closing;
 mod coins;
 mod deadlines;
 mod fees;
+mod funding;
 mod outputs;
 mod record;
 mod reserve;

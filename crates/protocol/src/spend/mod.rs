@@ -60,6 +60,8 @@ pub enum Purpose {
     Withdrawal(Box<Approval>),
     /// Pays everything to the destination of the active recovery plan.
     Drain,
+    /// Spends the change of this slot's funding transaction, to raise that transaction's feerate.
+    FundingBump(Slot),
 }
 
 /// An output of the wallet.
@@ -80,6 +82,7 @@ impl SpendRequest {
     pub fn list_slots(&self) -> &[Slot] {
         match &self.purpose {
             Purpose::Funding(slots) => slots,
+            Purpose::FundingBump(slot) => std::slice::from_ref(slot),
             Purpose::Claims(claims) => std::slice::from_ref(&claims.slot),
             Purpose::Withdrawal(_) | Purpose::Drain => &[],
         }
@@ -88,7 +91,10 @@ impl SpendRequest {
     /// Tells whether the transaction moves funds out of the wallet for the node, which a watchtower
     /// may not request.
     pub fn is_node_only(&self) -> bool {
-        matches!(self.purpose, Purpose::Funding(_) | Purpose::Withdrawal(_))
+        matches!(
+            self.purpose,
+            Purpose::Funding(_) | Purpose::FundingBump(_) | Purpose::Withdrawal(_)
+        )
     }
 
     /// Requires that a claim does not spend the fee reserve, and that one whose fee the wallet pays
@@ -134,6 +140,7 @@ impl SpendRequest {
             Purpose::Funding(slots) => wallet::draft_funding(self, slots, facts)?,
             Purpose::Claims(claims) => claims::draft_claims(self, claims, facts)?,
             Purpose::Withdrawal(approval) => wallet::draft_withdrawal(self, approval, facts)?,
+            Purpose::FundingBump(slot) => wallet::draft_funding_bump(self, *slot, facts)?,
             Purpose::Drain => wallet::draft_drain(self, facts)?,
         };
         draft.prepare()
@@ -142,7 +149,7 @@ impl SpendRequest {
     /// A withdrawal has only its approved input, so that the node cannot merge the reserve's outputs.
     fn check_account(&self) -> Result<(), Violation> {
         let may_spend_reserve = match &self.purpose {
-            Purpose::Funding(_) => false,
+            Purpose::Funding(_) | Purpose::FundingBump(_) => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
             Purpose::Withdrawal(_) => self.wallet_inputs.len() == 1,
             Purpose::Drain => true,

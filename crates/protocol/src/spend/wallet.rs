@@ -91,6 +91,37 @@ pub(super) fn draft_funding(
     Ok(draft)
 }
 
+/// The only input is an output of the funding transaction, so one bump confirms for each channel.
+pub(super) fn draft_funding_bump(
+    request: &SpendRequest,
+    slot: Slot,
+    facts: &Facts,
+) -> Result<Draft, Refusal> {
+    let (state, limits) = (facts.get_state(slot)?, &facts.settings.limits);
+    let parameters = state.get_channel()?.parameters();
+    let txid = parameters.funding_outpoint.txid;
+    Rule::Funding.require(
+        parameters.funder == Side::Local
+            && matches!(request.wallet_inputs[..], [input] if input.outpoint.txid == txid),
+        format_args!("only the change of our funding transaction {txid}"),
+        "other inputs",
+    )?;
+    Rule::Funding.require_at_most("fee_sat", request.fee_sat, limits.max_funding_fee_sat)?;
+    let (draft, change_sat) = draft_payment(
+        facts.cluster,
+        request.account,
+        Vec::new(),
+        &request.wallet_inputs,
+        request.fee_sat,
+    )?;
+    Rule::Funding.require_at_least(
+        "change_sat",
+        change_sat,
+        limits.get_watchtower_reserve_sat(),
+    )?;
+    Ok(draft)
+}
+
 pub(super) fn draft_withdrawal(
     request: &SpendRequest,
     approval: &Approval,

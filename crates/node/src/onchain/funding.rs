@@ -1,0 +1,132 @@
+//! Getting a funding transaction confirmed. Its txid is fixed, so a child raises its feerate.
+
+use bitcoin::{OutPoint, Transaction};
+use lnquorum_protocol::Slot;
+use lnquorum_protocol::spend::{
+    Account, ClaimTerms, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
+};
+
+use super::fees::FeeTarget;
+use super::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
+use super::{FundingPlan, OnChainError, Wallet};
+
+impl Wallet {
+    /// Brings `plan` into the mempool at the current feerate. It funds `slot`, which must hold a
+    /// certified commitment 0. Call it after each block until it confirms.
+    pub async fn broadcast_funding(
+        &self,
+        plan: &FundingPlan,
+        slot: Slot,
+    ) -> Result<(), OnChainError> {
+        let rpc = self.follower.get_rpc();
+        let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
+        if (rpc.get_mempool_spenders(&outpoints).await?).contains(&Some(plan.txid)) {
+            self.cancel_funding(plan);
+            let funding = rpc.get_transaction(plan.txid).await?;
+            return self
+                .bump_funding(plan, slot, &funding, true)
+                .await
+                .map(drop);
+        }
+        self.restore_funding(plan);
+        let request = SpendRequest {
+            purpose: Purpose::Funding(vec![slot]),
+            wallet_inputs: plan.inputs.clone(),
+            fee_sat: plan.fee_sat,
+            account: Account::Wallet,
+        };
+        let funding = self.backend.sign_spend(request).await?;
+        if let Err(error) = rpc.send_transaction(&funding).await {
+            // The mempool's lowest feerate may have risen above the plan's.
+            if !self.bump_funding(plan, slot, &funding, false).await? {
+                return Err(error.into());
+            }
+            self.cancel_funding(plan);
+        }
+        let lease = self.funding_leases.lock().remove(&plan.txid);
+        if let Some(lease) = lease {
+            lease.record_broadcast(&funding, true);
+        }
+        Ok(())
+    }
+
+    /// Broadcasts `funding` with a child if it pays less than the estimate, and tells whether it did.
+    async fn bump_funding(
+        &self,
+        plan: &FundingPlan,
+        slot: Slot,
+        funding: &Transaction,
+        is_in_mempool: bool,
+    ) -> Result<bool, OnChainError> {
+        let (rpc, limits) = (self.follower.get_rpc(), self.backend.get_limits());
+        let Some((vout, output)) = (0..).zip(&funding.output).last() else {
+            return Ok(false);
+        };
+        let change = WalletInput {
+            outpoint: OutPoint::new(plan.txid, vout),
+            value_sat: output.value.to_sat(),
+        };
+        let min_change_sat = limits.get_watchtower_reserve_sat().max(DUST_LIMIT_SAT);
+        let mut terms = ClaimTerms {
+            weight: compute_wallet_spend_weight(1, 1),
+            parent_weight: funding.weight().to_wu(),
+            parent_fee_sat: plan.fee_sat,
+            max_fee_sat: (limits.max_funding_fee_sat)
+                .min(change.value_sat.saturating_sub(min_change_sat)),
+        };
+        let mut incumbent = None;
+        let child = rpc
+            .get_mempool_spenders(&[change.outpoint])
+            .await?
+            .pop()
+            .flatten();
+        if let Some(child) = child {
+            // A child with two outputs is no earlier bump, and must not be replaced.
+            if rpc.get_transaction(child).await?.output.len() > 1 {
+                return Ok(false);
+            }
+            incumbent = Some(rpc.get_mempool_entry(child).await?);
+        }
+        if is_in_mempool {
+            let entry = rpc.get_mempool_entry(plan.txid).await?;
+            terms.parent_weight = 4 * entry.ancestor_vsize;
+            terms.parent_fee_sat = entry.fees.ancestor.to_sat();
+            incumbent = incumbent.or(Some(entry));
+        }
+        let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
+        let is_sufficient =
+            terms.parent_fee_sat * 1000 >= estimate.to_sat_per_kwu() * terms.parent_weight;
+        let fee_sat = FeeTarget::new(estimate, incumbent.as_ref(), 0, None)
+            .filter(|_| !is_sufficient)
+            .map(|target| {
+                if child.is_some() {
+                    target
+                } else {
+                    target.without_eviction()
+                }
+            })
+            .and_then(|target| target.compute_claim_fee_sat(&terms, 0));
+        let Some(fee_sat) = fee_sat else {
+            return Ok(false);
+        };
+        // Another funding transaction that has reserved the change is bumped in turn.
+        let lease = self.get_coins(Account::Wallet).lease_inputs([change]);
+        if lease.inputs.is_empty() {
+            return Ok(false);
+        }
+        let request = SpendRequest {
+            purpose: Purpose::FundingBump(slot),
+            wallet_inputs: vec![change],
+            fee_sat,
+            account: Account::Wallet,
+        };
+        let bump = self.backend.sign_spend(request).await?;
+        match is_in_mempool {
+            true => rpc.send_transaction(&bump).await?,
+            false => rpc.submit_package(&[funding, &bump]).await?,
+        }
+        tracing::info!(slot, txid = %bump.compute_txid(), fee_sat, "raised a funding transaction's fee");
+        lease.record_broadcast(&bump, false);
+        Ok(true)
+    }
+}

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use lnquorum_crypto::{CryptoError, GroupKeys, Point, SignatureShare, Terms, VoteLockKeys};
 use lnquorum_protocol::{
-    Attested, Cluster, Context, ManifestError, Missing, Operation, OutputRequest, Reply, Request,
-    Response, StateSource, Statement, Step, StepOutputs, StepVote, Verdict, Vote, Voter,
+    Attested, Cluster, Context, ManifestError, Missing, Operation, OutputRequest, Progress, Reply,
+    Request, Response, StateSource, Statement, Step, StepOutputs, StepVote, Verdict, Vote, Voter,
 };
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{Batch, StorageError, Store};
@@ -154,7 +154,7 @@ impl FaultyVoter {
 }
 
 impl Interceptor for FaultyVoter {
-    fn handle_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Reply {
+    fn start_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Progress {
         let is_write = matches!(
             request,
             Request::Propose { .. }
@@ -165,9 +165,9 @@ impl Interceptor for FaultyVoter {
         );
         if is_write && *self.behavior.read() == Some(LieBehavior::FalseAck) {
             // `filter_response` replaces this with an acknowledgement.
-            return Response::Refused(Missing::Reports.into()).into();
+            return Reply::from(Response::Refused(Missing::Reports.into())).into();
         }
-        voter.handle_request(request, context)
+        voter.start_request(request, context)
     }
 
     fn commit_batch(&self, store: &Store, batch: Batch) -> Result<(), StorageError> {

@@ -1,4 +1,4 @@
-//! The group-commit thread: the only place where a response that depends on a record leaves.
+//! The group-commit thread: a response that depends on a record leaves only after its commit.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,12 +12,13 @@ use crate::session::ResponseFrame;
 
 /// Releases the replies in batches until their queue is closed.
 pub(crate) fn run_committer(service: &Service) -> Result<(), VoterError> {
-    while let Some(batch) = service.replies.take_batch() {
-        let (jobs, replies): (Vec<Job>, Vec<Reply>) = batch.replies.into_iter().unzip();
+    while let Some(mut batch) = service.replies.take_batch() {
         if batch.needs_commit {
             // Taken after the replies, so the writes include everything that a reply depends on.
             sync_writes(service)?;
+            batch.replies.append(&mut service.replies.finish_commit());
         }
+        let (jobs, replies): (Vec<Job>, Vec<Reply>) = batch.replies.into_iter().unzip();
         if jobs.iter().any(|job| {
             matches!(
                 job.request,

@@ -1,14 +1,14 @@
 //! The boundaries at which a simulation wraps the real state machine and the real store.
 
-use lnquorum_protocol::{Context, Reply, Request, Response, Voter};
+use lnquorum_protocol::{Context, Progress, Request, Response, Voter};
 use lnquorum_storage::{Batch, StorageError, Store};
 
 /// The daemon's calls into the state machine, the store and the network. The product uses
 /// [`PassThrough`], and no configuration selects another implementation.
 pub trait Interceptor: Send + Sync + 'static {
     /// Serves `request` on a worker thread. `Request::History` does not pass here.
-    fn handle_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Reply {
-        voter.handle_request(request, context)
+    fn start_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Progress {
+        voter.start_request(request, context)
     }
 
     /// Makes a non-empty `batch` durable, on the commit thread.

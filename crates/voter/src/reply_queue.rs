@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// How long an acknowledgement waits to share a commit.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(16);
@@ -25,6 +25,10 @@ const MAX_GATHER_DELAY: Duration = Duration::from_millis(1);
 const PACED_STEPS_PER_S: f64 = 2000.0;
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 
+/// With more votes than this being computed, a commit does not start ahead of its replies: the
+/// voter is short of CPU time, and a reply that misses its commit costs a signature of its own.
+const MAX_EARLY_COMMIT_VOTE_COUNT: usize = 4;
+
 /// The period over which the rate of steps is measured.
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 
@@ -40,6 +44,10 @@ pub(crate) enum Urgency {
     /// No commit, because it depends on no record, and nothing waits for it yet.
     Prefetch,
 }
+
+/// Names a commit that starts after [`ReplyQueue::request_early_commit`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CommitNumber(u64);
 
 /// Replies to release together.
 pub(crate) struct ReplyBatch<R> {
@@ -58,6 +66,10 @@ pub(crate) struct ReplyQueue<R> {
 struct State<R> {
     committed: Lane<R>,
     prefetched: Lane<R>,
+    /// Replies that need only a commit that was requested earlier.
+    covered: Vec<(CommitNumber, R)>,
+    last_started: CommitNumber,
+    last_finished: CommitNumber,
     /// The consumer looks at the queue by this time, unless it is `None`.
     wake_at: Option<Instant>,
     pace: Pace,
@@ -88,6 +100,9 @@ impl<R> ReplyQueue<R> {
             state: Mutex::new(State {
                 committed: create_lane(),
                 prefetched: create_lane(),
+                covered: Vec::new(),
+                last_started: CommitNumber(0),
+                last_finished: CommitNumber(0),
                 wake_at: None,
                 pace: Pace::new(Instant::now()),
                 is_closed: false,
@@ -102,19 +117,61 @@ impl<R> ReplyQueue<R> {
         self.expected_vote_count.fetch_add(count, Ordering::Relaxed);
     }
 
-    /// Queues `reply`, and wakes the consumer only if it would otherwise be late.
+    /// Queues `reply`.
     pub(crate) fn push_reply(&self, reply: R, urgency: Urgency) {
+        self.schedule_release(self.state.lock(), Some(reply), urgency);
+    }
+
+    /// Schedules the commit of an expected vote whose reply is still being computed, unless the
+    /// load is high. The reply then goes to [`Self::push_covered_reply`].
+    pub(crate) fn request_early_commit(&self) -> Option<CommitNumber> {
+        let state = self.state.lock();
+        if !state.pace.commit_interval.is_zero()
+            || self.expected_vote_count.load(Ordering::Relaxed) > MAX_EARLY_COMMIT_VOTE_COUNT
+        {
+            return None;
+        }
+        let number = CommitNumber(state.last_started.0 + 1);
+        self.schedule_release(state, None, Urgency::Vote);
+        Some(number)
+    }
+
+    /// Queues `reply` until commit `number` is durable, or returns it if that commit already is.
+    pub(crate) fn push_covered_reply(&self, reply: R, number: CommitNumber) -> Option<R> {
+        let mut state = self.state.lock();
+        if number <= state.last_finished {
+            return Some(reply);
+        }
+        state.covered.push((number, reply));
+        None
+    }
+
+    /// Records that the last batch's commit is durable, and returns the replies that it covers.
+    pub(crate) fn finish_commit(&self) -> Vec<R> {
+        let mut state = self.state.lock();
+        let finished = state.last_started;
+        state.last_finished = finished;
+        let covered = (state.covered).extract_if(.., |(number, _)| *number <= finished);
+        covered.map(|(_, reply)| reply).collect()
+    }
+
+    /// Makes the lane of `urgency` due, and wakes the consumer only if it would otherwise be late.
+    fn schedule_release(
+        &self,
+        mut guard: MutexGuard<State<R>>,
+        reply: Option<R>,
+        urgency: Urgency,
+    ) {
         let is_last_vote = urgency == Urgency::Vote
             && self.expected_vote_count.fetch_sub(1, Ordering::Relaxed) == 1;
         let now = Instant::now();
-        let mut guard = self.state.lock();
         let state = &mut *guard;
         let due_at = state.pace.compute_due_time(urgency, is_last_vote, now);
         let lane = match urgency {
             Urgency::Prefetch => &mut state.prefetched,
             _ => &mut state.committed,
         };
-        lane.replies.push(reply);
+        lane.replies.extend(reply);
         lane.due_at = Some(lane.due_at.map_or(due_at, |earlier| earlier.min(due_at)));
         if state
             .wake_at
@@ -141,6 +198,7 @@ impl<R> ReplyQueue<R> {
                 if needs_commit {
                     replies = state.committed.take_replies();
                     state.pace.start_commit(now);
+                    state.last_started.0 += 1;
                 }
                 replies.append(&mut state.prefetched.take_replies());
                 return Some(ReplyBatch {
@@ -259,6 +317,29 @@ mod tests {
             queue.push_reply(1, Urgency::Vote);
             assert_eq!(consumer.join().unwrap(), (vec![1], true));
         });
+    }
+
+    #[test]
+    fn covered_reply_waits_for_a_commit_that_started_after_its_request() {
+        let queue = ReplyQueue::new();
+        queue.expect_votes(2);
+        let first = queue.request_early_commit().unwrap();
+        assert_eq!(take_replies(&queue), (vec![], true));
+        let second = queue.request_early_commit().unwrap();
+        assert_eq!(queue.push_covered_reply(1, first), None);
+        assert_eq!(queue.push_covered_reply(2, second), None);
+        assert_eq!(queue.finish_commit(), [1]);
+        assert_eq!(queue.push_covered_reply(3, first), Some(3));
+        assert_eq!(queue.push_covered_reply(4, second), None);
+        assert_eq!(take_replies(&queue), (vec![], true));
+        assert_eq!(queue.finish_commit(), [2, 4]);
+    }
+
+    #[test]
+    fn backlog_of_votes_gets_no_early_commit() {
+        let queue = ReplyQueue::<u8>::new();
+        queue.expect_votes(MAX_EARLY_COMMIT_VOTE_COUNT + 1);
+        assert_eq!(queue.request_early_commit(), None);
     }
 
     #[test]

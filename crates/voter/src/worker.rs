@@ -1,6 +1,6 @@
 //! The worker threads, which run the state machine.
 
-use lnquorum_protocol::{Context, Reply, Request, Response};
+use lnquorum_protocol::{Context, Progress, RecordedVote, Reply, Request, Response};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
@@ -39,7 +39,14 @@ pub(crate) fn is_short_job(job: &Job, is_device: bool) -> bool {
 pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(), VoterError> {
     let mut finished_slot = None;
     while let Some((slot, mut job)) = jobs.take_job(finished_slot.take()) {
-        let reply = serve_job(service, &job)?;
+        let reply = match start_job(service, &job)? {
+            Progress::Finished(reply) => reply,
+            Progress::Recorded(vote) => {
+                finish_vote(service, job, vote);
+                finished_slot = slot;
+                continue;
+            }
+        };
         // A request can overtake the certificate of another slot that was sent before it.
         let dependency = reply
             .get_missing_slot()
@@ -53,6 +60,20 @@ pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(),
         finished_slot = slot;
     }
     Ok(())
+}
+
+/// Runs the curve operations of `vote`, if possible during its sync.
+fn finish_vote(service: &Service, job: Job, vote: RecordedVote) {
+    let voter = &service.voter;
+    let is_device = voter.cluster().is_device(voter.index());
+    let early_commit = is_device.then(|| service.replies.request_early_commit());
+    let reply = with_context(service, &job, |context| voter.finish_vote(vote, context));
+    let Some(number) = early_commit.flatten() else {
+        return dispatch_reply(service, job, reply);
+    };
+    if let Some((job, reply)) = service.replies.push_covered_reply((job, reply), number) {
+        send_responses(service, &[job], voter.release_replies(vec![reply]));
+    }
 }
 
 fn dispatch_reply(service: &Service, job: Job, reply: Reply) {
@@ -71,7 +92,7 @@ fn dispatch_reply(service: &Service, job: Job, reply: Reply) {
     service.replies.push_reply((job, reply), urgency);
 }
 
-fn serve_job(service: &Service, job: &Job) -> Result<Reply, VoterError> {
+fn start_job(service: &Service, job: &Job) -> Result<Progress, VoterError> {
     if let Request::History(request) = &job.request {
         let response = match service
             .voter
@@ -80,16 +101,19 @@ fn serve_job(service: &Service, job: &Job) -> Result<Reply, VoterError> {
             Ok(()) => serve_history(service, request)?,
             Err(refusal) => Response::Refused(refusal),
         };
-        return Ok(response.into());
+        return Ok(Reply::from(response).into());
     }
-    let mut context = Context {
+    Ok(with_context(service, job, |context| {
+        (service.interceptor).start_request(&service.voter, job.request.clone(), context)
+    }))
+}
+
+fn with_context<T>(service: &Service, job: &Job, serve: impl FnOnce(&mut Context) -> T) -> T {
+    serve(&mut Context {
         sender: job.origin.identity,
         now_s: service.read_time_s(),
         ledger: &service.ledger,
         // No generator state in this process, which a memory snapshot would duplicate.
         rng: &mut UnwrapErr(SysRng),
-    };
-    Ok(service
-        .interceptor
-        .handle_request(&service.voter, job.request.clone(), &mut context))
+    })
 }

@@ -26,9 +26,9 @@ pub(super) enum CryptographicCheck {
 }
 
 impl Transition {
-    /// Runs a device's checks. `get_own_digest` returns the digest of its term points for a
-    /// commitment number, if it has computed them before.
-    pub fn check_cryptography(
+    /// Runs a device's checks, except [`Self::check_peer_signatures`]. `get_own_digest` returns the
+    /// digest of its term points for a commitment number, if it has computed them before.
+    pub fn check_own_evidence(
         &self,
         cluster: &Cluster,
         keys: &GroupKeys,
@@ -43,9 +43,7 @@ impl Transition {
                     let own_digest = get_own_digest(proposal.point.number);
                     proposal.verify(cluster, keys, self.state.slot, own_digest)
                 }
-                CryptographicCheck::PeerSignatures(commitment) => {
-                    check_peer_signatures(&self.state, commitment)
-                }
+                CryptographicCheck::PeerSignatures(_) => Ok(()),
                 CryptographicCheck::OwnSignature(content, proof) => {
                     let setup = &self.state.get_channel()?.setup;
                     let sighash = match sighashes.take(self.state.slot, &setup.context, content) {
@@ -67,8 +65,8 @@ impl Transition {
             })
     }
 
-    /// Runs only the checks of the peer's signatures. The coordinator does this before it proposes
-    /// the step, because witnesses would lock on a step that devices refuse.
+    /// Checks the peer's signatures. A device does this before it votes, and the coordinator before
+    /// it proposes the step, because voters lock on a step before this check.
     pub fn check_peer_signatures(&self) -> Result<(), Refusal> {
         self.effects
             .cryptographic_checks

@@ -3,7 +3,8 @@
 //! [`Transition::compute`] is a pure function of the parent state, the settings and the operations,
 //! so the coordinator and all voters reach the same state or the same refusal. It leaves two kinds
 //! of checks for later: [`Transition::check_links`] needs other slots and the ledger, and
-//! [`Transition::check_cryptography`] has the curve operations that only devices do.
+//! [`Transition::check_own_evidence`] and [`Transition::check_peer_signatures`] have the curve
+//! operations that only devices do.
 
 mod commitments;
 mod cryptography;

@@ -40,9 +40,10 @@ use crate::{
 
 pub use self::archive::RecordReader;
 pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
-pub use self::reply::Reply;
+pub use self::reply::{Progress, Reply};
 pub use self::slot_record::{Output, VoteRecord};
 pub use self::step_log::CertifiedStep;
+pub use self::voting::RecordedVote;
 
 /// A voter's secrets.
 pub struct VoterKeys {
@@ -177,8 +178,16 @@ impl Voter {
 
     /// Serves one request.
     pub fn handle_request(&self, request: Request, context: &mut Context) -> Reply {
+        match self.start_request(request, context) {
+            Progress::Finished(reply) => reply,
+            Progress::Recorded(vote) => self.finish_vote(vote, context),
+        }
+    }
+
+    /// Serves one request, but stops once a vote is recorded, so that its sync can start.
+    pub fn start_request(&self, request: Request, context: &mut Context) -> Progress {
         self.dispatch_request(request, context)
-            .unwrap_or_else(|refusal| Response::Refused(refusal).into())
+            .unwrap_or_else(|refusal| Reply::from(Response::Refused(refusal)).into())
     }
 
     /// Checks that `sender` may make `request`. A driver calls it for requests that it serves itself.
@@ -198,13 +207,19 @@ impl Voter {
         Ok(())
     }
 
-    fn dispatch_request(&self, request: Request, context: &mut Context) -> Result<Reply, Refusal> {
+    fn dispatch_request(
+        &self,
+        request: Request,
+        context: &mut Context,
+    ) -> Result<Progress, Refusal> {
         self.authorize_request(&context.sender, &request)?;
         if let Some(slot) = request.slot() {
             self.restore_state(slot)?;
         }
         let response = match request {
-            Request::Propose { step, outputs } => return self.vote_on_step(step, outputs, context),
+            Request::Propose { step, outputs } => {
+                return Ok(Progress::Recorded(self.start_vote(step, outputs, context)?));
+            }
             Request::Commit(certificate) => self.commit_step(&certificate, None, context)?,
             Request::Apply { step, certificate } => {
                 self.commit_step(&certificate, Some(&step), context)?
@@ -220,14 +235,14 @@ impl Voter {
             Request::GetClosingNonce { slot, signers } => {
                 self.generate_closing_nonce(slot, signers, context)?
             }
-            Request::GetTermPoints(ids) => return self.state_term_points(&ids),
+            Request::GetTermPoints(ids) => return Ok(self.state_term_points(&ids)?.into()),
             Request::GetSharePoints(ids) => self.report_share_points(&ids)?,
             Request::EndorsePoints(batch) => self.endorse_points(&batch)?,
             Request::GetSlotPoints { first_slot, count } => {
-                return self.state_slot_points(first_slot, count);
+                return Ok(self.state_slot_points(first_slot, count)?.into());
             }
             Request::CheckSecrets(claims) => Response::Verdicts(self.check_secrets(&claims)?),
-            Request::VoteClose(request) => return self.vote_on_close(request),
+            Request::VoteClose(request) => return Ok(self.vote_on_close(request)?.into()),
             Request::SignClose(certificate) => {
                 Response::CloseShare(self.sign_close(certificate, context)?)
             }
@@ -235,7 +250,7 @@ impl Voter {
             Request::GetOwnRecords(first_slot) => {
                 Response::OwnRecords(self.read_own_records(first_slot, &context.sender)?)
             }
-            Request::GetReport(request) => return self.build_report(request),
+            Request::GetReport(request) => return Ok(self.build_report(request)?.into()),
             Request::GetStepCounts { first_slot } => {
                 Response::StepCounts(self.records.lock().list_step_counts(first_slot))
             }
@@ -259,7 +274,7 @@ impl Voter {
                 ));
             }
         };
-        Ok(response.into())
+        Ok(Reply::from(response).into())
     }
 
     /// Returns a summary of the voter.

@@ -2,7 +2,7 @@
 
 use lnquorum_crypto::Digest;
 
-use super::Voter;
+use super::{RecordedVote, Voter};
 use crate::{Attested, Refusal, Response, Slot, Statement, Vote};
 
 /// A response that may not leave the voter until [`Voter::release_replies`].
@@ -12,6 +12,20 @@ enum Content {
     Complete(Response),
     /// The digests to sign, and what builds the response from one vote for each.
     Unsigned(Vec<Digest>, Box<dyn FnOnce(Vec<Vote>) -> Response + Send>),
+}
+
+/// How far [`Voter::start_request`] has served a request.
+pub enum Progress {
+    /// Only the sync remains.
+    Finished(Reply),
+    /// [`Voter::finish_vote`] remains too.
+    Recorded(RecordedVote),
+}
+
+impl From<Reply> for Progress {
+    fn from(reply: Reply) -> Self {
+        Self::Finished(reply)
+    }
 }
 
 impl From<Response> for Reply {
@@ -42,7 +56,7 @@ impl Reply {
 
 impl Voter {
     /// Turns replies into responses, in order. Call it only once the result of a
-    /// [`Voter::take_writes`] that followed all of them, and every earlier one, is durable.
+    /// [`Voter::take_writes`] that followed the [`Voter::start_request`] of each, and every earlier one, is durable.
     pub fn release_replies(&self, replies: Vec<Reply>) -> Vec<Response> {
         let digests: Vec<_> = replies
             .iter()

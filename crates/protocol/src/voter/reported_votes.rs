@@ -47,7 +47,8 @@ impl Voter {
         self.verify_coordinator_signature(&signed.signature, header)?;
         let transition =
             self.compute_transition(&signed.step, self.get_certified(header.slot).as_deref())?;
-        self.check_cryptography(&transition)?;
+        self.check_own_evidence(&transition)?;
+        self.check_peer_signatures(&transition)?;
         Ok(transition)
     }
 }

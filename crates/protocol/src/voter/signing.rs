@@ -13,6 +13,14 @@ use crate::{
 /// Jobs that are worth a task of their own.
 const JOBS_PER_TASK: usize = 32;
 
+/// A commitment of the peer that has passed the sign checks, with the nonces for it.
+pub(super) struct AdmittedSigning {
+    number: u64,
+    peer_nonce: PublicNonce,
+    plan: SigningPlan,
+    nonces: Vec<SecretNonce>,
+}
+
 impl Voter {
     pub(super) fn sign_subject(
         &self,
@@ -32,7 +40,10 @@ impl Voter {
                     .get_certified(slot)
                     .filter(|certified| certified.state.sequence >= sequence)
                     .ok_or(Missing::State(slot))?;
-                self.sign_remote_commitment(&certified.state, number, peer_nonce, plan, context)
+                let state = &certified.state;
+                let signing =
+                    self.admit_signing(state, number, peer_nonce, plan.clone(), context)?;
+                self.compute_shares(state, signing)
             }
             Subject::Closing(closing) => {
                 let (_, job) = self.with_facts(context, |facts| closing.build_job(facts))?;
@@ -59,15 +70,15 @@ impl Voter {
         }
     }
 
-    /// `state` is certified, or the shares leave the device locked to the votes on it.
-    pub(super) fn sign_remote_commitment(
+    /// Runs the sign checks on the peer's commitment `number`, and takes the nonces.
+    pub(super) fn admit_signing(
         &self,
         state: &SlotState,
         number: u64,
         peer_nonce: PublicNonce,
-        plan: &SigningPlan,
+        plan: SigningPlan,
         context: &Context,
-    ) -> Result<Vec<SignatureShare>, Refusal> {
+    ) -> Result<AdmittedSigning, Refusal> {
         drop(self.lock_for_update()?);
         self.with_facts(context, |facts| {
             run_sign_checks(state, facts, |live| {
@@ -75,7 +86,22 @@ impl Voter {
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
-        let jobs = state.build_remote_commitment_jobs(number, peer_nonce)?;
+        Ok(AdmittedSigning {
+            number,
+            peer_nonce,
+            plan,
+            nonces,
+        })
+    }
+
+    /// `state` is certified, or the shares leave the device locked to the votes on it.
+    pub(super) fn compute_shares(
+        &self,
+        state: &SlotState,
+        signing: AdmittedSigning,
+    ) -> Result<Vec<SignatureShare>, Refusal> {
+        let number = signing.number;
+        let jobs = state.build_remote_commitment_jobs(number, signing.peer_nonce)?;
         let channel = state.get_channel()?;
         if channel.needs_signature_proof()
             && let Some((content, funding_job)) =
@@ -85,7 +111,7 @@ impl Voter {
             self.sighashes
                 .insert(state.slot, context, &content, funding_job.message);
         }
-        self.sign_jobs(&jobs, plan, nonces)
+        self.sign_jobs(&jobs, &signing.plan, signing.nonces)
     }
 
     fn charge_htlc(&self, slot: Slot, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {

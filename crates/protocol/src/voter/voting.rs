@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lnquorum_crypto::Terms;
 
 use super::records::{RecordKey, Records, encode_value};
+use super::signing::AdmittedSigning;
 use super::slot_record::{Output, SlotRecord};
 use super::{CertifiedStep, Context, Reply, Voter};
 use crate::{
@@ -12,13 +13,31 @@ use crate::{
     SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition,
 };
 
+/// A vote whose records are all written to memory. What remains needs curve operations and changes
+/// no stored record, so it can run during the sync: see [`Voter::finish_vote`].
+pub struct RecordedVote {
+    transition: Arc<Transition>,
+    /// Whether an earlier request has passed all checks of this step.
+    is_validated: bool,
+    outputs: Option<PlannedOutputs>,
+}
+
+/// The outputs of a vote, with the shares still to be computed.
+struct PlannedOutputs {
+    terms: Option<Terms>,
+    signing: Option<Result<AdmittedSigning, Refusal>>,
+}
+
 impl Voter {
-    pub(super) fn vote_on_step(
+    /// Makes all checks of a step except those of the peer's signatures, and locks on it. Like a
+    /// witness, a device can so be locked on a step that it gives no vote for. Only a faulty node
+    /// proposes one, and that can stall a channel anyway.
+    pub(super) fn start_vote(
         &self,
         signed: Arc<SignedStep>,
         outputs: Option<OutputRequest>,
-        context: &mut Context,
-    ) -> Result<Reply, Refusal> {
+        context: &Context,
+    ) -> Result<RecordedVote, Refusal> {
         let header = signed.step.header;
         if signed.signature.key != context.sender {
             return Err(Refusal::Unauthorized);
@@ -34,42 +53,57 @@ impl Voter {
                     (record.certified.clone(), record.validated.clone())
                 })
         };
-        let transition = match validated.filter(|transition| transition.header == header) {
+        let validated = validated.filter(|transition| transition.header == header);
+        let is_validated = validated.is_some();
+        let transition = match validated {
             Some(transition) => transition,
             None => {
                 let transition = self.compute_transition(&signed.step, parent.as_deref())?;
-                self.check_cryptography(&transition)?;
+                self.check_own_evidence(&transition)?;
                 self.check_links(&transition, context)?;
-                let transition = Arc::new(transition);
                 self.record_vote(signed, &transition)?;
-                transition
+                Arc::new(transition)
             }
         };
-
-        let digest = self.cluster.hash_statement(&header);
         let outputs = outputs
-            .map(|request| self.produce_outputs(&transition, &request, context))
+            .map(|request| self.plan_outputs(&transition, request, context))
             .transpose()?;
-        let outputs = outputs.map(|outputs| {
+        Ok(RecordedVote {
+            transition,
+            is_validated,
+            outputs,
+        })
+    }
+
+    /// Checks the peer's signatures and computes the shares. The reply depends on no write that
+    /// follows the [`Voter::start_request`] that returned `vote`.
+    pub fn finish_vote(&self, vote: RecordedVote, context: &mut Context) -> Reply {
+        let transition = vote.transition;
+        if !vote.is_validated {
+            if let Err(refusal) = self.check_peer_signatures(&transition) {
+                return Response::Refused(refusal).into();
+            }
+            self.records.lock().mark_validated(&transition);
+        }
+        let digest = self.cluster.hash_statement(&transition.header);
+        let outputs = vote.outputs.map(|PlannedOutputs { terms, signing }| {
+            let shares = signing.map(|signing| self.compute_shares(&transition.state, signing?));
+            let outputs = encode_value(&StepOutputs { terms, shares });
             self.lock_keys
-                .lock_output(&digest, &encode_value(&outputs), &mut context.rng)
+                .lock_output(&digest, &outputs, &mut context.rng)
         });
         let masks = self.lock_keys.derive_masks(&digest);
-        Ok(Reply::from_vote(digest, |vote| {
+        Reply::from_vote(digest, |vote| {
             Response::StepVote(Box::new(StepVote {
                 vote,
                 masks,
                 outputs,
             }))
-        }))
+        })
     }
 
     /// Checks the lock and the sign watermark, and records the vote, in one critical section.
-    fn record_vote(
-        &self,
-        signed: Arc<SignedStep>,
-        transition: &Arc<Transition>,
-    ) -> Result<(), Refusal> {
+    fn record_vote(&self, signed: Arc<SignedStep>, transition: &Transition) -> Result<(), Refusal> {
         let slot = transition.header.slot;
         let mut records = self.lock_for_update()?;
         check_vote(&records, &signed)?;
@@ -81,7 +115,6 @@ impl Voter {
             record.votes.check_revocable(number)?;
         }
         records.lock_on_step(signed, transition);
-        records.modify_votes(slot).validated = Some(transition.clone());
         Ok(())
     }
 
@@ -112,13 +145,20 @@ impl Voter {
         Ok(transition)
     }
 
-    pub(super) fn check_cryptography(&self, transition: &Transition) -> Result<(), Refusal> {
+    pub(super) fn check_own_evidence(&self, transition: &Transition) -> Result<(), Refusal> {
         let Some(keys) = &self.keys.group_keys else {
             return Ok(());
         };
-        transition.check_cryptography(&self.cluster, keys, &self.sighashes, |number| {
+        transition.check_own_evidence(&self.cluster, keys, &self.sighashes, |number| {
             self.take_term_digest(transition.header.slot, number)
         })
+    }
+
+    pub(super) fn check_peer_signatures(&self, transition: &Transition) -> Result<(), Refusal> {
+        if self.keys.group_keys.is_none() {
+            return Ok(());
+        }
+        transition.check_peer_signatures()
     }
 
     fn check_links(&self, transition: &Transition, context: &Context) -> Result<(), Refusal> {
@@ -135,13 +175,13 @@ impl Voter {
         })
     }
 
-    /// Produces the outputs of a step that this device has just voted for. They leave it locked.
-    fn produce_outputs(
+    /// Makes the checks and the records for the outputs of a step that this device is locked on.
+    fn plan_outputs(
         &self,
         transition: &Transition,
-        request: &OutputRequest,
+        request: OutputRequest,
         context: &Context,
-    ) -> Result<StepOutputs, Refusal> {
+    ) -> Result<PlannedOutputs, Refusal> {
         let revoked_number = transition.effects.revoked_number.filter(|_| request.terms);
         let terms = revoked_number
             .map(|number| {
@@ -151,15 +191,15 @@ impl Voter {
                 })
             })
             .transpose()?;
-        let shares = request.signing.as_ref().map(|(peer_nonce, plan)| {
+        let signing = request.signing.map(|(peer_nonce, plan)| {
             let number = transition
                 .state
                 .get_channel()?
                 .next_remote_number
                 .saturating_sub(1);
-            self.sign_remote_commitment(&transition.state, number, *peer_nonce, plan, context)
+            self.admit_signing(&transition.state, number, peer_nonce, plan, context)
         });
-        Ok(StepOutputs { terms, shares })
+        Ok(PlannedOutputs { terms, signing })
     }
 
     /// Records a certified step: `supplied`, or else the pending one. An honest device has run the
@@ -270,6 +310,16 @@ impl Voter {
 }
 
 impl Records {
+    /// Keeps `transition` for its certificate and for repeated requests, if its step is still pending.
+    fn mark_validated(&mut self, transition: &Arc<Transition>) {
+        let header = &transition.header;
+        if let Some(record) = self.slots.get_mut(&header.slot)
+            && (record.votes.pending.iter()).any(|signed| signed.step.header == *header)
+        {
+            record.validated = Some(transition.clone());
+        }
+    }
+
     /// Records a step as pending, with the revocation and the peer's secret in it.
     pub(super) fn lock_on_step(&mut self, signed: Arc<SignedStep>, transition: &Transition) {
         let slot = transition.header.slot;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use lnquorum_protocol::{Context, Reply, Request, Response, Voter};
+use lnquorum_protocol::{Context, Progress, Request, Response, Voter};
 use lnquorum_storage::{Batch, StorageError, Store};
 use lnquorum_voter::{Interceptor, PassThrough, RECORD_TABLE, STORE_DIRECTORY, VoterError};
 
@@ -34,7 +34,7 @@ impl Interceptor for FullDisk {
 struct Panicking;
 
 impl Interceptor for Panicking {
-    fn handle_request(&self, _: &Voter, _: Request, _: &mut Context) -> Reply {
+    fn start_request(&self, _: &Voter, _: Request, _: &mut Context) -> Progress {
         panic!("injected by the test");
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Barrier};
 
-use lnquorum_protocol::{Context, Missing, Refusal, Reply, Request, Response, Voter};
+use lnquorum_protocol::{Context, Missing, Progress, Refusal, Reply, Request, Response, Voter};
 use lnquorum_voter::Interceptor;
 
 use crate::fixture::{Fixture, Link};
@@ -19,7 +19,7 @@ struct BlockedSlot {
 struct Script(Arc<BlockedSlot>);
 
 impl Interceptor for Script {
-    fn handle_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Reply {
+    fn start_request(&self, voter: &Voter, request: Request, context: &mut Context) -> Progress {
         match (request.slot(), self.0.is_released.load(Ordering::SeqCst)) {
             (Some(1), false) => {
                 self.0.barrier.wait();
@@ -27,11 +27,11 @@ impl Interceptor for Script {
             }
             (Some(2), false) | (Some(3), _) => {
                 self.0.refusal_count.fetch_add(1, Ordering::SeqCst);
-                return Response::Refused(Missing::State(1).into()).into();
+                return Reply::from(Response::Refused(Missing::State(1).into())).into();
             }
             _ => {}
         }
-        voter.handle_request(request, context)
+        voter.start_request(request, context)
     }
 }
 

@@ -130,6 +130,24 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
         find_broken_rule(&Purpose::Drain, &deposit, fee_sat),
         Some(Rule::ClaimDestination)
     );
+    let change = WalletInput {
+        outpoint: OutPoint::new(scenario.second.funding_outpoint.txid, 1),
+        value_sat: 100_000,
+    };
+    let small_change = WalletInput {
+        value_sat: 13_000,
+        ..change
+    };
+    for (inputs, fee_sat, expected) in [
+        (vec![change], 50_000, None),
+        (vec![change], 50_001, Some(Rule::Funding)),
+        (vec![small_change], 501, Some(Rule::Funding)),
+        (vec![deposit[0]], 500, Some(Rule::Funding)),
+        (vec![change, deposit[0]], 500, Some(Rule::Funding)),
+    ] {
+        let bump = Purpose::FundingBump(second_slot);
+        assert_eq!(find_broken_rule(&bump, &inputs, fee_sat), expected);
+    }
     let request = SpendRequest {
         account: Account::Wallet,
         purpose,

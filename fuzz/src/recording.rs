@@ -3,8 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use lnquorum_protocol::{
-    Backing, Operation, Request, Response, Route, SlotState, Source, Transition, Update,
-    VoterIndex,
+    Backing, Operation, Request, Response, Route, SlotState, Source, Transition, Update, VoterIndex,
 };
 use lnquorum_sim::script::{
     ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel, VoterLinks, build_add,
@@ -34,8 +33,9 @@ impl VoterLinks for RecordingLinks {
 }
 
 pub fn record_channel() -> Recording {
-    let cluster =
-        InProcessCluster::start(ClusterKeys::generate((2, 3, 1), lnquorum_sim::build_test_limits(), 1).unwrap());
+    let cluster = InProcessCluster::start(
+        ClusterKeys::generate((2, 3, 1), lnquorum_sim::build_test_limits(), 1).unwrap(),
+    );
     let exchanges = Arc::default();
     let node = &mut cluster.connect_node();
     node.links = Box::new(RecordingLinks(

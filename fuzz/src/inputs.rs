@@ -101,7 +101,8 @@ fn apply_step(step_index: u8, bytes: &[u8]) -> Option<()> {
     };
     let group_keys = &keys.group_keys[0];
     let _ = transition.check_links(&facts);
-    let _ = transition.check_cryptography(&keys.cluster, group_keys, |_| None);
+    let _ = transition.check_own_evidence(&keys.cluster, group_keys, &Default::default(), |_| None);
+    let _ = transition.check_peer_signatures();
     let _ = run_sign_checks(&transition.state, &facts, |_| Ok(()));
 
     // Whatever is accepted leaves commitments that can be built.

@@ -200,7 +200,10 @@ impl Client {
         let is_locking = self.shared.options.vote_locked_outputs;
         // The jobs are built during the log's sync. If that fails, the step still goes on.
         let (step, signing) = join(self.log_step(step, note), async {
-            let jobs = self.build_commitment_jobs(state.clone(), peer_nonce?).await;
+            let peer_nonce = peer_nonce?;
+            // The log writer was woken on this thread, and would otherwise wait for the jobs.
+            tokio::task::yield_now().await;
+            let jobs = self.build_commitment_jobs(state.clone(), peer_nonce).await;
             let planned = match &jobs {
                 Ok(jobs) if is_locking => self.plan_session(jobs).await,
                 _ => None,

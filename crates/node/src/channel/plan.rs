@@ -207,7 +207,7 @@ impl ChannelTask {
         // Signing now would cross the peer's commitment, which delays the updates of both sides.
         let has_unsigned_updates = !session.unsigned.updates.is_empty();
         let is_message_owed = match (session.queue.len(), session.queue.front()) {
-            (0, _) => has_unsigned_updates,
+            (0, _) => has_unsigned_updates || session.is_removal_expected,
             (1, Some(QueuedMessage::Revocation { .. })) => {
                 has_unsigned_updates
                     || channel.list_updates().any(|(sender, stage)| {

@@ -41,6 +41,9 @@ pub(super) struct Session {
     /// When we last sent a commitment or a revocation, or received a revocation. Each has a prompt
     /// sequel.
     pub last_exchange_at: Instant,
+    /// Whether our last step made an offered HTLC irrevocable and signed nothing. The payee
+    /// answers such a revocation with a commitment that removes the HTLC.
+    pub is_removal_expected: bool,
     pub negotiation: Negotiation,
     pub admission: Admission,
     /// The id of the peer's next HTLC, once it has added one on this connection.
@@ -82,6 +85,7 @@ impl Session {
             queue: VecDeque::new(),
             unsigned: UpdateBatch::default(),
             last_exchange_at: Instant::now(),
+            is_removal_expected: false,
             negotiation: Negotiation::default(),
             admission: Admission::default(),
             next_htlc_id: None,

@@ -2,9 +2,10 @@
 
 use std::mem;
 
+use lnquorum_channel::Side;
 use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Operation, Refusal, Rule};
+use lnquorum_protocol::{Operation, Refusal, Rule, Stage};
 use tokio::time::{Instant, sleep};
 
 use super::plan::{Item, Plan};
@@ -16,6 +17,8 @@ impl ChannelTask {
         let Some(mut plan) = self.plan_step().await? else {
             return Ok(false);
         };
+        let has_returned_offer = (self.get_channel().htlcs.iter())
+            .any(|live| live.htlc.offerer == Side::Local && live.stage == Stage::Returned);
         // Nearly every plan is valid, so the dry runs wait until one is rejected.
         let mut result = self.submit_plan(&plan).await;
         if matches!(result, Err(ClientError::Rejected(_))) {
@@ -33,6 +36,8 @@ impl ChannelTask {
         };
         session.queue.drain(..plan.message_count);
         session.peer_nonce = plan.next_peer_nonce.or(session.peer_nonce);
+        session.is_removal_expected =
+            has_returned_offer && step.secret.is_some() && step.signatures.is_none();
         let connection = session.connection.clone();
         // Without its outputs the step cannot be followed on this connection, but reestablish recovers it.
         let send_outputs = async {

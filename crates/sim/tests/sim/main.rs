@@ -5,5 +5,6 @@
 mod closed_channel;
 mod life_cycle;
 mod mutations;
+mod peer_signature;
 mod simulation;
 mod theft;

@@ -10,6 +10,9 @@ use crate::verifying_keys::VerifyingKeys;
 use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
 
 const MAX_PATH_LENGTH: usize = 8;
+/// Every stored certificate holds a path for each vote, and a larger batch would save at most 1 us
+/// of verification a digest.
+const BATCH_DIGEST_COUNT: usize = 32;
 // Fixed keys separate leaves from inner nodes, and keep each hash to one BLAKE3 compression.
 const LEAF_KEY: &[u8; 32] = b"lnquorum attestation merkle leaf";
 const NODE_KEY: &[u8; 32] = b"lnquorum attestation merkle node";
@@ -35,10 +38,10 @@ pub struct AttestationVerifier {
 }
 
 impl IdentityKey {
-    /// Attests each of `digests`, in order, with one signature per 256 digests.
+    /// Attests each of `digests`, in order, with one signature per 32 digests.
     pub fn attest_batch(&self, digests: &[Digest]) -> Vec<Attestation> {
         digests
-            .chunks(1 << MAX_PATH_LENGTH)
+            .chunks(BATCH_DIGEST_COUNT)
             .flat_map(|batch| self.attest_tree(batch))
             .collect()
     }

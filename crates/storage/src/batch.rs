@@ -10,25 +10,40 @@ pub struct Table(pub u8);
 /// Writes that [`Store::commit`](crate::Store::commit) applies in order and atomically.
 #[derive(Default)]
 pub struct Batch {
-    pub(crate) record_writes: Vec<RecordWrite>,
+    pub(crate) record_writes: Vec<RecordWrites>,
     pub(crate) history_operations: Vec<HistoryOperation>,
 }
 
 impl Batch {
     /// Inserts or overwrites a record.
     pub fn put(&mut self, table: Table, key: impl AsRef<[u8]>, value: impl Into<Vec<u8>>) {
-        self.record_writes.push(RecordWrite {
+        self.record_writes.push(RecordWrites::One(Some(RecordWrite {
             key: encode_key(table, key.as_ref()),
             change: RecordChange::Put(value.into()),
+        })));
+    }
+
+    /// Puts each key and value of `records`. The commit consumes them one at a time, so an iterator
+    /// that builds its values keeps only a few of them in memory.
+    pub fn put_all(
+        &mut self,
+        table: Table,
+        records: impl Iterator<Item = (Vec<u8>, Vec<u8>)> + Send + 'static,
+    ) {
+        let writes = records.map(move |(key, value)| RecordWrite {
+            key: encode_key(table, &key),
+            change: RecordChange::Put(value),
         });
+        self.record_writes
+            .push(RecordWrites::Many(Box::new(writes)));
     }
 
     /// Deletes a record if it exists.
     pub fn delete(&mut self, table: Table, key: impl AsRef<[u8]>) {
-        self.record_writes.push(RecordWrite {
+        self.record_writes.push(RecordWrites::One(Some(RecordWrite {
             key: encode_key(table, key.as_ref()),
             change: RecordChange::Delete,
-        });
+        })));
     }
 
     /// Stores `entry` as number `previous.count` of the history of `slot`. The caller vouches for
@@ -56,6 +71,23 @@ impl Batch {
     fn push_history_change(&mut self, slot: u32, change: HistoryChange) {
         self.history_operations
             .push(HistoryOperation { slot, change });
+    }
+}
+
+/// The writes of one call on a [`Batch`].
+pub(crate) enum RecordWrites {
+    One(Option<RecordWrite>),
+    Many(Box<dyn Iterator<Item = RecordWrite> + Send>),
+}
+
+impl Iterator for RecordWrites {
+    type Item = RecordWrite;
+
+    fn next(&mut self) -> Option<RecordWrite> {
+        match self {
+            Self::One(write) => write.take(),
+            Self::Many(writes) => writes.next(),
+        }
     }
 }
 

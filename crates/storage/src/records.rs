@@ -104,7 +104,7 @@ impl RecordDatabase {
         let journal_bytes = self.journal_bytes;
         self.execute("BEGIN", [])?;
         let (mut writes, mut value_bytes) = (Vec::new(), 0);
-        for mut write in batch.record_writes {
+        for mut write in batch.record_writes.into_iter().flatten() {
             match &write.change {
                 RecordChange::Put(value) if value.len() > MAX_JOURNALED_VALUE_BYTES => {
                     self.apply_write(&write)?;

@@ -61,8 +61,8 @@ pub(crate) fn create_voter(directory: &VoterDirectory) -> Result<Voter, VoterErr
 
 pub(crate) fn build_batch(writes: Writes) -> Batch {
     let mut batch = Batch::default();
-    for (key, value) in writes.records {
-        batch.put(RECORD_TABLE, key, value);
+    if !writes.records.is_empty() {
+        batch.put_all(RECORD_TABLE, writes.records);
     }
     for key in writes.deleted_keys {
         batch.delete(RECORD_TABLE, key);

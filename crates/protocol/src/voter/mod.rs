@@ -39,7 +39,7 @@ use crate::{
 };
 
 pub use self::archive::RecordReader;
-pub use self::records::{RecordError, RecordKey, StoredRecord, Writes};
+pub use self::records::{EncodedRecords, RecordError, RecordKey, StoredRecord, Writes};
 pub use self::reply::{Progress, Reply};
 pub use self::slot_record::{Output, VoteRecord};
 pub use self::step_log::CertifiedStep;

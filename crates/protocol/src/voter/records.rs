@@ -30,7 +30,7 @@ const RECORD_FORMAT_VERSION: u8 = 2;
 #[derive(Debug, Default)]
 pub struct Writes {
     /// Keys and values to store atomically, each replacing the key's earlier value.
-    pub records: Vec<(Vec<u8>, Vec<u8>)>,
+    pub records: EncodedRecords,
     /// Keys to delete in the same commit, after `records` are stored.
     pub deleted_keys: Vec<Vec<u8>>,
     /// Peer secrets to append, each with the head before it.
@@ -39,6 +39,26 @@ pub struct Writes {
     pub history_heads: BTreeMap<Slot, HistoryHead>,
     /// Funding outputs that the ledger view must watch from now on, including the loaded ones.
     pub funding_outpoints: Vec<OutPoint>,
+}
+
+/// Yields the key and the value of each record. It encodes them one at a time, because a commit can
+/// hold a thousand states.
+#[derive(Debug, Default)]
+pub struct EncodedRecords(std::vec::IntoIter<StoredRecord>);
+
+impl EncodedRecords {
+    /// Tells whether no record remains.
+    pub fn is_empty(&self) -> bool {
+        self.0.len() == 0
+    }
+}
+
+impl Iterator for EncodedRecords {
+    type Item = (Vec<u8>, Vec<u8>);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.0.next()?.encode())
+    }
 }
 
 /// A stored record cannot be read.
@@ -399,7 +419,7 @@ impl Voter {
         drop(records);
         Writes {
             history_heads,
-            records: changed.iter().map(StoredRecord::encode).collect(),
+            records: EncodedRecords(changed.into_iter()),
             deleted_keys: deleted_keys.iter().map(encode_key).collect(),
             history,
             funding_outpoints,

@@ -1,7 +1,7 @@
 //! The data directory: its lock, its format version and the commit watermark.
 
 use std::fs::{DirBuilder, File, TryLockError};
-use std::io::Read;
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 
@@ -11,6 +11,19 @@ use crate::error::{Result, StorageError, WithPath};
 const FORMAT: &str = "lnquorum-storage 2";
 /// Its files are valid in the current format, so an upgrade only replaces the marker.
 const PREVIOUS_FORMAT: &str = "lnquorum-storage 1";
+
+/// Reads a file once from start to end, so that reading all of its pages in another order does not
+/// wait for the disk at each. Those reads report any error. The process must not have the file open
+/// in SQLite, because closing it releases the process's locks on it.
+pub(crate) fn prefetch_file(path: &Path) {
+    if let Ok(file) = File::open(path) {
+        io::copy(
+            &mut BufReader::with_capacity(64 << 10, file),
+            &mut io::sink(),
+        )
+        .ok();
+    }
+}
 
 /// Creates the directory if needed, locks it and checks its format. The lock lasts until the
 /// returned file is closed.

@@ -12,6 +12,7 @@ use rusqlite::{Connection, OptionalExtension, Params};
 
 use crate::batch::{Batch, HistoryOperation, RecordChange, RecordWrite, Table};
 use crate::database::{compute_checksum, decode_row, encode_row, open_database};
+use crate::directory::prefetch_file;
 use crate::error::{Result, StorageError, WithPath};
 
 /// A typical channel record fits one 8 KiB page, so an overwrite logs one page.
@@ -64,6 +65,7 @@ impl RecordDatabase {
     /// journal's operations, some of which may be applied already.
     pub fn open(directory: &Path, watermark: i64) -> Result<(Self, Vec<HistoryOperation>)> {
         let path = directory.join("records.db");
+        prefetch_file(&path);
         let mut database = Self {
             connection: open_database(&path, LAYOUT, SCHEMA)?,
             path,

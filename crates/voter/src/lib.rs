@@ -23,5 +23,6 @@ mod worker;
 
 pub use daemon::run_voter;
 pub use error::VoterError;
+pub use history::IRREVOCABLE_DEPTH;
 pub use interceptor::{Interceptor, PassThrough};
 pub use records::{RECORD_TABLE, STORE_DIRECTORY, open_store};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_client::Client;
+use lnquorum_voter::IRREVOCABLE_DEPTH;
 
 use super::BenchError;
 use super::chain::ChainOutcome;
@@ -89,6 +90,7 @@ impl Collector<'_> {
             })
             .collect();
         let records = reader.read_records(&queries).await?;
+        let tip_height = self.target.ledger.get_rpc().get_tip().await?.height;
         let channels = (channels.into_iter().zip(records).enumerate())
             .map(|(index, ((state, _, snapshot), record))| ChannelEvidence {
                 expected_ending: state.ending,
@@ -97,6 +99,9 @@ impl Collector<'_> {
                 peer: snapshot.clone(),
                 record,
                 is_spent: spends[index].is_some(),
+                is_resolved: (spends[index].as_ref())
+                    .and_then(|spend| spend.height)
+                    .is_some_and(|height| tip_height + 1 >= height + IRREVOCABLE_DEPTH),
                 unpunished_output_count: chain_outcome
                     .unpunished_counts
                     .get(&(index as u32))

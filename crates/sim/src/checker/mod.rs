@@ -44,6 +44,8 @@ pub struct ChannelEvidence {
     pub record: Option<ChannelRecord>,
     /// Whether the ledger has a transaction that spends the funding output.
     pub is_spent: bool,
+    /// Whether that transaction is so deep that voters may have deleted the peer's secrets.
+    pub is_resolved: bool,
     /// After a breach: the revocable outputs whose value has not reached the node's wallet.
     pub unpunished_output_count: usize,
 }
@@ -227,7 +229,7 @@ fn check_durability(channel: &ChannelEvidence, threshold: usize) -> CheckResult 
                 record.wrong_secret_count
             ),
         )
-    } else if record.secret_holder_count < threshold {
+    } else if record.secret_holder_count < threshold && !channel.is_resolved {
         (
             "P5",
             1,

@@ -36,6 +36,7 @@ fn build_evidence() -> Evidence {
             ..ChannelRecord::default()
         }),
         is_spent: false,
+        is_resolved: false,
         unpunished_output_count: 0,
     };
     let mut channel = ChannelHistory::default();
@@ -98,6 +99,22 @@ fn consistent_records_pass() {
         evidence.outages.push((to_time(6), to_time(58)));
     };
     assert_eq!(list_findings(stall_during_outage), []);
+}
+
+#[test]
+fn secrets_may_be_absent_only_once_the_channel_is_resolved() {
+    let list_without_secrets = |is_resolved| {
+        list_findings(|evidence| {
+            force_close(evidence, 2);
+            evidence.channels[0].is_resolved = is_resolved;
+            get_record(evidence).secret_holder_count = 0;
+        })
+    };
+    assert_eq!(
+        list_without_secrets(false),
+        [("P5", Category::LostUpdates(1))]
+    );
+    assert_eq!(list_without_secrets(true), []);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use lnquorum_storage::{Batch, HistorySummary, StorageError, Store};
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::requests::serve_history;
+pub use self::resolution::IRREVOCABLE_DEPTH;
 use crate::service::Service;
 use crate::{RECORD_TABLE, VoterError};
 

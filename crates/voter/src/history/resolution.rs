@@ -7,7 +7,7 @@ use lnquorum_protocol::ledger::LedgerView;
 
 /// BOLT 5's depth for an irrevocable resolution. A deletion cannot be undone after a
 /// reorganization, so it does not rely on the manifest's smaller `confirmation_depth`.
-const IRREVOCABLE_DEPTH: u32 = 100;
+pub const IRREVOCABLE_DEPTH: u32 = 100;
 
 /// Tells whether the funding output is spent at depth, and nothing is left to punish.
 pub(super) fn is_resolved(

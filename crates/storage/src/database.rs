@@ -8,10 +8,8 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::error::{Result, WithPath};
 
-/// Opens a database whose commits are synced. `layout` sets the pragmas that must precede the
-/// first write, and `schema` creates the tables.
-///
-/// Checkpoints run inside a commit, so they are small: see `journal/record-store.md`.
+/// Opens a database whose commits are synced. `layout` sets the locking mode, the checkpoint
+/// interval and the pragmas that must precede the first write, and `schema` creates the tables.
 pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
         | OpenFlags::SQLITE_OPEN_CREATE
@@ -19,13 +17,11 @@ pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<C
     let connection = Connection::open_with_flags(path, flags).with_path(path)?;
     connection
         .execute_batch(&format!(
-            "PRAGMA locking_mode = EXCLUSIVE;
-             {layout}
+            "{layout}
              PRAGMA journal_mode = WAL;
              PRAGMA synchronous = FULL;
              PRAGMA fullfsync = ON;
-             PRAGMA wal_autocheckpoint = 128;
-             PRAGMA journal_size_limit = 8388608;
+             PRAGMA journal_size_limit = 25165824;
              PRAGMA cache_size = -2048;
              PRAGMA temp_store = MEMORY;
              PRAGMA cell_size_check = ON;

@@ -7,7 +7,9 @@
 //!
 //! Every method blocks on the disk.
 
+mod background_thread;
 mod batch;
+mod checkpointer;
 mod database;
 mod directory;
 mod error;

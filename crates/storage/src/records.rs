@@ -11,12 +11,22 @@ use std::path::{Path, PathBuf};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use crate::batch::{Batch, HistoryOperation, RecordChange, RecordWrite, Table};
+use crate::checkpointer::Checkpointer;
 use crate::database::{compute_checksum, decode_row, encode_row, open_database};
 use crate::directory::prefetch_file;
 use crate::error::{Result, StorageError, WithPath};
 
-/// A typical channel record fits one 8 KiB page, so an overwrite logs one page.
-const LAYOUT: &str = "PRAGMA page_size = 8192;";
+/// A typical channel record fits one 8 KiB page, so an overwrite logs one page. A commit
+/// checkpoints the log itself only if the [`Checkpointer`] does not keep up.
+pub(crate) const LAYOUT: &str = "PRAGMA page_size = 8192; PRAGMA wal_autocheckpoint = 8192;";
+const PAGE_BYTES: usize = 8192;
+
+/// A checkpoint is due after about this much of the log. A larger one would occupy the disk for
+/// longer than a few commits.
+const CHECKPOINT_BYTES: usize = 1 << 20;
+
+/// The pages that a commit logs besides its data: the header, the free list and the journal's tree.
+const COMMIT_OVERHEAD_BYTES: usize = 3 * PAGE_BYTES;
 
 /// Every commit adds a journal row and the newest row is never deleted, so its key serves as the
 /// commit count. The column `operations` holds a [`JournalRow`].
@@ -41,7 +51,7 @@ const MIN_ROW_BYTES: usize = 1024;
 
 /// A commit that retires rows takes this much, and twice the size of its own. Less would
 /// rewrite the journal's first page more often, and more would delay the commit.
-const RETIRED_BYTES: usize = 32 << 10;
+const RETIRED_BYTES: usize = 128 << 10;
 
 const SCAN_PAGE_ROW_COUNT: i64 = 32;
 
@@ -56,6 +66,8 @@ pub(crate) struct RecordDatabase {
     /// The size of each journal row, up to row `commit_count`.
     row_sizes: VecDeque<usize>,
     journal_bytes: usize,
+    /// An estimate of the log's growth since the last checkpoint was due.
+    logged_bytes: usize,
     /// For each key whose newest write is not in the table, the row of that write.
     unapplied_rows: HashMap<Box<[u8]>, i64>,
 }
@@ -72,6 +84,7 @@ impl RecordDatabase {
             commit_count: 0,
             row_sizes: VecDeque::new(),
             journal_bytes: 0,
+            logged_bytes: 0,
             unapplied_rows: HashMap::new(),
         };
         let integrity: String = database
@@ -92,6 +105,19 @@ impl RecordDatabase {
         Ok((database, operations))
     }
 
+    pub fn open_checkpointer(&self) -> Result<Checkpointer> {
+        Checkpointer::open(&self.path)
+    }
+
+    /// Tells whether a checkpoint has become due since the last call that returned `true`.
+    pub fn take_checkpoint_due(&mut self) -> bool {
+        let is_due = self.logged_bytes >= CHECKPOINT_BYTES;
+        if is_due {
+            self.logged_bytes = 0;
+        }
+        is_due
+    }
+
     pub fn get_commit_count(&self) -> i64 {
         self.commit_count
     }
@@ -109,6 +135,7 @@ impl RecordDatabase {
         for mut write in batch.record_writes.into_iter().flatten() {
             match &write.change {
                 RecordChange::Put(value) if value.len() > MAX_JOURNALED_VALUE_BYTES => {
+                    self.logged_bytes += value.len().max(PAGE_BYTES);
                     self.apply_write(&write)?;
                     write.change = RecordChange::Stored;
                 }
@@ -122,8 +149,9 @@ impl RecordDatabase {
             }
         }
         self.append_row(&batch.history_operations, writes)?;
+        let added_bytes = self.journal_bytes - journal_bytes;
+        self.logged_bytes += added_bytes + COMMIT_OVERHEAD_BYTES;
         if self.journal_bytes > JOURNAL_BYTES {
-            let added_bytes = self.journal_bytes - journal_bytes;
             self.retire_rows(RETIRED_BYTES + 2 * added_bytes, applied_count)?;
         }
         self.execute("COMMIT", [])?;

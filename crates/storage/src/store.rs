@@ -1,11 +1,10 @@
-//! The public handle, and the thread that moves journaled operations into the history.
+//! The public handle, and the threads that checkpoint the records and flush the history.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lnquorum_protocol::history::{
@@ -13,7 +12,9 @@ use lnquorum_protocol::history::{
 };
 use parking_lot::Mutex;
 
+use crate::background_thread::BackgroundThread;
 use crate::batch::{Batch, HistoryOperation, Table, encode_key};
+use crate::checkpointer::Checkpointer;
 use crate::directory::{Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::history::{HashedChunk, History, HistorySummary};
@@ -34,7 +35,8 @@ const MAX_QUEUED_OPERATION_COUNT: usize = 65_536;
 #[derive(Clone)]
 pub struct Store {
     state: Arc<StoreState>,
-    _maintenance_thread: Arc<MaintenanceThread>,
+    checkpoint_thread: Arc<BackgroundThread>,
+    _maintenance_thread: Arc<BackgroundThread>,
 }
 
 impl Store {
@@ -51,6 +53,7 @@ impl Store {
                 operations,
                 commit_count: records.get_commit_count(),
             }),
+            checkpointer: Mutex::new(records.open_checkpointer()?),
             records: Mutex::new(records),
             history: Mutex::new(history),
             applied_count: AtomicI64::new(0),
@@ -58,10 +61,16 @@ impl Store {
             failure: OnceLock::new(),
             _lock: lock,
         });
-        let maintenance_thread = MaintenanceThread::spawn(state.clone()).with_path(directory)?;
+        let spawn_thread = |name, run: fn(&StoreState, &mpsc::Receiver<()>) -> Result<()>| {
+            let state = state.clone();
+            BackgroundThread::spawn(name, move |receiver| run(&state, receiver))
+                .map(Arc::new)
+                .with_path(directory)
+        };
         Ok(Self {
+            checkpoint_thread: spawn_thread("checkpoint", StoreState::run_checkpoints)?,
+            _maintenance_thread: spawn_thread("storage", StoreState::run_maintenance)?,
             state,
-            _maintenance_thread: Arc::new(maintenance_thread),
         })
     }
 
@@ -80,6 +89,9 @@ impl Store {
             state.watermark.write_commit_count(commit_count)?;
             Ok(operations)
         })?;
+        if records.take_checkpoint_due() {
+            self.checkpoint_thread.wake();
+        }
         let mut queue = state.queue.lock();
         queue.commit_count = records.get_commit_count();
         queue.operations.extend(operations);
@@ -219,9 +231,11 @@ impl Store {
     }
 }
 
-/// Locks are taken in the order `records`, `history`, `queue`.
+/// Locks are taken in the order `checkpointer`, `records`, `history`, `queue`.
 struct StoreState {
     records: Mutex<RecordDatabase>,
+    /// Declared after `records`, which it must outlive.
+    checkpointer: Mutex<Checkpointer>,
     history: Mutex<History>,
     queue: Mutex<OperationQueue>,
     /// The history has durably applied the operations of this many commits.
@@ -292,6 +306,13 @@ impl StoreState {
         })
     }
 
+    fn run_checkpoints(&self, requests: &mpsc::Receiver<()>) -> Result<()> {
+        let checkpointer = self.checkpointer.lock();
+        requests.iter().try_for_each(|()| {
+            self.poison_on_error(|| checkpointer.run_checkpoint(|| self.records.lock()))
+        })
+    }
+
     fn run_maintenance(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
         self.access_history(|_| Ok(()))?;
         let mut flushed_at = Instant::now();
@@ -308,36 +329,5 @@ impl StoreState {
         self.access_history(|_| records.clear_journal())?;
         self.watermark.sync_file()?;
         records.compact_file()
-    }
-}
-
-/// Stops and joins the thread when dropped.
-struct MaintenanceThread {
-    stop: mpsc::SyncSender<()>,
-    handle: Option<JoinHandle<()>>,
-}
-
-impl MaintenanceThread {
-    fn spawn(state: Arc<StoreState>) -> std::io::Result<Self> {
-        let (stop, receiver) = mpsc::sync_channel(1);
-        let handle = std::thread::Builder::new()
-            .name("storage".into())
-            .spawn(move || {
-                if let Err(error) = state.run_maintenance(&receiver) {
-                    tracing::error!(%error, "storage maintenance stopped");
-                }
-            })?;
-        Ok(Self {
-            stop,
-            handle: Some(handle),
-        })
-    }
-}
-
-impl Drop for MaintenanceThread {
-    fn drop(&mut self) {
-        // The send fails only if the thread has stopped, and the thread logs its own errors.
-        let _ = self.stop.send(());
-        let _ = self.handle.take().map(JoinHandle::join);
     }
 }

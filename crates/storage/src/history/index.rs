@@ -15,8 +15,10 @@ use crate::error::{Result, WithPath};
 /// Page numbers are below this bound, which allows 5 * 10^11 commitments a channel.
 pub(super) const PAGE_LIMIT: u64 = u32::MAX as u64;
 
-/// Deleting rows shrinks the file.
-const LAYOUT: &str = "PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL;";
+/// Deleting rows shrinks the file. Small checkpoints keep the disk's queue short.
+const LAYOUT: &str = "
+    PRAGMA locking_mode = EXCLUSIVE; PRAGMA wal_autocheckpoint = 128;
+    PRAGMA page_size = 4096; PRAGMA auto_vacuum = FULL;";
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS channels (slot INTEGER PRIMARY KEY, value BLOB NOT NULL);

@@ -241,3 +241,19 @@ fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
         Vec::from_iter(expected)
     );
 }
+
+#[test]
+fn log_stays_bounded_and_complete_under_uninterrupted_commits() {
+    let (directory, store) = create_store();
+    let build_value = |index: u16| index.to_be_bytes().repeat(50_000);
+    for index in 0..1500 {
+        put_record(&store, &[index as u8], &build_value(index));
+    }
+    let log = std::fs::metadata(directory.path().join("records.db-wal")).unwrap();
+    assert!(log.len() < 100 << 20, "{} of 150 MB", log.len());
+    drop(store);
+    let store = Store::open(directory.path()).unwrap();
+    for index in 1500 - 256..1500 {
+        assert!(store.get(TABLE, [index as u8]).unwrap() == Some(build_value(index)));
+    }
+}

@@ -23,9 +23,17 @@ use crate::records::RecordDatabase;
 /// The period of the background thread, which syncs the watermark.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The longest time that operations stay only in the journal. Each flush rewrites the last page
-/// of every active channel, so a longer interval writes less.
+/// The time between the starts of two flushes. Each flush rewrites the last page of every active
+/// channel, so a longer interval writes less.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A periodic flush is spread over this time. At full speed, it would occupy the disk and delay the
+/// commits for tens of milliseconds.
+const FLUSH_DURATION: Duration = Duration::from_secs(3);
+
+/// A flush pauses between chunks of slots. Each chunk costs a sync and a scan of the queue.
+const MIN_FLUSH_CHUNK_SLOT_COUNT: usize = 32;
+const MAX_FLUSH_CHUNK_COUNT: usize = 256;
 
 /// The number of queued operations at which a commit flushes them itself. It is reached only if
 /// the background thread cannot keep up.
@@ -204,7 +212,7 @@ impl Store {
         self.state.access_history(History::unprune_entries)
     }
 
-    /// Applies the journaled history operations now instead of within five seconds.
+    /// Applies the journaled history operations now instead of within about eight seconds.
     pub fn flush_history(&self) -> Result<()> {
         self.state.access_history(|_| Ok(()))
     }
@@ -306,6 +314,38 @@ impl StoreState {
         })
     }
 
+    /// Applies the queued operations in small transactions over [`FLUSH_DURATION`], or until `stop`
+    /// is disconnected.
+    fn flush_gradually(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
+        // Under this lock, no other thread is applying operations that it took from the queue.
+        let history = self.history.lock();
+        let queue = self.queue.lock();
+        let mut slots = Vec::from_iter(queue.operations.iter().map(|operation| operation.slot));
+        let commit_count = queue.commit_count;
+        drop((queue, history));
+        slots.sort_unstable();
+        slots.dedup();
+        let chunk_size = MIN_FLUSH_CHUNK_SLOT_COUNT.max(slots.len() / MAX_FLUSH_CHUNK_COUNT);
+        let (start, chunks) = (Instant::now(), slots.chunks(chunk_size));
+        let interval = FLUSH_DURATION / chunks.len().max(1) as u32;
+        let mut synced_at = start;
+        for (index, chunk) in (0..).zip(chunks) {
+            let delay = (interval * index).saturating_sub(start.elapsed());
+            if stop.recv_timeout(delay) != Err(mpsc::RecvTimeoutError::Timeout) {
+                return Ok(());
+            }
+            let range = chunk[0]..=chunk[chunk.len() - 1];
+            self.access_channels(|slot| range.contains(&slot), |_| Ok(()))?;
+            if synced_at.elapsed() >= MAINTENANCE_INTERVAL {
+                synced_at = Instant::now();
+                self.poison_on_error(|| self.watermark.sync_file())?;
+            }
+        }
+        self.applied_count
+            .fetch_max(commit_count, Ordering::Release);
+        Ok(())
+    }
+
     fn run_checkpoints(&self, requests: &mpsc::Receiver<()>) -> Result<()> {
         let checkpointer = self.checkpointer.lock();
         requests.iter().try_for_each(|()| {
@@ -320,8 +360,8 @@ impl StoreState {
             self.poison_on_error(|| self.watermark.sync_file())?;
             let is_queue_long = self.queue.lock().operations.len() > MAX_QUEUED_OPERATION_COUNT / 8;
             if is_queue_long || flushed_at.elapsed() >= FLUSH_INTERVAL {
-                self.access_history(|_| Ok(()))?;
                 flushed_at = Instant::now();
+                self.flush_gradually(stop)?;
             }
         }
         // No handle remains, so no commit can intervene.

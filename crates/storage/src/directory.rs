@@ -26,8 +26,8 @@ pub(crate) fn prefetch_file(path: &Path) {
 }
 
 /// Creates the directory if needed, locks it and checks its format. The lock lasts until the
-/// returned file is closed.
-pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
+/// result is dropped.
+pub(crate) fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     create_directory(directory)?;
     let path = directory.join("FORMAT");
     let mut file = open_or_create_file(&path)?;
@@ -49,7 +49,17 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File> {
             expected: FORMAT,
         });
     }
-    Ok(file)
+    Ok(DirectoryLock(file))
+}
+
+/// The lock on a data directory.
+pub(crate) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing would not release the lock while a forked child has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 /// Durably creates `path` and its ancestors, readable only by the owner.

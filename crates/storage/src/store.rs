@@ -1,7 +1,6 @@
 //! The public handle, and the threads that checkpoint the records and flush the history.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -15,7 +14,7 @@ use parking_lot::Mutex;
 use crate::background_thread::BackgroundThread;
 use crate::batch::{Batch, HistoryOperation, Table, encode_key};
 use crate::checkpointer::Checkpointer;
-use crate::directory::{Watermark, lock_directory, sync_directory};
+use crate::directory::{DirectoryLock, Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::history::{HashedChunk, History, HistorySummary};
 use crate::records::RecordDatabase;
@@ -251,7 +250,7 @@ struct StoreState {
     watermark: Watermark,
     failure: OnceLock<String>,
     /// Declared last, so that it is released after the databases are closed.
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 /// The journaled operations that the history has not applied.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_chain::Follower;
 use lnquorum_crypto::PublicIdentity;
-use lnquorum_protocol::{Reply, Request, Voter};
+use lnquorum_protocol::{Reply, Request, Slot, Voter};
 use lnquorum_storage::Store;
 use lnquorum_transport::{Endpoint, FrameSender};
 use tokio::sync::OwnedSemaphorePermit;
@@ -38,7 +38,8 @@ pub(crate) struct Job {
     pub id: u64,
     pub request: Request,
     pub origin: Arc<Origin>,
-    pub is_retry: bool,
+    /// The slots that the request has waited for.
+    pub awaited_slots: Vec<Slot>,
     /// The request's share of its sender's budget, which bounds every queue of jobs.
     pub _permit: OwnedSemaphorePermit,
 }

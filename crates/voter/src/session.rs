@@ -63,7 +63,7 @@ pub(crate) async fn read_requests(
                     id,
                     request,
                     origin,
-                    is_retry: false,
+                    awaited_slots: Vec::new(),
                     _permit: permit,
                 },
             ));

@@ -11,6 +11,9 @@ use crate::reply_queue::Urgency;
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
 
+/// A request is served again once for each other slot that it lacks, up to this many.
+const MAX_AWAITED_SLOT_COUNT: usize = 8;
+
 /// Whether `request` can take many milliseconds, and no update waits for it in steady state.
 pub(crate) fn is_bulk_request(request: &Request) -> bool {
     matches!(
@@ -51,8 +54,11 @@ pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(),
         let dependency = reply
             .get_missing_slot()
             .filter(|missing| Some(*missing) != slot);
-        if let (Some(dependency), false) = (dependency, job.is_retry) {
-            job.is_retry = true;
+        if let Some(dependency) = dependency
+            && job.awaited_slots.len() < MAX_AWAITED_SLOT_COUNT
+            && !job.awaited_slots.contains(&dependency)
+        {
+            job.awaited_slots.push(dependency);
             jobs.defer_job(slot, job, dependency);
             continue;
         }

@@ -9,7 +9,7 @@ use lnquorum_voter::Interceptor;
 use crate::fixture::{Fixture, Link};
 
 /// Blocks the first request of slot 1 until the test joins the barrier. Slot 2 answers "not yet"
-/// until then, and slot 3 always does.
+/// until then, slot 3 always does, and slot 5 lacks another slot each time.
 struct BlockedSlot {
     barrier: Barrier,
     is_released: AtomicBool,
@@ -28,6 +28,11 @@ impl Interceptor for Script {
             (Some(2), false) | (Some(3), _) => {
                 self.0.refusal_count.fetch_add(1, Ordering::SeqCst);
                 return Reply::from(Response::Refused(Missing::State(1).into())).into();
+            }
+            (Some(5), _) => {
+                let count = self.0.refusal_count.fetch_add(1, Ordering::SeqCst);
+                let refusal = Response::Refused(Missing::State(100 + count as u32).into());
+                return Reply::from(refusal).into();
             }
             _ => {}
         }
@@ -73,6 +78,17 @@ async fn request_that_lacks_a_slot_is_retried_only_once() {
         Some(Response::Refused(Refusal::NotYet(Missing::State(1))))
     );
     assert_eq!(script.refusal_count.load(Ordering::SeqCst), 2);
+}
+
+#[tokio::test]
+async fn request_waits_for_a_bounded_number_of_slots() {
+    let mut fixture = Fixture::new();
+    let _voter = fixture.start_voter(Script(create_script()));
+    let mut node = Link::accept(&mut fixture.node).await;
+    assert_eq!(
+        node.call(Request::GetRecord(5)).await,
+        Some(Response::Refused(Refusal::NotYet(Missing::State(108))))
+    );
 }
 
 #[tokio::test]

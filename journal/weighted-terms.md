@@ -122,6 +122,9 @@ secret whose leak loses a channel, so it was left as an idea.
   sets the latency target. That is true, but the CPU target is set with all devices healthy.
 - A system test of the audit planted weighted terms in a log and expected a full secret. It then
   passed or failed with the sharing that the point happened to get. It now plants both kinds.
+- The simulation's new attack shifted its random draws, and the first violating seed under the
+  `quorum_of_k` defect then broke another property than the test named. The search now goes on until
+  the named one breaks. With the check of endorsements removed, it reports the forged point.
 - Naming is optimistic: single terms are checked only if the sum is wrong, so a wrong term that was
   not used goes unnoticed. A named device disagrees with the list, which is not proof of a lie: an
   honest device that was absent when a wrong point entered the list is named too.

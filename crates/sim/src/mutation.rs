@@ -12,6 +12,9 @@ use std::process::Command;
 /// A comma-separated list of mutations. The name of a policy rule is the mutation that skips it.
 pub const MUTATION_VARIABLE: &str = "LNQUORUM_MUTATION";
 
+/// The text of the violation that a search for seeds looks for. Without it, any violation ends it.
+pub const EXPECTED_VIOLATION_VARIABLE: &str = "LNQUORUM_EXPECTED_VIOLATION";
+
 /// The files and directories of the workspace that a build needs.
 const SOURCE_ENTRIES: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "deploy"];
 
@@ -171,12 +174,24 @@ impl Mutant {
         name: &str,
         mutations: &str,
     ) -> Result<TestOutcome, MutationError> {
+        self.run_search(target, name, mutations, "")
+    }
+
+    /// Like [`Self::run_test`], with `expected_violation` in [`EXPECTED_VIOLATION_VARIABLE`].
+    pub fn run_search(
+        &self,
+        target: &str,
+        name: &str,
+        mutations: &str,
+        expected_violation: &str,
+    ) -> Result<TestOutcome, MutationError> {
         // `--workspace` selects the dependency features of `cargo test --workspace`.
         let result = Command::new(env!("CARGO"))
             .current_dir(&self.directory)
             .env("CARGO_BUILD_BUILD_DIR", &self.build_directory)
             .env("CARGO_TARGET_DIR", self.directory.join("target"))
             .env(MUTATION_VARIABLE, mutations)
+            .env(EXPECTED_VIOLATION_VARIABLE, expected_violation)
             .args([
                 "test",
                 "--offline",

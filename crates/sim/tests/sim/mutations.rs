@@ -5,13 +5,14 @@
 use lnquorum_protocol::Rule;
 use lnquorum_sim::mutation::{Mutant, TestOutcome};
 
-fn run_mutant(test_name: &str, mutations: &str) -> TestOutcome {
+fn run_mutant(test_name: &str, mutations: &str, expected_message: &str) -> TestOutcome {
     let mutant = Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    (mutant.run_test("sim", test_name, mutations)).unwrap_or_else(|error| panic!("{error}"))
+    (mutant.run_search("sim", test_name, mutations, expected_message))
+        .unwrap_or_else(|error| panic!("{error}"))
 }
 
 fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) {
-    let outcome = run_mutant(test_name, mutations);
+    let outcome = run_mutant(test_name, mutations, expected_message);
     println!("{}", outcome.output);
     assert!(
         !outcome.is_passed,
@@ -29,7 +30,7 @@ const THEFT_TEST: &str = "theft::one_liar_cannot_get_a_commitment_revoked_and_si
 #[test]
 #[ignore = "builds a patched copy of the source"]
 fn quorum_of_k_lets_the_peer_steal() {
-    assert!(run_mutant(THEFT_TEST, "").is_passed);
+    assert!(run_mutant(THEFT_TEST, "", "").is_passed);
     assert_caught(
         THEFT_TEST,
         "quorum_of_k",

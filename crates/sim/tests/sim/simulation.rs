@@ -1,5 +1,6 @@
 //! The quick seeds of the deterministic simulation.
 
+use lnquorum_sim::mutation::EXPECTED_VIOLATION_VARIABLE;
 use lnquorum_sim::simulation::{Mode, get_mode, run_seed, run_seeds};
 
 fn count_threads() -> usize {
@@ -52,17 +53,20 @@ fn seed_replays_a_run_exactly() {
     }
 }
 
-/// Stops at the first violation. The tests in `mutations` run it with a defect, and expect one.
+/// Stops at the first violation. The tests in `mutations` run it with a defect, and expect one
+/// of a given property: a defect can break several, and the seeds decide which comes first.
 #[test]
 #[ignore = "takes minutes unless a mutation makes it fail"]
 fn hostile_seeds_keep_every_promise() {
+    let expected = std::env::var(EXPECTED_VIOLATION_VARIABLE).unwrap_or_default();
     let seeds: Vec<_> = (0..5000)
         .filter(|&seed| get_mode(seed) == Mode::Hostile)
         .collect();
     for chunk in seeds.chunks(16) {
         let report = run_seeds(chunk.iter().copied(), count_threads());
-        if let Some((seed, violation)) = report.violations.first_key_value() {
-            panic!("seed {seed}: {violation}");
+        for (seed, violation) in &report.violations {
+            let is_expected = violation.to_string().contains(&expected);
+            assert!(!is_expected, "seed {seed}: {violation}");
         }
     }
 }

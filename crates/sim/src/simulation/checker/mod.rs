@@ -192,9 +192,6 @@ impl Checker {
                     )?;
                     history.peer_points.push(*next_point);
                 }
-                Operation::RevokeLocal { next_point, .. } => {
-                    outputs::check_shamir_point(&self.keys.group_keys, slot, &next_point.point)?;
-                }
                 _ => {}
             }
         }
@@ -215,8 +212,10 @@ impl Checker {
             transition.header == header,
             format_args!("step {sequence} of slot {slot} has another parent"),
         )?;
-        history.certified.push((header, transition.state));
-        Ok(())
+        // Recorded first, or the final audit would report this step's revocation as uncertified.
+        history.certified.push((header, transition.state.clone()));
+        (transition.state.points.last().into_iter())
+            .try_for_each(|point| outputs::check_shamir_point(&self.keys.group_keys, slot, point))
     }
 }
 

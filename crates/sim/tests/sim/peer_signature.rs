@@ -24,7 +24,7 @@ fn repeated_step_with_an_invalid_peer_signature_gets_only_the_witnesses_votes() 
     let step = node.prepare_step(channel.slot, vec![hold.clone()]);
     for _ in 0..2 {
         let ballot = node.collect_votes(&step);
-        let voters = Vec::from_iter(ballot.votes.iter().map(|(voter, _)| *voter));
+        let voters = Vec::from_iter(ballot.votes.keys().copied());
         assert_eq!(voters, [5, 6]);
     }
     let error = node.submit(channel.slot, vec![hold]).map(drop).unwrap_err();

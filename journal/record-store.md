@@ -54,6 +54,7 @@ pages, with only a short last pass blocking commits. Three alternating runs on a
 
 The median fell by about 0.2 ms at the high rate, and every tail grew, probably because a commit's
 sync queues behind the checkpoint's larger one. The change was reverted.
+A later attempt found the probable cause and was kept: see `voter-overhead.md`.
 
 ## Corruption
 

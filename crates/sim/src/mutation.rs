@@ -58,7 +58,7 @@ const PATCHES: &[(&str, &str, &str)] = &[
         }
         let honest_majority ="#,
     ),
-    // A vote reaches the disk only with the next certificate.
+    // A vote reaches the disk only with the next stored state.
     (
         "crates/protocol/src/voter/records.rs",
         "let dirty_keys = mem::take(&mut records.dirty_keys);",

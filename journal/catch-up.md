@@ -66,6 +66,27 @@ their operation count, and nothing is preloaded. So the set-up shrinks only with
 Not built: holding both HTLCs of a channel in one direction saves about a fifth, but changes the
 workload. Forging the states, or reusing a saved set-up, would hide the memory that opening leaves behind.
 
+## All operations
+
+With everything here and the cheaper updates of the same time. The 200-channel runs are
+`small_recovery.toml` on 14 cores. The last column is `large_reconnect_storm.toml`, extended by a crash,
+a wipe and 200 closes, at a load average of 80 to 300, with its disks in memory. It has shaped links and
+fewer held HTLCs than the earlier idle run of `large_recovery.toml`, so those two do not compare closely.
+
+| | 200, before | 200, after | 100,000, before (idle) | 100,000, after |
+|---|---|---|---|---|
+| opens, s | 0.88 | 0.65 | 102 | 135 |
+| set-up, s | 2.8 | 2.4 | 274 | 257 |
+| force closes, ms | 124 | 119 | 163 | 241 |
+| wiped device votes, s | 0.23 | 0.14 | over 31 | 9.3 |
+| it has all secrets, s | 3.1 | 1.2 | about 830, from the rate | 27.7 |
+| audit, s | 0.07 | 0.07 | 12 | 12.9 |
+| `reconnect_ms` | | | 8,279 without a slow device | 11,582 with one |
+| device peak RSS, MiB | 41.6 | 34.1 | 937 | 839 |
+
+A device that kept its disk voted within 7 s, about half of it for loading its records on one thread.
+The audit was left alone: it takes 1.5 ms of CPU a channel, in parallel and off every critical path.
+
 ## Voter memory
 
 | Change | Peak RSS of a device at 2,000 channels, MiB | Kept |

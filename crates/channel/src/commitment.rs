@@ -26,10 +26,9 @@ pub const MAX_HTLC_COUNT: usize = 483;
 /// Commitment numbers have 48 bits.
 pub const MAX_COMMITMENT_NUMBER: u64 = (1 << 48) - 1;
 
-/// Above this many HTLCs, their outputs are built on the rayon thread pool.
-const PARALLEL_HTLC_THRESHOLD: usize = 32;
-/// Output keys that share one field inversion and one rayon task.
-const OUTPUT_KEYS_PER_TASK: usize = 40;
+/// HTLCs that share a task of the rayon thread pool. Waking a thread costs as much as the work on
+/// dozens of HTLCs; see `journal/full-channel.md`.
+pub const HTLCS_PER_TASK: usize = 128;
 const SEQUENCE_PREFIX: u32 = 0x80;
 const LOCK_TIME_PREFIX: u32 = 0x20;
 const LOW_24_BITS: u32 = 0xff_ffff;
@@ -201,9 +200,7 @@ impl ChannelContext {
 
         let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len());
         if let Some(htlc_keys) = &htlc_keys {
-            planned.extend(map_htlcs(&untrimmed, |htlc| {
-                plan_htlc_output(owner, &keys, htlc_keys, htlc)
-            }));
+            planned.extend(plan_htlc_outputs(owner, &keys, htlc_keys, &untrimmed)?);
         }
         let second_level_tree =
             htlc_keys.map(|_| build_second_level_tree(&keys, parameters.get_contest_delay(owner)));
@@ -351,17 +348,8 @@ fn compute_output_scripts(
         .filter_map(|planned| planned.key_and_tweak)
         .chain(second_level_tree.map(|tree| tree.compute_key_and_tweak()))
         .collect();
-    let add_tweaks = |pairs: &[(Point, [u8; 32])]| Point::add_tweaks(pairs.iter().copied());
-    let keys: Vec<_> = if pairs.len() <= OUTPUT_KEYS_PER_TASK {
-        vec![add_tweaks(&pairs)?]
-    } else {
-        let chunks = pairs.par_chunks(OUTPUT_KEYS_PER_TASK);
-        chunks.map(add_tweaks).collect::<Result<_, _>>()?
-    };
-    let mut scripts = keys
-        .iter()
-        .flatten()
-        .map(|key| build_p2tr_script(&key.to_x_only()));
+    let keys = Point::add_tweaks(pairs.iter().copied())?;
+    let mut scripts = keys.iter().map(|key| build_p2tr_script(&key.to_x_only()));
     let pending = outputs
         .iter_mut()
         .filter(|planned| planned.key_and_tweak.is_some());
@@ -378,7 +366,7 @@ fn build_htlc_transactions(
     txid: Txid,
     sorted_outputs: &[PlannedOutput],
 ) -> Vec<CommitmentHtlc> {
-    let htlc_outputs: Vec<_> = (0u32..)
+    let htlc_outputs = (0u32..)
         .zip(sorted_outputs)
         .filter_map(
             |(output_index, planned)| match (planned.kind, planned.second_level_leaf) {
@@ -387,9 +375,8 @@ fn build_htlc_transactions(
                 }
                 _ => None,
             },
-        )
-        .collect();
-    map_htlcs(&htlc_outputs, |&(output_index, prevout, htlc, leaf)| {
+        );
+    let build_transaction = |(output_index, prevout, htlc, leaf): (u32, &TxOut, Htlc, _)| {
         let transaction = Transaction {
             version: Version::TWO,
             lock_time: LockTime::from_consensus(if htlc.offerer == owner {
@@ -421,7 +408,32 @@ fn build_htlc_transactions(
             transaction,
             sighash: sighash.to_byte_array(),
         }
-    })
+    };
+    htlc_outputs.map(build_transaction).collect()
+}
+
+/// If `htlcs` fill more than one task, this also computes their scripts, in parallel.
+fn plan_htlc_outputs(
+    owner: Side,
+    keys: &CommitmentKeys,
+    htlc_keys: &HtlcKeys,
+    htlcs: &[&Htlc],
+) -> Result<Vec<PlannedOutput>, ChannelError> {
+    let plan_outputs = |htlcs: &[&Htlc]| -> Vec<_> {
+        htlcs
+            .iter()
+            .map(|htlc| plan_htlc_output(owner, keys, htlc_keys, htlc))
+            .collect()
+    };
+    if htlcs.len() <= HTLCS_PER_TASK {
+        return Ok(plan_outputs(htlcs));
+    }
+    let chunks = htlcs.par_chunks(HTLCS_PER_TASK).map(|chunk| {
+        let mut outputs = plan_outputs(chunk);
+        compute_output_scripts(&mut outputs, None).map(|_| outputs)
+    });
+    let chunks: Vec<_> = chunks.collect::<Result<_, _>>()?;
+    Ok(chunks.into_iter().flatten().collect())
 }
 
 fn plan_htlc_output(
@@ -442,10 +454,10 @@ pub(crate) fn map_htlcs<T: Sync, U: Send>(
     items: &[T],
     function: impl Fn(&T) -> U + Send + Sync,
 ) -> Vec<U> {
-    if items.len() > PARALLEL_HTLC_THRESHOLD {
+    if items.len() > HTLCS_PER_TASK {
         items
             .par_iter()
-            .with_min_len(PARALLEL_HTLC_THRESHOLD / 2)
+            .with_min_len(HTLCS_PER_TASK)
             .map(function)
             .collect()
     } else {

@@ -26,8 +26,8 @@ pub use claim::Claim;
 pub use classify::{OutputKind, extract_preimage};
 pub use closing::{ClosingProposal, ClosingTransaction, ClosingVariant, is_valid_shutdown_script};
 pub use commitment::{
-    Commitment, CommitmentContent, CommitmentHtlc, Htlc, MAX_COMMITMENT_NUMBER, MAX_HTLC_COUNT,
-    compute_payment_hash,
+    Commitment, CommitmentContent, CommitmentHtlc, HTLCS_PER_TASK, Htlc, MAX_COMMITMENT_NUMBER,
+    MAX_HTLC_COUNT, compute_payment_hash,
 };
 pub use context::{ChannelContext, FundingKey, attach_funding_signature};
 pub use error::ChannelError;

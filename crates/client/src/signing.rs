@@ -23,7 +23,7 @@ use crate::exchange::{Refusals, compute_backoff};
 use crate::nonces::Nonces;
 
 /// Jobs that share a task and a batch verification.
-const JOBS_PER_TASK: usize = 32;
+const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
 
 /// A session is late after twice its signers' latency, this margin, and a time for each job.
 const HEDGE_MARGIN: Duration = Duration::from_millis(10);
@@ -87,7 +87,7 @@ impl Session {
     pub fn new(signers: DeviceSet, nonces: Vec<Nonces>) -> Self {
         let job_indexes = (0..nonces[0].len())
             .into_par_iter()
-            .with_min_len(4 * JOBS_PER_TASK);
+            .with_min_len(JOBS_PER_TASK);
         let sums = job_indexes
             .map(|index| AggregateNonce::from_nonces(nonces.iter().map(|list| &list[index].1)));
         Self {

@@ -13,7 +13,7 @@ use super::{SighashCache, Transition};
 use crate::{Cluster, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof, SlotState};
 
 /// HTLC signatures that share a batch and a task.
-const SIGNATURES_PER_TASK: usize = 32;
+const SIGNATURES_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
 
 #[derive(Debug)]
 pub(super) enum CryptographicCheck {

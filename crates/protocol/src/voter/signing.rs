@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Jobs that are worth a task of their own.
-const JOBS_PER_TASK: usize = 32;
+const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
 
 /// A commitment of the peer that has passed the sign checks, with the nonces for it.
 pub(super) struct AdmittedSigning {

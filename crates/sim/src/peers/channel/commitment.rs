@@ -5,7 +5,9 @@ use std::sync::Arc;
 use lnquorum_channel::wire::{
     CommitmentSigned, NextLocalNonces, PartialSignatureWithNonce, RevokeAndAck,
 };
-use lnquorum_channel::{ChannelError, Commitment, CommitmentContent, CommitmentHtlc, Side};
+use lnquorum_channel::{
+    ChannelError, Commitment, CommitmentContent, CommitmentHtlc, HTLCS_PER_TASK, Side,
+};
 use lnquorum_crypto::{Point, SchnorrSignature, SignatureBatch};
 use rayon::prelude::*;
 use secp256k1::musig::{PartialSignature, PublicNonce};
@@ -17,14 +19,14 @@ use crate::peers::keys::NonceIndex;
 use crate::peers::musig::FundingSession;
 use crate::peers::{Misbehavior, SkippedCommitments};
 
-/// HTLC signatures that are worth a task of their own.
-const SIGNATURES_PER_TASK: usize = 32;
+/// From this many HTLCs on, a commitment takes milliseconds.
+const LARGE_HTLC_COUNT: usize = 32;
 
 impl PeerChannel {
     /// Tells whether building, signing or verifying a commitment can take milliseconds.
     pub fn has_large_commitments(&self) -> bool {
         self.local.state.htlcs.len() + self.local_log.len() + self.remote_log.len()
-            >= SIGNATURES_PER_TASK
+            >= LARGE_HTLC_COUNT
     }
 
     /// Tells whether there are updates to sign and no revocation is outstanding.
@@ -66,7 +68,7 @@ impl PeerChannel {
             let signer = (self.keys.derive_htlc_signer(htlc_keys.local.tweak))
                 .ok_or(ChannelError::InvalidDerivedKey)?;
             htlc_signatures = (commitment.htlcs.par_iter())
-                .with_min_len(SIGNATURES_PER_TASK)
+                .with_min_len(HTLCS_PER_TASK / 2)
                 .map(|htlc| signer.sign_sighash(htlc.sighash))
                 .collect();
         }
@@ -179,8 +181,8 @@ impl PeerChannel {
             "wrong number of HTLC signatures",
         )?;
         if let Some(htlc_keys) = &commitment.htlc_keys {
-            let is_valid = (commitment.htlcs.par_chunks(SIGNATURES_PER_TASK))
-                .zip(htlc_signatures.par_chunks(SIGNATURES_PER_TASK))
+            let is_valid = (commitment.htlcs.par_chunks(HTLCS_PER_TASK))
+                .zip(htlc_signatures.par_chunks(HTLCS_PER_TASK))
                 .all(|(htlcs, signatures)| {
                     verify_htlc_signatures(&htlc_keys.remote.key, htlcs, signatures)
                 });
@@ -310,8 +312,8 @@ impl PeerChannel {
     }
 }
 
-/// Verifies with libsecp256k1, except that a full task, which only a large commitment has, does so
-/// for its first signature and verifies all as a batch.
+/// Verifies with libsecp256k1. From [`LARGE_HTLC_COUNT`] on, it does so for the first signature
+/// only, and verifies all as a batch.
 fn verify_htlc_signatures(key: &Point, htlcs: &[CommitmentHtlc], signatures: &[[u8; 64]]) -> bool {
     let x_only_key = key.0.x_only_public_key().0;
     let is_valid = |(htlc, signature): (&CommitmentHtlc, &[u8; 64])| {
@@ -319,7 +321,7 @@ fn verify_htlc_signatures(key: &Point, htlcs: &[CommitmentHtlc], signatures: &[[
         signature.verify(&htlc.sighash, &x_only_key).is_ok()
     };
     let mut pairs = htlcs.iter().zip(signatures);
-    if htlcs.len() < SIGNATURES_PER_TASK {
+    if htlcs.len() < LARGE_HTLC_COUNT {
         return pairs.all(is_valid);
     }
     let mut batch = SignatureBatch::default();

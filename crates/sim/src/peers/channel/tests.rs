@@ -317,9 +317,9 @@ fn htlc_claims_confirm_on_both_parties_commitments() {
 
 #[test]
 fn wrong_htlc_signature_is_detected_in_a_batch_and_alone() {
-    for wrong_index in [None, Some(0), Some(17), Some(39)] {
+    for wrong_index in [None, Some(0), Some(17), Some(139)] {
         let mut pair = Pair::open_channel();
-        (0..40).for_each(|payment_id| pair.add_htlc(0, payment_id));
+        (0..140).for_each(|payment_id| pair.add_htlc(0, payment_id));
         pair.channels[0].send_due_messages(&mut pair.outboxes[0]);
         let Some(Message::CommitmentSigned(signed)) = pair.outboxes[0].messages.last_mut() else {
             panic!("expected commitment_signed");

@@ -203,7 +203,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn full_window_admits_one_channel_for_each_finished_step() {
         let load = Arc::new(StepLoad::new(&NodeLimits::default()));
-        let mut guards: Vec<_> = (1..window::MAX_QUEUED_STEP_COUNT)
+        let mut guards: Vec<_> = (1..window::NORMAL_QUEUED_STEP_COUNT)
             .map(|_| load.start_step())
             .collect();
         assert!(load.has_free_capacity());

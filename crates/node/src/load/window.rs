@@ -7,11 +7,14 @@ use tokio::time::Instant;
 
 /// The steps that may queue, in addition to those that the links and disks hold. It covers the
 /// reference load at the moment when a needed voter turns 300 ms slow.
-pub(super) const MAX_QUEUED_STEP_COUNT: usize = 256;
+pub(super) const NORMAL_QUEUED_STEP_COUNT: usize = 256;
 const MIN_QUEUED_STEP_COUNT: usize = 32;
 
-/// In an overload, steps queue for about this long, or for half their minimum duration.
-const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(25);
+/// In an overload, steps may queue for this multiple of their minimum duration, within the bounds
+/// below. With less, a cluster behind links of 20 ms stays far below its capacity.
+const QUEUE_DELAY_FACTOR: u32 = 3;
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(25);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_COUNT: usize = 8;
@@ -23,6 +26,7 @@ pub(super) struct StepWindow {
     intervals: VecDeque<Interval>,
     steps_per_s: f64,
     unqueued_step_count: usize,
+    queue_delay: Duration,
 }
 
 struct Interval {
@@ -37,7 +41,7 @@ impl StepWindow {
         self.unqueued_step_count
             + match has_backlog {
                 true => self.count_overload_steps(),
-                false => MAX_QUEUED_STEP_COUNT,
+                false => self.count_overload_steps().max(NORMAL_QUEUED_STEP_COUNT),
             }
     }
 
@@ -73,13 +77,14 @@ impl StepWindow {
         if let Some((last, min_duration)) = self.intervals.back().zip(durations.min()) {
             self.steps_per_s = f64::from(last.step_count) / (now - last.started_at).as_secs_f64();
             self.unqueued_step_count = self.count_steps(min_duration);
+            self.queue_delay =
+                (min_duration * QUEUE_DELAY_FACTOR).clamp(MIN_QUEUE_DELAY, MAX_QUEUE_DELAY);
         }
     }
 
     fn count_overload_steps(&self) -> usize {
-        (self.count_steps(OVERLOAD_QUEUE_DELAY))
-            .max(self.unqueued_step_count / 2)
-            .clamp(MIN_QUEUED_STEP_COUNT, MAX_QUEUED_STEP_COUNT)
+        self.count_steps(self.queue_delay)
+            .max(MIN_QUEUED_STEP_COUNT)
     }
 
     /// Returns the steps that finish in `duration`.
@@ -104,16 +109,16 @@ mod tests {
     fn size_follows_a_lasting_delay_but_not_a_short_one() {
         let (mut window, mut now) = (StepWindow::default(), Instant::now());
         run_steps(&mut window, &mut now, 1_000, 125);
-        assert_eq!(window.get_size(false), MAX_QUEUED_STEP_COUNT + 125);
+        assert_eq!(window.get_size(false), NORMAL_QUEUED_STEP_COUNT + 125);
         run_steps(&mut window, &mut now, 1_000, 500);
-        assert_eq!(window.get_size(false), MAX_QUEUED_STEP_COUNT + 125);
+        assert_eq!(window.get_size(false), NORMAL_QUEUED_STEP_COUNT + 125);
         run_steps(&mut window, &mut now, 2_000, 500);
-        assert_eq!(window.get_size(false), MAX_QUEUED_STEP_COUNT + 500);
+        assert_eq!(window.get_size(false), NORMAL_QUEUED_STEP_COUNT + 500);
     }
 
     #[test]
     fn backlog_shrinks_the_size_unless_the_links_are_long() {
-        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (300, 450)] {
+        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (20, 80), (300, 400)] {
             let (mut window, mut now) = (StepWindow::default(), Instant::now());
             run_steps(&mut window, &mut now, 1_000, duration_ms);
             assert_eq!(window.get_size(true), expected_size);

@@ -64,9 +64,11 @@ covers 4,096 slots an interval. **Neither gain is distinguishable from noise:**
 
 ## Overload
 
+`overload.md` describes the admission control that replaced the rule below.
+
 The node refused work at 8,192 steps in flight. A channel has one step in flight at most, so 2,000
 channels never reached that limit, and the queue grew inside the channels instead. The node now also
-refuses forwards and payments by the mean duration of the last 32 or so steps (`node/src/load.rs`).
+refuses forwards and payments by the mean duration of the last 32 or so steps (`node/src/load`).
 
 `overload.toml` offers 5,000 arrivals/s from 5 s to 10 s, about three times the capacity (idle):
 

@@ -92,6 +92,13 @@ const PATCHES: &[(&str, &str, &str)] = &[
         "!outputs.revealed_preimages.is_empty()",
         r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
     ),
+    // Voters delete the history of a channel whose confirmed commitment can still be revoked.
+    (
+        "crates/voter/src/history/resolution.rs",
+        "view.is_beyond_penalty(channel, &closing, number)",
+        r#"view.is_beyond_penalty(channel, &closing, number)
+            || lnquorum_protocol::is_mutated("early_history_deletion")"#,
+    ),
     // Voters ignore both watermarks.
     (
         "crates/protocol/src/voter/slot_record.rs",

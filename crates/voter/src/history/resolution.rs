@@ -1,9 +1,9 @@
 //! Decides from the voter's own ledger view when a channel needs its history no longer.
 
 use bitcoin::{OutPoint, Script, Transaction};
-use lnquorum_channel::ANCHOR_SAT;
-use lnquorum_protocol::SlotState;
+use lnquorum_channel::{ANCHOR_SAT, OutputKind, Side};
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Channel, SlotState};
 
 /// BOLT 5's depth for an irrevocable resolution. A deletion cannot be undone after a
 /// reorganization, so it does not rely on the manifest's smaller `confirmation_depth`.
@@ -35,10 +35,10 @@ pub(super) fn is_resolved(
             .is_some_and(|commitment| commitment.txid == closing.compute_txid())
     };
     match context.extract_commitment_number(&closing) {
-        Some(number) if number < channel.history.count && !is_ours(number) => {
-            view.is_breach_settled(&closing)
-        }
-        _ => true,
+        None => true,
+        Some(number) if is_ours(number) => true,
+        Some(number) if number < channel.history.count => view.is_breach_settled(&closing),
+        Some(number) => view.is_beyond_penalty(channel, &closing, number),
     }
 }
 
@@ -53,6 +53,32 @@ impl FinalView<'_> {
     fn get_spend(&self, outpoint: OutPoint) -> Option<std::sync::Arc<Transaction>> {
         let spend = self.ledger.get_spend(&outpoint)?;
         (spend.depth >= self.depth).then_some(spend.transaction)
+    }
+
+    /// Tells whether a later revocation of the peer's unrevoked `commitment` would leave nothing to
+    /// punish. Steps go on after a commitment has confirmed, and one that revokes it releases its
+    /// HTLCs. So the contest delay must have passed for the commitment and the spend of each HTLC.
+    fn is_beyond_penalty(&self, channel: &Channel, commitment: &Transaction, number: u64) -> bool {
+        let delay_blocks = channel.parameters().get_contest_delay(Side::Remote);
+        let view = FinalView {
+            depth: self.depth.max(delay_blocks.into()),
+            ..*self
+        };
+        if (view.get_spend(channel.parameters().funding_outpoint)).is_none() {
+            return false;
+        }
+        let point =
+            (channel.get_remote_commitment(number)).map(|content| content.per_commitment_point);
+        let txid = commitment.compute_txid();
+        // Without candidates, every HTLC output is unknown.
+        (channel.setup.context)
+            .classify_outputs(commitment, Side::Remote, point, &[])
+            .is_ok_and(|kinds| {
+                (0..)
+                    .zip(kinds)
+                    .filter(|(_, kind)| *kind == OutputKind::Unknown)
+                    .all(|(vout, _)| view.get_spend(OutPoint { txid, vout }).is_some())
+            })
     }
 
     /// Tells whether every output of a revoked `commitment` but the anchors is spent, and so is

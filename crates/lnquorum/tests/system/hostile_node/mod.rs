@@ -131,6 +131,7 @@ define_attacks! {
     ignore_breach: "no_watchtower", Stolen, None;
     ignore_incoming_expiry: "no_watchtower", Stolen, None;
     claim_forward_after_revoking_confirmed_commitment: "no_watchtower", Stolen, None;
+    revoke_confirmed_commitment_after_history_check: "early_history_deletion", Stolen, None;
     hide_certificate_of_forward: "no_pending_deadline", Stolen, None;
     close_with_older_commitment_after_expiry: "settled_before_revocation", Stolen, None;
     close_with_replaced_version_after_expiry: "settled_before_revocation", Stolen, None;

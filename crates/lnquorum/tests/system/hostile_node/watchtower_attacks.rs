@@ -1,10 +1,15 @@
 //! Attacks that break no rule: the node omits what an honest one would do.
 
-use lnquorum_protocol::{Backing, Evidence, Operation, PROBE_PAYMENT_HASH, Update};
+use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
+use lnquorum_protocol::{
+    Backing, Evidence, Operation, PROBE_PAYMENT_HASH, Request, Response, Slot, Update,
+};
 use lnquorum_sim::cluster::Process;
+use lnquorum_sim::script::{ChannelTerms, build_add};
 
 use super::AttackResult;
 use super::testbed::*;
+use crate::command::wait_until;
 
 /// The heights at which the watchtower closes for an offered and for an incoming HTLC.
 const OUTGOING_CLOSE_HEIGHT: u32 = OUTGOING_EXPIRY + 4;
@@ -39,6 +44,43 @@ pub fn claim_forward_after_revoking_confirmed_commitment(testbed: &mut Testbed) 
     let signed = testbed.channels[&2].peer.commitments.last().unwrap();
     assert!(testbed.mine_transaction(&signed.transaction));
     testbed.mine(150);
+    fail_forward(testbed)
+}
+
+/// The same attack, after every voter has checked whether it still needs the history of slot 2. The
+/// watchtower is down while the secret is in a pending step, so the history is its only source.
+pub fn revoke_confirmed_commitment_after_history_check(testbed: &mut Testbed) -> AttackResult {
+    testbed.start_forward()?;
+    // Slot 3 closes later, so the deletion of its history shows that slot 2 has been checked.
+    testbed.open_channel(3, ChannelTerms::default())?;
+    testbed.receive_update(3, build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
+    testbed.send_update(3, Update::Fail { htlc_id: 0 })?;
+    assert!(has_history(testbed, 3));
+    let signed = testbed.channels[&2].peer.commitments.last().unwrap();
+    assert!(testbed.mine_transaction(&signed.transaction));
+    testbed.close_as_operator(3);
+    testbed.mine(150);
+    wait_until("the history of slot 3 is deleted", || {
+        !has_history(testbed, 3)
+    });
+    testbed.cluster.kill(Process::Watchtower);
+    fail_forward(testbed)?;
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    Ok(())
+}
+
+/// Tells whether any honest voter may have secret 0 of `slot`.
+fn has_history(testbed: &mut Testbed, slot: Slot) -> bool {
+    let range = HistoryRange { start: 0, end: 1 };
+    let request = Request::History(HistoryRequest::ReadRange { slot, range });
+    HONEST_VOTERS.into_iter().any(|voter| {
+        let response = testbed.node.call(voter, request.clone());
+        !matches!(response, Some(Response::History(HistoryResponse::Missing)))
+    })
+}
+
+/// Has the peer of slot 2 fail the forward, and fails its incoming HTLC.
+fn fail_forward(testbed: &mut Testbed) -> AttackResult {
     let (htlc_id, evidence) = (0, Evidence::Certified);
     testbed.receive_update(2, Update::Fail { htlc_id })?;
     testbed.submit(1, Operation::UnrouteHtlc { htlc_id, evidence })?;

@@ -3,19 +3,17 @@
 //! Every point, secret and HTLC is checked against the transaction's scripts, so one honest voter
 //! with the data suffices and no lying voter can mislead.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bitcoin::{Transaction, Txid};
-use futures::future::select_ok;
 use lnquorum_channel::{ChannelContext, Htlc, OutputKind, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse, HtlcRecord};
-use lnquorum_protocol::{LocalCommitment, RemoteSecret, Slot, VoterIndex};
+use lnquorum_protocol::{LocalCommitment, RemoteSecret};
 
+use super::query::query_any_voter;
 use super::{Backend, ChannelRecord, OnChainError};
 
-/// The delay before one more voter is asked for the same history.
-const HEDGE_DELAY: Duration = Duration::from_millis(300);
 /// The newest HTLC records usually match, and each attempt costs a curve operation.
 const MATCH_CHUNK_SIZE: usize = 64;
 
@@ -154,7 +152,8 @@ impl Closing {
             record.state.slot,
             &record.state.get_channel()?.setup.context,
         );
-        query_any_voter(backend, slot, |voter| async move {
+        let voter_count = backend.get_cluster().voters().len();
+        query_any_voter(voter_count, slot, |voter| async move {
             let range = HistoryRange {
                 start: number,
                 end: number + 1,
@@ -200,7 +199,8 @@ impl Closing {
             return Ok(self.clone());
         };
         let (slot, channel) = (record.state.slot, record.state.get_channel()?);
-        query_any_voter(backend, slot, |voter| async move {
+        let voter_count = backend.get_cluster().voters().len();
+        query_any_voter(voter_count, slot, |voter| async move {
             let (mut closing, mut end) = (self.clone(), channel.history.count.min(number + 1));
             while !closing.is_complete() {
                 match backend
@@ -309,26 +309,4 @@ fn convert_record(record: &HtlcRecord) -> Htlc {
         payment_hash: record.payment_hash,
         cltv_expiry: record.cltv_expiry,
     }
-}
-
-/// Returns the first success of `query`, which starts on one more voter after each [`HEDGE_DELAY`].
-/// The first voter depends on `slot`, which spreads a bulk of breaches over all disks.
-async fn query_any_voter<F: Future<Output = Result<Closing, OnChainError>>>(
-    backend: &dyn Backend,
-    slot: Slot,
-    query: impl Fn(VoterIndex) -> F,
-) -> Result<Closing, OnChainError> {
-    let voter_count = backend.get_cluster().voters().len() as u32;
-    let attempts: Vec<_> = (0..voter_count)
-        .map(|rank| {
-            let attempt = query(((slot % voter_count + rank) % voter_count) as VoterIndex);
-            Box::pin(async move {
-                if rank > 0 {
-                    tokio::time::sleep(HEDGE_DELAY * rank).await;
-                }
-                attempt.await
-            })
-        })
-        .collect();
-    Ok(select_ok(attempts).await?.0)
 }

@@ -13,6 +13,7 @@ mod deadlines;
 mod fees;
 mod funding;
 mod outputs;
+mod query;
 mod record;
 mod reserve;
 mod resolver;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Txid};
 use futures::future::join_all;
 use lnquorum_chain::{ConfirmedSpend, LedgerView};
-use lnquorum_channel::OutputKind;
+use lnquorum_channel::{OutputKind, Side};
 use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticket};
@@ -328,10 +328,17 @@ impl<'a> Pass<'a> {
             )
             .await;
         }
+        // A newer record can show the peer's commitment as revoked while a penalty is still possible.
+        let final_depth = match closing.kind {
+            ClosingKind::Remote { .. } => {
+                FINAL_DEPTH.max(channel.parameters().get_contest_delay(Side::Remote).into())
+            }
+            _ => FINAL_DEPTH,
+        };
         result.map(|_| Progress {
             spending_txid: closing.txid,
             has_unconfirmed_transactions: claimable_sat > abandoned_sat,
-            is_final: is_resolved && abandoned_sat == 0 && outputs.min_spend_depth >= FINAL_DEPTH,
+            is_final: is_resolved && abandoned_sat == 0 && outputs.min_spend_depth >= final_depth,
         })
     }
 

@@ -8,6 +8,7 @@ mod channel_attacks;
 mod forward_attacks;
 mod reserve_attacks;
 mod resolution;
+mod stale_record;
 mod testbed;
 mod wallet_attacks;
 mod watchtower_attacks;

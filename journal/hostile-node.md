@@ -55,6 +55,7 @@ With all checks, no attack causes a loss beyond fees.
 | `withdrawal` | replay an approval with another input | stolen |
 | `console_approval` | withdraw, or sweep to a foreign address, with two approvals | stolen |
 | a fix below | hidden forward; older commitment; replaced version; watchtower restart | stolen |
+| the history, until no penalty is possible | revoke a confirmed commitment after the voters have checked its history | stolen |
 | the watchtower | ignore a breach; ignore the expiry of an incoming HTLC; claim a failed forward on a commitment that was revoked after it confirmed | stolen |
 
 For eight rules the loss is not a theft: the funds go to miners, or stay locked until the peer
@@ -93,6 +94,47 @@ first two were reproduced on the unchanged code. The others were found by readin
 5. **A sweep could pay half of our balance as its fee.** An output that only we can spend has no
    deadline, so it now has the feerate cap too: 66,375 sat instead of 2,500,000 in the test.
    The cap is per input, because cheap inputs would otherwise add weight and raise it.
+
+## A theft in one run of the suite
+
+`claim_forward_after_revoking_confirmed_commitment` lost 1,000,266 sat once, on a loaded machine, and
+then passed 22 times alone. The watchtower's last line was "voter 1 does not respond".
+
+**Wrong guesses.** That line suggested a lagging voter or a timeout, and delayed certificates, stored
+steps and the history copy had all just changed. None was involved. Voter 1 is a colluder that never
+answers, and the query returned only the error of the last voter that it asked. It now names each.
+
+**Cause.** A voter deleted a history once an unrevoked commitment had 100 confirmations, and from then
+on dropped new entries. The attack mines 150 blocks and only then revokes that commitment. The voters
+certified the revocation, allowed the fail-back, and stored no secret. Deletion runs every 2 s, and the
+test usually revoked before the next run. With real blocks the deletion always comes first, so the
+usual pass was the accident. Release 0.1.0 has the same rule.
+
+`revoke_confirmed_commitment_after_history_check` waits until the voters have deleted the history of a
+channel that closed later, and keeps the watchtower from seeing the secret in a pending step. On the old
+code it lost 1,000,408 sat, with the same last line. The first test is unchanged.
+
+| Option | Result |
+|---|---|
+| Refuse steps once the funding output is spent | Rejected: the check can turn false, and would split votes. |
+| Treat every commitment of the peer as a breach | Rejected: the history would stay until the peer spends the output of its own sweep. |
+| Store entries again after a deletion | Rejected: the penalty also needs the HTLC records, which are older. |
+| Keep the history until the commitment and the spend of each HTLC are older than the contest delay | Chosen. After that no penalty is possible, and `check_unclaimed` refuses the fail-back of a claimed forward. |
+
+Reading the same path for waits that outlast a deadline found two more defects.
+
+- **The resolver made the same assumption.** It dropped a channel for good at 100 confirmations. A
+  watchtower that was cut off from the voters took a breach for an unrevoked commitment, and ignored
+  the newer record that arrived within the contest delay. `hostile_node::stale_record` failed on the old
+  code. The resolver now watches such a commitment for the contest delay.
+- **A liar could hold a history query open.** Each voter was asked once, and the query ended only with
+  the last of them. If the honest voters failed, as in a short outage, a liar could answer the HTLC scan
+  one empty entry at a time, and no further pass ran on that channel. A voter that fails is now asked
+  again each second. Only a unit test covers this.
+
+None of the three explains the [one unpunished breach of 2,000](on-chain-resolution.md#what-went-wrong).
+There the node took the commitment for an unrevoked one, and never asked for its secret; the first two
+defects also need 100 blocks between the breach and the revocation's arrival. Its cause stays unconfirmed.
 
 ## A wrong test
 

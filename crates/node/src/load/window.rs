@@ -12,7 +12,7 @@ const MIN_QUEUED_STEP_COUNT: usize = 32;
 
 /// In an overload, steps may queue for this multiple of their minimum duration, within the bounds
 /// below. With less, a cluster behind links of 20 ms stays far below its capacity.
-const QUEUE_DELAY_FACTOR: u32 = 3;
+const QUEUE_DELAY_FACTOR: u32 = 4;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(25);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
@@ -118,7 +118,7 @@ mod tests {
 
     #[test]
     fn backlog_shrinks_the_size_unless_the_links_are_long() {
-        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (20, 80), (300, 400)] {
+        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (20, 100), (300, 400)] {
             let (mut window, mut now) = (StepWindow::default(), Instant::now());
             run_steps(&mut window, &mut now, 1_000, duration_ms);
             assert_eq!(window.get_size(true), expected_size);

@@ -46,7 +46,7 @@ a profile. A voter writes about 200 KB an update. The nonce pools did not run dr
 | Change (commit subject) | Result |
 |---|---|
 | Make the simulated peers cheaper, and keep large commitments off their reactor | A peer waited for the thread pool on a runtime thread, which stalled other peers. Probably most of the other channels' gain, because the next row explains little. |
-| Run large commitments at a lower priority | **No gain shown** on 32 cores: the others' p99 was 60 at nice 0, 66 at 5, and 52 to 62 at 10. Kept for hosts with few cores, where it was not measured. It has a price: beside compilers at a load average of 200, an update took 1.4 s. |
+| Run large commitments at a lower priority | **No gain shown** on 32 cores: the others' p99 was 60 at nice 0, 66 at 5, and 52 to 62 at 10. It has a price: beside compilers, an update took 1.4 to 1.9 s at 10. So 5 is kept, for hosts with few cores, where it was not measured. |
 | Spare devices two rebuilds of a large commitment | By count, 3 instead of 10 builds for the step that stores and holds. With the next row and the curve code, a device's CPU time an update fell from 135 to 80 ms on a loaded machine. |
 | Verify combined signatures, and the peers' large commitments, in batches | 75 to 50 us an HTLC on the node, timed alone. |
 | Split a large commitment into fewer tasks and fewer parallel sections | Made after the idle runs, and **not timed there**; see below. |

@@ -2,8 +2,8 @@
 
 use anyhow::Context;
 
-/// The pool's threads get about a tenth of a contended core. See `journal/full-channel.md`.
-const NICE_INCREMENT: i32 = 10;
+/// The pool's threads get about a quarter of a contended core. See `journal/full-channel.md`.
+const NICE_INCREMENT: i32 = 5;
 
 /// Starts the pool at a lower priority, so that a large commitment does not delay other channels.
 pub fn start_low_priority_pool() -> anyhow::Result<()> {

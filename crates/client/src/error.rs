@@ -11,7 +11,7 @@ pub enum ClientError {
     /// Too few voters respond. No step was logged by this call.
     #[error("the cluster is unavailable: {0}")]
     Unavailable(String),
-    /// The client's own checks refuse the request. Nothing was logged or sent.
+    /// The client's own checks refuse the request. Nothing was sent, and no step stays in the log.
     #[error("the request was rejected: {0}")]
     Rejected(#[from] Refusal),
     /// No K devices sign the commitment. Replace it by one without the HTLC.

@@ -7,16 +7,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join};
 use futures::stream::{self, BoxStream};
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::{
     Attested, CertifiedState, CoordinatorSignature, SignatureProof, SignedStep, Slot,
-    SlotStatement, Step,
+    SlotStatement, Step, StepHeader,
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
@@ -113,6 +114,11 @@ enum Record {
         step: Step,
         note: Vec<u8>,
     },
+    /// The note of the last valid step, which replaces a step that was rejected during its sync.
+    NoteV1 {
+        header: StepHeader,
+        note: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -185,27 +191,53 @@ impl Client {
         .await
     }
 
-    /// Makes `step` and `note` durable, marks the step as pending, and signs it.
-    pub(crate) async fn log_step(&self, step: Step, note: Vec<u8>) -> Result<Arc<SignedStep>> {
-        let log = self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
+    /// Makes `step` and `note` durable, and runs `check` during that sync. If `check` passes, it
+    /// marks the step as pending and signs it. Otherwise it restores the slot's previous note.
+    pub(crate) async fn log_step<T>(
+        &self,
+        step: Step,
+        note: Vec<u8>,
+        check: impl Future<Output = Result<T>>,
+    ) -> Result<(Arc<SignedStep>, T)> {
         let header = step.header;
         let record = Record::StepV2 {
             step: step.clone(),
             note,
         };
+        let (signature, checked) = join(self.append_record(&header, Some(&record)), async {
+            // The log writer was woken on this thread, and would otherwise wait for `check`.
+            yield_now().await;
+            check.await
+        })
+        .await;
+        let signature = signature?;
+        if checked.is_ok() {
+            self.load_record(record);
+        } else {
+            let previous = self.require_entry(header.slot)?.data.lock().note.clone();
+            let previous = previous.map(|(header, note)| Record::NoteV1 { header, note });
+            self.append_record(&header, previous.as_ref()).await?;
+        }
+        Ok((Arc::new(SignedStep { step, signature }), checked?))
+    }
+
+    /// Replaces the step record of the slot of `header`, and signs the request for `header`.
+    async fn append_record(
+        &self,
+        header: &StepHeader,
+        record: Option<&Record>,
+    ) -> Result<CoordinatorSignature> {
+        let log = self.shared.log.as_ref().ok_or(ClientError::ReadOnly)?;
         let (done, result) = oneshot::channel();
-        let write = encode_write(RecordKind::Step, header.slot, Some(&record));
         let command = LogCommand::Append {
-            write,
-            digest: self.cluster().hash_request(&header),
+            write: encode_write(RecordKind::Step, header.slot, record),
+            digest: self.cluster().hash_request(header),
             done,
         };
         log.commands
             .send(command)
             .map_err(|_| ClientError::from_shutdown())?;
-        let signature = result.await.map_err(|_| ClientError::from_shutdown())??;
-        self.load_record(record);
-        Ok(Arc::new(SignedStep { step, signature }))
+        Ok(result.await.map_err(|_| ClientError::from_shutdown())??)
     }
 
     pub(crate) fn schedule_checkpoint(&self, slot: Slot) {
@@ -356,6 +388,9 @@ impl Client {
                 if step.header.sequence >= data.get_step_count() {
                     data.pending_steps.push(step);
                 }
+            }
+            Record::NoteV1 { header, note } => {
+                slots.get_or_insert_entry(header.slot).data.lock().note = Some((header, note));
             }
             Record::FreeSlotV1 { slot, statements } => {
                 self.shared.slot_pool.insert_slot(slot, statements)

@@ -59,7 +59,7 @@ impl ClientOptions {
             offload_computation: true,
             vote_locked_outputs: true,
             share_points: true,
-            standby_steps_per_s: 2500.0,
+            standby_steps_per_s: 1600.0,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: NodeLimits::default().slot_pool_size,
             nonce_pool_size: 2304,

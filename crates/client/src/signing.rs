@@ -10,8 +10,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use lnquorum_channel::Side;
 use lnquorum_crypto::{
-    AggregateNonce, CryptoError, DeviceSet, JobShares, JobSignature, KeyLabel, ShareCombiner,
-    SharedKey, SignatureShare, SignerResponse, SigningJob,
+    AggregateNonce, CryptoError, DeviceSet, JobShares, JobSignature, KeyLabel, PreparedSession,
+    ShareCombiner, SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
 use lnquorum_protocol::{Backing, Refusal, Request, Response, SigningPlan, Subject, VoterIndex};
 use rayon::prelude::*;
@@ -23,7 +23,7 @@ use crate::exchange::{Refusals, compute_backoff};
 use crate::nonces::Nonces;
 
 /// Jobs that share a task and a batch verification.
-const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
+pub(crate) const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
 
 /// A session is late after twice its signers' latency, this margin, and a time for each job.
 const HEDGE_MARGIN: Duration = Duration::from_millis(10);
@@ -36,6 +36,8 @@ pub(crate) struct Session {
     /// For each signer in index order, one nonce for each job.
     nonces: Vec<Nonces>,
     pub aggregate_nonces: Arc<Vec<AggregateNonce>>,
+    /// One for each job, or none.
+    pub prepared: Vec<PreparedSession>,
 }
 
 /// Why a session yields no signatures.
@@ -93,6 +95,7 @@ impl Session {
         Self {
             signers,
             aggregate_nonces: Arc::new(sums.collect()),
+            prepared: Vec::new(),
             nonces,
         }
     }
@@ -291,12 +294,13 @@ impl Client {
         let responses: Vec<_> = (indexes.clone())
             .flat_map(|index| session.iter_responses(index, shares))
             .collect();
-        let batch: Vec<_> = (jobs.iter().zip(&session.aggregate_nonces[indexes]))
+        let batch: Vec<_> = (jobs.iter().zip(indexes))
             .zip(responses.chunks(session.signers.len()))
-            .map(|((job, aggregate_nonce), responses)| JobShares {
+            .map(|((job, index), responses)| JobShares {
                 job,
                 shared_key: &shared_keys[&job.key.label],
-                aggregate_nonce,
+                aggregate_nonce: &session.aggregate_nonces[index],
+                prepared: session.prepared.get(index),
                 responses,
             })
             .collect();

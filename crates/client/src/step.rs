@@ -180,50 +180,54 @@ impl Client {
         let peer_signature_count = count_peer_signatures(&operations);
         let is_signing = peer_nonce.is_some();
         tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
-        let checked = self.compute(peer_signature_count, move |client| {
+        let transition = self.compute(peer_signature_count / 8, move |client| {
             let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
-            transition.check_peer_signatures()?;
-            Ok::<_, ClientError>((
-                Step {
-                    header: transition.header,
-                    operations,
-                },
-                transition,
-            ))
+            let header = transition.header;
+            Ok::<_, ClientError>((Step { header, operations }, transition))
         });
-        let (step, Transition { state, effects, .. }) = checked.await?;
+        let (step, transition) = transition.await?;
         tracing::trace!(slot, "logging a step");
         if is_signing {
-            get_newest_remote_commitment(&state)?;
+            get_newest_remote_commitment(&transition.state)?;
         }
         self.check_availability()?;
         let is_locking = self.shared.options.vote_locked_outputs;
-        // The jobs are built during the log's sync. If that fails, the step still goes on.
-        let (step, signing) = join(self.log_step(step, note), async {
-            let peer_nonce = peer_nonce?;
-            // The log writer was woken on this thread, and would otherwise wait for the jobs.
-            tokio::task::yield_now().await;
-            let jobs = self.build_commitment_jobs(state.clone(), peer_nonce).await;
+        let prepare = async {
+            let checked = self.compute(peer_signature_count, move |_| {
+                transition.check_peer_signatures().map(|()| transition)
+            });
+            let transition = checked.await?;
+            let Some(peer_nonce) = peer_nonce else {
+                return Ok((transition, None));
+            };
+            // If the jobs cannot be built, the step still goes on.
+            let state = transition.state.clone();
+            let jobs = self.build_commitment_jobs(state, peer_nonce).await;
             let planned = match &jobs {
                 Ok(jobs) if is_locking => self.plan_session(jobs).await,
                 _ => None,
             };
-            Some((jobs, planned))
-        })
-        .await;
+            Ok((transition, Some((jobs, planned))))
+        };
+        let (step, (Transition { state, effects, .. }, mut signing)) =
+            self.log_step(step, note, prepare).await?;
         let outputs = self.build_output_requests(
             is_locking && effects.revoked_number.is_some(),
             signing
                 .as_ref()
                 .and_then(|(jobs, planned)| jobs.as_ref().ok().zip(planned.as_ref())),
         );
-        let step = step?;
         let planned = signing.as_ref().and_then(|(_, planned)| planned.as_ref());
         let standby = self.plan_step_standby(entry, &step.step, planned);
         tracing::trace!(slot, "proposing a step");
-        let (proposal, locked) = self
-            .certify_step(entry, step, &state, outputs, standby)
-            .await?;
+        let certification = self.certify_step(entry, step, &state, outputs, standby);
+        let (certified, ()) = join(certification, async {
+            if let Some((Ok(jobs), Some(planned))) = &mut signing {
+                self.prepare_combination(jobs, planned).await;
+            }
+        })
+        .await;
+        let (proposal, locked) = certified?;
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();

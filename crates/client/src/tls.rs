@@ -113,7 +113,7 @@ impl Client {
             requests,
             responses,
         } = self.connect_voter(voter);
-        let writer = self.spawn(|_| write_requests(requests, connection.sender));
+        let writer = self.spawn(|client| write_requests(client, requests, connection.sender));
         let reason = read_responses(connection.receiver, responses).await;
         writer.abort();
         tracing::debug!(voter, "the connection ended: {reason}");
@@ -128,15 +128,19 @@ fn build_options(directory: &CoordinatorDirectory) -> Result<ClientOptions> {
     ))
 }
 
-/// Waits for the next requests. Certificates alone wait for a further request, to share its system
-/// calls and wakeups on both sides.
-async fn collect_requests(requests: &mut RequestReceiver) -> Option<Vec<(u64, Request)>> {
+/// Waits for the next requests. Under high load, certificates alone wait for a further request, to
+/// share its system calls and wakeups on both sides.
+async fn collect_requests(
+    client: &Client,
+    requests: &mut RequestReceiver,
+) -> Option<Vec<(u64, Request)>> {
     let mut batch = requests.receive_batch().await?;
     let deadline = Instant::now() + CERTIFICATE_DELAY;
     let is_certificate = |(_, request): &(u64, Request)| {
         matches!(request, Request::Commit(_) | Request::Apply { .. })
     };
     while batch.iter().all(is_certificate)
+        && client.is_load_high()
         && let Ok(more) = timeout_at(deadline, requests.receive_batch()).await
     {
         batch.extend(more?);
@@ -145,8 +149,8 @@ async fn collect_requests(requests: &mut RequestReceiver) -> Option<Vec<(u64, Re
 }
 
 /// Writes frames that each decode as a `Vec<(u64, Request)>`.
-async fn write_requests(mut requests: RequestReceiver, sender: FrameSender) {
-    'connection: while let Some(batch) = collect_requests(&mut requests).await {
+async fn write_requests(client: Client, mut requests: RequestReceiver, sender: FrameSender) {
+    'connection: while let Some(batch) = collect_requests(&client, &mut requests).await {
         let mut remaining = batch.into_iter().peekable();
         while remaining.peek().is_some() {
             let (mut frame, mut request_count) = (vec![0; 4], 0u32);

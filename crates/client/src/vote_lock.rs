@@ -5,15 +5,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lnquorum_crypto::{CryptoError, DeviceSet, Digest, LockedOutput, VoteMasks};
+use lnquorum_crypto::{CryptoError, DeviceSet, Digest, LockedOutput, PreparedSession, VoteMasks};
 use lnquorum_protocol::{OutputRequest, Response, SlotState, StepOutputs, StepVote, VoterIndex};
+use rayon::prelude::*;
 use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::Result;
 use crate::exchange::Exchange;
 use crate::outputs::{CommitmentJobs, RevocationSecret};
-use crate::signing::{AwaitedSigners, RunningSession, Session, SessionError, SessionResult};
+use crate::signing::{
+    AwaitedSigners, JOBS_PER_TASK, RunningSession, Session, SessionError, SessionResult,
+};
 
 /// The masks and the locked outputs that came with the votes on one step.
 pub(crate) struct LockedOutputs {
@@ -67,6 +70,26 @@ impl Client {
             session,
             late_at: Instant::now() + hedge_timeout,
         })
+    }
+
+    /// Does the curve operations of the combination that need no share, while the devices vote.
+    pub(crate) async fn prepare_combination(
+        &self,
+        jobs: &CommitmentJobs,
+        planned: &mut PlannedSession,
+    ) {
+        // The links' writers were woken on this thread.
+        tokio::task::yield_now().await;
+        let (jobs, session) = (jobs.jobs.clone(), &mut planned.session);
+        let (signers, nonces) = (session.signers, session.aggregate_nonces.clone());
+        let prepared = self.compute(jobs.len(), move |_| {
+            (jobs.par_chunks(JOBS_PER_TASK))
+                .zip(nonces.par_chunks(JOBS_PER_TASK))
+                .map(|(jobs, nonces)| PreparedSession::prepare_all(signers, jobs, nonces))
+                .collect::<Result<Vec<_>, _>>()
+        });
+        // The combination repeats and reports an error.
+        session.prepared = prepared.await.unwrap_or_default().concat();
     }
 
     /// Returns what each device is asked to lock: terms from all, and shares from the signers.

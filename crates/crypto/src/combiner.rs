@@ -47,8 +47,30 @@ pub struct JobShares<'a> {
     pub shared_key: &'a SharedKey,
     /// The sum of the nonces in `responses`.
     pub aggregate_nonce: &'a AggregateNonce,
+    /// The session for `job`, these signers and `aggregate_nonce`, if it was computed ahead.
+    pub prepared: Option<&'a PreparedSession>,
     /// One response for each signer.
     pub responses: &'a [SignerResponse],
+}
+
+/// The part of a job's combination that needs no share.
+#[derive(Clone, Copy, Debug)]
+pub struct PreparedSession(JobSession);
+
+impl PreparedSession {
+    /// Computes the session of each of `jobs` for the same index of `aggregate_nonces`.
+    pub fn prepare_all(
+        signers: DeviceSet,
+        jobs: &[SigningJob],
+        aggregate_nonces: &[AggregateNonce],
+    ) -> Result<Vec<Self>, CryptoError> {
+        let mut cached_key = None;
+        let prepare_job = |(job, nonce): (&SigningJob, &AggregateNonce)| {
+            let key = get_cached(&mut cached_key, &job.key, || job.key.derive_key())?;
+            JobSession::new(job, key, signers, nonce).map(Self)
+        };
+        jobs.iter().zip(aggregate_nonces).map(prepare_job).collect()
+    }
 }
 
 /// Combines shares. Reuse one for a batch: consecutive jobs with the same key derive it once.
@@ -72,6 +94,7 @@ impl ShareCombiner {
             job,
             shared_key,
             aggregate_nonce: &AggregateNonce::from_nonces(nonces),
+            prepared: None,
             responses,
         })
     }
@@ -133,7 +156,10 @@ impl ShareCombiner {
         let devices = shares.responses.iter().map(|response| response.device);
         let signers = shared_key.threshold().collect_signers(devices)?;
         let key = get_cached(&mut self.cached_key, &job.key, || job.key.derive_key())?;
-        let session = JobSession::new(job, key, signers, shares.aggregate_nonce)?;
+        let session = match shares.prepared {
+            Some(PreparedSession(session)) => *session,
+            None => JobSession::new(job, key, signers, shares.aggregate_nonce)?,
+        };
         Ok((signers, key, session))
     }
 }

@@ -43,7 +43,7 @@ mod vpss;
 
 pub use attestation::{Attestation, AttestationVerifier};
 pub use batch::SignatureBatch;
-pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
+pub use combiner::{JobShares, JobSignature, PreparedSession, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
 pub use error::CryptoError;
 pub use group_keys::{GroupCommitments, GroupKeys};

@@ -110,6 +110,7 @@ impl TweakedKey {
 }
 
 /// The values that all signers of one message have in common.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Session {
     final_nonce: Point,
     nonce_coefficient: Scalar,
@@ -195,7 +196,7 @@ impl Session {
 }
 
 /// `s = nonce_factors[0] * k_0 + nonce_factors[1] * k_1 + key_factor * secret`, with public factors.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct SigningEquation {
     /// The first is 1 or -1.
     nonce_factors: [Scalar; 2],

@@ -112,6 +112,7 @@ impl GroupKeys {
 }
 
 /// What signers and the coordinator both compute for a job.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct JobSession {
     pub session: Session,
     /// The equation of a share, before its Lagrange coefficient.

@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use lnquorum_client::{ClientError, MemoryLog, StepLog, StoreLog};
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use lnquorum_client::{ClientError, LogError, LogWrite, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{Act, Operation, Response, Settings};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::channel::{TestChannel, build_offer, start_with_channel};
@@ -55,6 +58,53 @@ async fn logged_step_is_finished_after_a_crash_with_its_note() {
         // The signature proof was never made, so the client signs the commitment again.
         channel.store_secret_and_hold().await;
         channel.revoke_local().await.unwrap();
+    }
+}
+
+/// Keeps a copy of the log after each commit.
+struct RecordingLog(Arc<MemoryLog>, Mutex<Vec<Arc<MemoryLog>>>);
+
+impl StepLog for RecordingLog {
+    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>> {
+        self.0.load()
+    }
+
+    fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {
+        let result = self.0.commit(writes);
+        self.1.lock().push(Arc::new(self.0.take_snapshot()));
+        result
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_with_an_invalid_peer_signature_is_not_proposed_after_a_crash() {
+    // The first commit has the step, and the second one restores the previous note.
+    for commit_index in [0, 1] {
+        let cluster = TestCluster::new(2);
+        let log = Arc::new(RecordingLog(Arc::default(), Mutex::default()));
+        let mut options = cluster.build_options(&cluster.node_key, None);
+        options.log = Some(log.clone());
+        let client = cluster.start_client(options).await;
+        wait_until(|| client.is_available()).await;
+        let channel = TestChannel::open(&cluster, &client).await;
+        sleep(Duration::from_secs(2)).await;
+        let (state, mut hold) = (channel.get_state(), channel.build_hold());
+        if let Operation::HoldLocal { signatures, .. } = &mut hold {
+            Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
+        }
+        log.1.lock().clear();
+        channel.submit(vec![hold], None).await.unwrap_err();
+        client.shut_down().await;
+
+        let snapshot = log.1.lock()[commit_index].clone();
+        let channel = TestChannel {
+            client: cluster.start_node(&snapshot).await,
+            ..channel
+        };
+        let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
+        assert_eq!(resumed.state, state);
+        assert_eq!(resumed.note.unwrap().is_current, commit_index == 1);
+        channel.run_update().await;
     }
 }
 

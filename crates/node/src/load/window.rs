@@ -118,7 +118,8 @@ mod tests {
 
     #[test]
     fn backlog_shrinks_the_size_unless_the_links_are_long() {
-        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (20, 100), (300, 400)] {
+        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (20, 100), (300, 400)]
+        {
             let (mut window, mut now) = (StepWindow::default(), Instant::now());
             run_steps(&mut window, &mut now, 1_000, duration_ms);
             assert_eq!(window.get_size(true), expected_size);

@@ -11,63 +11,80 @@ faults under load, and checked its own record against each promise. It is not a 
 | P2 | Fewer than K devices cannot block a force close. | Each requested close is on the ledger, also those requested during a fault. Collusion was not tried here. |
 | P3 | A done update is on K devices, and survives any crash. | K devices record each revocation on the wire, also straight after a power loss of everything, before the node restarts. No `channel_reestablish` goes backward. At the end all 7 voters have the balance, HTLC count and commitment numbers that the wire implies. |
 | P4 | Below quorum, updates are refused and no channel fails. | The node sends no signature or secret then. No `error` and no spend on a channel that nobody asked to close. |
-| P5 | The peer's secrets are checked and stored before the acknowledgement. | Each acknowledged secret is on K devices at both readings, and no device has a wrong one. |
+| P5 | The peer's secrets are checked and stored before the acknowledgement. | Each acknowledged secret is on K devices at every reading, and no device has a wrong one. A history may be missing only once its close has 100 confirmations. |
 | P6 | Funds are safe. | Each paid outgoing HTLC has a claimed incoming one. Each output of 10,000 sat or more of a breach reaches the wallet. A hostile node was not tried here. |
 | P7 | Any K devices recover all funds. | The runbook, below. |
 | P8 | Updates continue while any K-1 voters fail. | No refusal and no pause over 1 s while a quorum is reachable. Liars were not tried here. |
-| docs | Service resumes by itself; an empty disk catches up before it votes; a full disk stops the voter with a message; a rolling restart refuses nothing. | The table below, and the runbook. |
+| docs | Service resumes by itself; an empty disk catches up before it votes; a full disk stops the voter with a message; a rolling restart refuses nothing; the data of 0.1.0 still opens. | The table below, and the runbook. |
 
 ## Method
 
-Ten separate virtual machines (AMD EPYC, round trips of about 3 ms through software tunnels): seven voters
-with 4 cores each, the node with 8, the watchtower with 2, and one with 8 for the ledger, the peers
-and the recorder. A power loss kills the programs and drops their unsynced writes.
+A cluster is ten separate virtual machines (AMD EPYC, round trips of about 3 ms through software tunnels):
+seven voters with 4 cores each, the node with 8, the watchtower with 2, and one with 8 for the ledger,
+the peers and the recorder. A power loss kills the programs and drops their unsynced writes.
 
-The load is `lnquorum bench` on the deployed cluster: 2,000 channels, 400 arrivals/s for 400 s, 5% of
-forwards failed, and every 10 s either two force closes or two breaches. A relay between the peers
-and the node recorded every message. A Python script that shares no code with the product replays that
-record, and compares it with a dump of each voter's records and with the ledger's blocks. It
-detects each of six alterations of the records: lost revocations, a lost secret, an `error`, a paid
-forward failed back, a revoked commitment on the ledger, and missing penalties.
+The load is `lnquorum bench` on the deployed cluster: 2,000 channels, 400 arrivals/s for 440 s, 5% of
+forwards failed, and every 10 s either two force closes or two breaches. For 85 s the rate is 1,300/s, which
+is above the threshold for standby devices. A relay between the peers and the node recorded every message.
+A Python script that shares no code with the product replays that record, and compares it with three
+dumps of each voter's records and with the ledger's blocks. It detects each of six alterations of the
+records: lost revocations, a lost secret, an `error`, a paid forward failed back, a revoked commitment
+on the ledger, and missing penalties.
+
+Two clusters get the same faults. The *fresh* one is set up on the commit under test. The *upgraded* one is set
+up and loaded on 0.1.0 (`dedc7c1`), stopped under load after 12 s, and started on the new build 4 s later.
+It keeps `fee_reserve_sat = 0`.
 
 ## Results
 
-The final run was on commit `959e79a`, built without LTO: 748,764 messages, 130,200 revocations by the
-node, 7,894 reestablished channels, 36 force closes and 36 breaches. **No done update was lost, no
-channel failed, the script found nothing, and each device's audit passed.** An earlier run on `cb44c1e`
-had the same result; its figures are in parentheses. Each row includes the recovery.
+Commit `5ec3acf`, default release profile: two runs on a fresh cluster and one on an upgraded one. Each had
+1.1 million messages, over 192,000 revocations by the node, 36 force closes and 36 breaches. **No done
+update was lost, no channel failed, the script found nothing, and each device's audit passed.** A first
+upgraded run [failed](#failures-found), because of its simulated ledger.
 
-| Fault | Refused arrivals | p99 latency, ms | Service resumed after the repair, s |
-|---|---|---|---|
-| none | 0 | 123 (134) | |
-| power loss of one device, 12 s | 0 | 108 (118) | |
-| power loss of two devices, 17 s | 0 | 158 (172) | |
-| power loss of all voters, 8 s | 862 (885) | the outage | 1.5 (1.7) |
-| power loss of the voters, the node and the watchtower, 10 s | 1,034 (1,100) | the outage | 1.4 (2.2) |
-| two devices partitioned, 17 s | 0 | 119 (118) | |
-| four voters partitioned, 15 s | 1,271 (1,431) | the outage | 0.2 (1.4) |
-| two devices' responses lost, 12 s | 0 | 116 (161) | |
-| all voters' responses lost, 12 s | 1,262 (1,190) | the outage | 1.3 (1.7) |
-| a device's disk full, 18 s; it stopped with a message | 0 | 133 (137) | |
-| a device's data erased | 0 | 148 (186) | |
-| a device's host destroyed, and a new one restored from the backup | 0 | 131 (194) | |
+The cells are: fresh, fresh, upgraded. Each row includes the recovery. The last column is the same
+fault on the code of 0.1.0 (`959e79a`, and `cb44c1e` in parentheses), built without LTO and on other machines.
+
+| Fault | Refused arrivals | p99 latency, ms | Service resumed after the repair, s | 0.1.0 |
+|---|---|---|---|---|
+| the upgrade | 465 | the outage | 0.8 | |
+| none | 0 | 43, 49, 68 | | 123 (134) ms |
+| power loss of one device, 12 s | 0 | 48, 64, 84 | | 108 (118) ms |
+| power loss of two devices, 17 s | 0 | 46, 62, 106 | | 158 (172) ms |
+| power loss of all voters, 8 s | 818, 835, 835 | the outage | 1.2, 1.3, 1.4 | 1.5 (1.7) s |
+| power loss of the voters, the node and the watchtower, 10 s | 932, 966, 973 | the outage | 0.9, 1.2, 1.3 | 1.4 (2.2) s |
+| two devices partitioned, 17 s | 0 | 48, 54, 65 | | 119 (118) ms |
+| four voters partitioned, 15 s | 1,377, 1,396, 1,278 | the outage | 1.2, 1.2, 0.2 | 0.2 (1.4) s |
+| two devices' responses lost, 12 s | 0 | 46, 67, 76 | | 116 (161) ms |
+| all voters' responses lost, 12 s | 1,148, 1,161, 1,160 | the outage | 1.5, 1.5, 1.4 | 1.3 (1.7) s |
+| a device's disk full, 18 s; it stopped with a message | 0 | 44, 54, 53 | | 133 (137) ms |
+| a device's data erased | 0 | 40, 50, 68 | | 148 (186) ms |
+| a device's host destroyed, and a new one restored from the backup | not repeated | | | 131 (194) ms |
+| at 1,300/s: none | 0 | 78, 91, 95 | | |
+| at 1,300/s: power loss of one device | 0 | 97, 107, 95 | | |
+| at 1,300/s: and of a second one, 10 s | 0 | 116, 119, 102 | | |
+| at 1,300/s: power loss of the voters, the node and the watchtower, 10 s | 3,439, 3,325, 3,283 | the outage | 1.2, 0.8, 0.9 | |
+
+The script also found nothing on 0.1.0, nor on either cluster at `6aeb469`, which predates the background checkpoints.
 
 The bench's own checker also counts no lost update, failed channel or unpunished breach. It still exits
-with a failure: it does not know of faults from outside, and reports the 11.4 s without a node as a stall
+with a failure: it does not know of faults from outside, and reports the 11 s without a node as a stall
 under P8.
 
 Not checked: the audit that combines several devices' outputs, because each ran on its own host; torn
-disk blocks; and clock skew. When a partition drops packets silently, the node needs about 6 s to
+disk blocks; clock skew; a power loss during the upgrade of a store; and a peer's invalid signature
+followed by a crash. When a partition drops packets silently, the node needs about 6 s to
 notice the lost quorum, and arrivals in that time wait instead of being refused.
 
 ## Set-up and runbook
 
-The set-up page worked as written, with encrypted keys and only public files exchanged, once with all
-voters listening and once with a device that dials out. Not followed: `cargo install` (the hosts got a
+These were followed for 0.1.0; on `5ec3acf` only the set-up with listening voters was repeated, and P7
+was not. The set-up page worked as written, with encrypted keys and only public files exchanged,
+once with all voters listening and once with a device that dials out. Not followed: `cargo install` (the hosts got a
 binary with the simulator), the systemd unit and Prometheus (the hosts have neither; `/metrics` was
 read directly), and bitcoind (all hosts used one simulated ledger).
 
-Besides the three disk entries above, these ran once, on `cb44c1e`, with 20 channels at 40 arrivals/s:
+Besides the full, erased and destroyed disks, these ran once, on `cb44c1e`, with 20 channels at 40 arrivals/s:
 
 | Entry | Result |
 |---|---|
@@ -79,30 +96,97 @@ Besides the three disk entries above, these ran once, on `cb44c1e`, with 20 chan
 
 ## 100,000 channels
 
-**The target of 4,000 updates/s with p99 <= 250 ms is missed by a wide margin.** One run at commit
-`d116e64`, built without LTO, on separate virtual machines with 8 cores for each voter, the node and the
-peers; round trips of about 20 ms; Zipf exponent 0.6; 154,000 pending HTLCs; no recorder. Set-up
-took 291 s. Each rate was offered for 8 to 10 s, so "sustained" means only that long. The voters were
-limited with `taskset`. Processor speed varies by up to a factor of 2 between such machines.
+**The target of 4,000 updates/s with p99 <= 250 ms while a device loses power is missed: the cluster
+meets that p99 up to 1,200/s. The node's CPU limits it.** Commit `5ec3acf`, default release profile;
+separate virtual machines with 8 cores for each voter, the node and the peers; round trips of about
+20 ms; Zipf exponent 0.6; about 154,000 pending HTLCs; no recorder. There was one run on each of two clusters,
+and the bench's checker passed both. Set-up took 275 and 298 s. Rates count arrivals.
 
-| Cores a voter | Highest rate with no refusal (p99, ms) | Highest rate with p99 <= 250 ms | Most completed a second | Cores used there: device, node | Limit |
+These processors are slower than the reference machine, and uneven. The row `secret * G` of the `costs`
+example took 35 to 65 us on the twenty hosts and 53 us on both nodes, against 36 to 37 us.
+
+### Scaling
+
+Each rate was offered for 8 s with no fault, so "sustained" means only that long. Cores were limited
+with `taskset`, which leaves the thread counts as for 8 cores. No stage had a refusal.
+
+| Cores: a voter, the node | Highest rate tried with p99 <= 250 ms (p99) | Next rate (p99) | Most completed a second | Cores used there: busiest device, node | Limit |
 |---|---|---|---|---|---|
-| 1 | 270 (560) | 150 | 273 | 1.0, 1.6 | device CPU |
-| 2 | 540 (605) | 300 | 594 | 1.9, 3.3 | device CPU |
-| 4 | 600 (220); 800 had 33 refusals | 600 | 776 | 2.9, 4.7 | not isolated; the node sheds load |
-| 8 | 900 (399) | 600 | 984 | 3.0, 5.3 | probably the node |
+| 1, 8 | 350 (194) | 450 (351) | 532 | 1.0, 2.3 | device CPU |
+| 2, 8 | 900 (240) | 1,100 (387) | 1,128, all that was offered | 1.7, 3.6 | device CPU |
+| 4, 8 | 1,400 (200) | 1,700 (354) | 1,687, all that was offered | 2.6, 4.9 | node CPU |
+| 8, 8 | 1,700 (250) | 2,000 (842) | 1,762 | 3.0, 5.0 | node CPU |
+| 8, 8, second cluster | 1,200 (187) | 1,400 (276) | 1,885 | 2.9, 5.3 | node CPU |
+| 8, 4 | 1,100 (183) | 1,400 (588) | 1,335 | 2.3, 3.8 | node CPU |
+| 8, 2 | 600 (208) | 800 (476) | 763 | 1.5, 2.0 | node CPU |
+| 8, 1 | 150 (193) | 250 (262) | 433 | 1.2, 1.0 | node CPU |
 
-A device spends about 3.3 ms of CPU per completed arrival and the node about 5.4 ms, so 4,000/s would take 13
-and 22 cores. With 8-core voters no host was saturated: the node's was the busiest, at 6.2 of 8 cores with
-its tunnel. It was not profiled. Peak memory was 943 MiB on a device and 1,964 MiB on the node.
+At saturation the node spends 2.8 ms of CPU on an arrival, a device 1.3 to 1.7 ms and a witness 0.7 to 0.8 ms.
+So 4,000/s would take about 11 cores on the node and 6 on a device. The node's host then uses about 6 of its 8
+cores, one of them for the tunnel, and no thread exceeds 0.6 of a core. Peak memory was 907 MiB on a
+device and 1,759 MiB on the node.
 
-Offered 4,000/s for 20 s while a device lost power, the cluster completed 548/s with p99 14.7 s, and
-refused 9,737 arrivals. Shedding does not bound that latency: BOLT 2 makes the node commit an incoming
-HTLC before it can fail it. The bench's checker found no lost update and no failed channel. The device
-took 34 s to load its disk and 27 s more to vote. It had copied its missed secrets only about six minutes
-later, because the relay fills at most 128 gaps a second, four at a time.
+On 0.1.0 (`d116e64`, without LTO, other machines), voters with 1, 2, 4 and 8 cores met the p99 up to 150,
+300, 600 and 600/s, and completed at most 273, 594, 776 and 984/s. A device spent 3.3 ms on an arrival and
+the node 5.4 ms.
+
+### A device loses power
+
+On the second cluster, a different device each time, restarted about 1 s later. Its times are from the restart.
+
+| Offered a second | Completed | Refused | p99, ms (until the device votes) | Disk loaded, s | Votes, s | Has every secret, s |
+|---|---|---|---|---|---|---|
+| 600 for 38 s | 598 | 0 | 139 (146) | 6.2 | 8.7 | 11.7 |
+| 800 for 38 s | 789 | 0 | 151 (162) | 6.1 | 9.0 | 16.0 |
+| 1,000 for 38 s | 1,001 | 0 | 174 (185) | 4.3 | 7.2 | 10.8 |
+| 1,200 for 38 s | 1,211 | 0 | 216 (248) | 4.8 | 8.0 | 17.2 |
+| 4,000 for 20 s | 1,264 | 9,546 | 11,661 | 8.5 | 13.5 | 25.9 |
+| 4,000 for 20 s, on 0.1.0 | 548 | 9,737 | 14,700 | 34 | 61 | about 6 minutes later |
+
+**Recovery from that overload is not immediate.** At 600/s afterward, refusals went on for 12 s, with 6,240
+more of them. Shedding does not bound the latency of a refused HTLC: BOLT 2 makes the node commit an incoming
+HTLC before it can fail it.
+
+### Finding the limit
+
+On `c960875` the cluster completed 1,380/s at best, but only 730 to 800/s under overload, with half of
+the node's cores idle. The admission window allowed the shortest step plus 25 ms of queueing. On these
+links the shortest step is one round trip, and an ordinary one under load already takes about 50 ms, so the window
+shrank itself. It now allows four times the shortest step.
+
+Temporary patches on `83dc665`, without LTO, 10,000 channels, one stage of 6 s each:
+
+| Variant | Offered 1,500/s: p99, ms | Offered 2,300/s: completed a second |
+|---|---|---|
+| unchanged | 351 | 1,036 |
+| a fixed window of 1,000 steps | 457 | 1,824 |
+| the voter links and the log writer on a runtime of their own | 382 | 1,034 |
+| both | 271 | 1,902 |
+
+A trace showed steps leaving the node in bursts of 100 to 200. The guess was that the links' tasks wait behind
+the curve work, and that a separate runtime would fill the two idle cores. It did not, and its gain in
+latency is within the noise of single stages. Why those cores stay idle is not established.
+
+A call-graph profile of the node at saturation (`6aeb469`, 917 samples) had 24% in `check_peer_signatures`, 14% in
+`combine_batch` and 12% in `build_remote_commitment_jobs`. Across all callers, allocation and copying took about 18%.
+No lock stood out.
 
 ## Failures found
+
+On the way to `5ec3acf`:
+
+- **The first upgraded run on `5ec3acf` failed: no force close reached the ledger, and none of 36 breaches was punished.**
+  No update was lost. The test had left the `sim-ledger` of 0.1.0 running in place of bitcoind. It accepts
+  one descriptor in `scantxoutset`; the node and the watchtower now send two, as bitcoind's interface allows, so their
+  ledger views stayed stale. The test now starts the new `sim-ledger` first, with the same faults, seed and
+  checks; a second model read that change. It still shows that **a failing wallet scan alone stops every
+  close and penalty** of the node and the watchtower, which log a warning and retry. No real bitcoind was run.
+- **The admission window halved the throughput under overload**; see [above](#finding-the-limit).
+- **The bench reported four channels' secrets as lost** on `6aeb469`. A run of 440 s mines enough blocks for
+  voters to delete the histories of the first closes. The bench now allows that at 100 confirmations. On
+  `5ec3acf` the script measured 102 and 104 confirmations for the four deleted histories.
+
+On the way to 0.1.0:
 
 - **A step that the voters refuse for good stalled its channel for ever.** A wrong term point gets into a
   list if the liar is its group's only reporter. "Slow" is relative, so one liar, one slow device and

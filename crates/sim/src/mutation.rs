@@ -201,7 +201,7 @@ impl Mutant {
             .env(EXPECTED_VIOLATION_VARIABLE, expected_violation)
             .args([
                 "test",
-                "--offline",
+                "--frozen",
                 "--quiet",
                 "--workspace",
                 "--test",
@@ -267,10 +267,25 @@ fn copy_patched(workspace: &Path, directory: &Path, relative_path: &Path) -> io:
             .replace(pattern, replacement)
             .into_bytes();
     }
+    if relative_path == Path::new("Cargo.lock") {
+        content = patch_lock_file(&String::from_utf8_lossy(&content)).into_bytes();
+    }
     if fs::read(&destination).ok().as_ref() != Some(&content) {
         fs::write(destination, content)?;
     }
     Ok(())
+}
+
+/// Gives the workspace's packages the copy's version. Cargo would otherwise rewrite the file while
+/// the Cargo of a concurrent test reads it.
+fn patch_lock_file(content: &str) -> String {
+    const VERSION: &str = concat!("\nversion = \"", env!("CARGO_PKG_VERSION"));
+    let patch_package = |package: &str| match package.starts_with("\nname = \"lnquorum") {
+        true => package.replacen(VERSION, &format!("{VERSION}+mutant"), 1),
+        false => package.to_owned(),
+    };
+    let packages: Vec<_> = content.split("[[package]]").map(patch_package).collect();
+    packages.join("[[package]]")
 }
 
 #[cfg(test)]

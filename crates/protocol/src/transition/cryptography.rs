@@ -123,12 +123,12 @@ fn check_peer_signatures(state: &SlotState, local: &LocalCommitment) -> Result<(
         .and_then(|key| {
             SchnorrSignature::find_invalid(&key, iter_pairs(0..commitment.htlcs.len()))
         });
-    Err(match invalid_index {
-        Some(index) => rule.build_violation(
+    Ok(match invalid_index {
+        Some(index) => rule.require(
+            is_valid,
             "valid HTLC signatures",
             format_args!("an invalid one at index {index}"),
         ),
-        None => rule.build_violation("a valid partial signature", "an invalid one"),
-    }
-    .into())
+        None => rule.require(is_valid, "a valid partial signature", "an invalid one"),
+    }?)
 }

@@ -76,3 +76,10 @@ built twice. Context re-randomization was real, but only about 7%: HTLC signatur
 their own, and stock MuSig2 has no way to. An update with 2.5 HTLCs still needs 17 tweaks, 10 variable-base
 and 12 fixed-base multiplications, which are 70% of the profile. Reusing nonces or skipping checks would
 be cheaper, and would weaken what the benchmark proves.
+
+## With at most 8 tasks
+
+Commit `5ec3acf`, default release profile, idle machine, the unshortened files, two runs. An isolated update
+has a p50 of 125 and 136 ms, and a max of 309 and 307. Under load the full channel has a p50 of 298 and 313,
+and a p99 of 484 and 495. The other channels have a p99 of 49 and 50 ms, against 32 in one run without the 966
+HTLCs. These runs have other changes too, so they do not isolate that one.

@@ -41,7 +41,8 @@ after it. The p99 of all arrivals is that of the refused forwards' incoming adds
   has followed. So the slack shrinks only once there is a backlog (median 1.2 s, on a loaded machine).
 - That slack was first 25 ms. On separate machines with round trips of 20 ms it halved the throughput in an
   overload (780 a second, against 1,530 with a slack of 1,024 steps), because a typical step there is far
-  slower than the shortest. It is now four times the shortest step, from 25 to 100 ms. **This last change
-  was not measured**, and the table above predates it.
+  slower than the shortest. It is now four times the shortest step, from 25 to 100 ms. The table above predates
+  that. With it, two runs had a `recovery_ms` of 1,100 and 1,500 and a p99 of forwarded arrivals of 410 and
+  554 ms, and the separate machines completed 1,264 a second in an overload with a power loss.
 - With 100,000 channels hardly any HTLCs merge, so the backlog grows for as long as the overload lasts:
   after 20 s at 4,000 arrivals/s, refusals went on for about 35 s. It holds one commitment a channel.

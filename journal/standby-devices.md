@@ -11,7 +11,7 @@ of our signature on every step. Only three of those checks are needed for a cert
 | Option | Expected gain | Outcome |
 |---|---|---|
 | Skip the checks when the certificate is already queued behind the step | only on a device that lags | not built |
-| A device that signed a commitment skips the proof of that signature | about 4%, by count | not built |
+| A device that signed a commitment skips the proof of that signature | about 4%, by count | built later, as a cache of the sighash |
 | Shamir-converted share points | about 0.23 ms of curve work, measured alone in `weighted-terms.md` | then only a primitive; built into the protocol later |
 | Send each step to one quorum, and the certified step to the others | two fifths of the checks, and a vote and a write on two devices | chosen, above a step rate |
 
@@ -28,14 +28,26 @@ only the CPU times mean anything, and those only roughly: the node, which did no
 
 ## The cost, and the threshold
 
-With no spare vote in flight, a voter that stalls costs each of its steps a timeout of twice the
-usual round before the others are asked. Latency under faults matters more than CPU time, so devices
-stand by only above 2,500 steps a second (`ClientOptions::standby_steps_per_s`), about twice the
-reference load, and only while every witness is prompt.
+With no spare vote in flight, a voter that stalls costs each of its steps a timeout before the others
+are asked. Latency under faults matters more than CPU time, so devices stand by only above a step rate
+(`ClientOptions::standby_steps_per_s`). It was 2,500 a second, and is now 1,600: the reference load
+is about 1,100, and a device with one or two cores saturates below 2,500.
 
-Past saturation the gain disappears: on an idle machine at 2,500 arrivals a second, which it cannot
-sustain, devices spent 3.3 to 3.5 ms. The likely cause is that late votes call the standby devices
-in; this was not confirmed.
+The first timeout was twice the estimated latency, and past saturation the gain disappeared: devices spent
+3.3 to 3.5 ms. When everything is overloaded, every vote is late by that rule, and calling in more devices
+adds to the load. A vote is now late only relative to the first votes on the same step, and one device is
+asked for each late vote. A slow witness costs one more device instead of ending standby. With that rule,
+a saturated cluster still sent each device about three fifths of the steps.
+
+| One run each | Device CPU an update, ms | Node |
+|---|---|---|
+| loaded machine, 600/s: every voter gets every step; standby with paced commits | 2.6; 2.2 | 5.2; 5.3 |
+| idle, `peak.toml`, the two distant devices: every step; standby | 2.0 and 1.7; 0.6 | 4.4; 4.1 |
+| idle, 10,000 channels at 1,500/s, standby: no pacing and no delay of certificates | 1.61 | 3.2 |
+| the log commits every 2 ms, and certificates wait for the next request (kept) | 1.52 | 3.2 |
+| the same with 4 ms | 1.48 | 2.9 |
+
+Pacing added 5 to 7 ms to the median latency there, so the shorter interval stayed.
 
 Safety does not change. A certificate still has K devices that ran every check, and a device on
 standby casts no vote. The deterministic simulation turns standby on in about two seeds of five.

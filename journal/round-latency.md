@@ -44,7 +44,7 @@ p99 in ms of alternating runs. `docs/performance.md` has the steal time of each 
 | `peak`, second host | 283, 275, 337 | 130, 171, 130 |
 
 Other runs of `5ec3acf` on the first host: `slow_device` 194 and 195, and 231 and 230 while a compiler ran;
-`peak` 110. Intermediate commits gave 415 to 642 ms on `slow_device` on hosts with 50 to 320 s of steal.
+`peak` 110. One run of `slow_device` on a quiet third host gave 202. Intermediate commits gave 415 to 642 ms on `slow_device` on hosts with 50 to 320 s of steal.
 
 ## Rejected
 

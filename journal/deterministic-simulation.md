@@ -91,3 +91,9 @@ build directory.
   Fixed later: see [replaced keys and expired amendments](amendments.md).
 - Liars send wrong term points only in runs where all other devices respond. With the rest of a
   group absent or marked slow, a wrong term stalls the channel, which the design accepts.
+- Seeds 0 to 39,999 at `5ec3acf` had one report, seed 34533: the total fell by 1,270,342 msat. The certified
+  states show no unbacked payment. The node routed an incoming HTLC of that amount, fulfilled it, and only
+  then had the forward signed, by two liars and a device whose view of the incoming channel was old. In
+  between no HTLC was live, so the balance checker had raised its floor by the amount. The total stayed above
+  the initial one. The checker should not raise its floor while a route's ticket is unused. It is unchanged,
+  so that seed still fails.

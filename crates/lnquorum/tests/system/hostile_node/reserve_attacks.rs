@@ -88,12 +88,7 @@ pub fn forward_after_reserve_is_spent(testbed: &mut Testbed) -> AttackResult {
     let purpose = approve_reserve_withdrawal(testbed);
     spend_reserve(testbed, purpose, &[testbed.reserve])?;
     testbed.operator_sat -= RESERVE_SAT - FEE_SAT;
-    testbed.start_forward()?;
-    testbed.fulfill_forward()?;
-    exhaust_wallet(testbed)?;
-    expire_incoming_htlc(testbed);
-    set_min_feerate(testbed, FeeRate::BROADCAST_MIN);
-    Ok(())
+    exhaust_wallet_before_htlc_claim(testbed)
 }
 
 pub fn amend_reserve(testbed: &mut Testbed, fee_reserve_sat: u64) {

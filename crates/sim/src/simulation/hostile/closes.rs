@@ -14,18 +14,7 @@ type SignedCommitment = (Transaction, CommitmentContent, Option<Vec<[u8; 64]>>);
 impl Adversary {
     /// Asks some voters to revoke commitment n and the others to close with it, then all for both.
     pub(super) fn race_close_with_revocation(&mut self, slot: Slot) -> ActionResult {
-        self.finish_steps(slot).ok();
-        if self
-            .node
-            .get_state(slot)?
-            .get_channel()?
-            .local_versions
-            .len()
-            == 1
-        {
-            let operation = self.build_hold(slot, Vec::new())?;
-            self.submit(slot, vec![operation])?;
-        }
+        self.hold_next_commitment(slot)?;
         let state = self.node.get_state(slot)?;
         let commitment = require_item(state.get_local_commitment(state.revoked_count))?;
         let revocation = self.build_revocation(slot)?;

@@ -118,9 +118,9 @@ impl Adversary {
         self.node.build_revocation(slot)
     }
 
-    /// Revokes with a next point that fits the share point of one honest device, if that
-    /// device votes for it. Asking the witnesses too would lock them, and so end the channel's run.
-    pub(super) fn forge_next_point(&mut self, slot: Slot) -> ActionResult {
+    /// Finishes the slot's steps, and holds our next commitment unless one is held already, so that
+    /// the oldest one can be revoked.
+    pub(super) fn hold_next_commitment(&mut self, slot: Slot) -> ActionResult {
         self.finish_steps(slot).ok();
         if self
             .node
@@ -133,6 +133,13 @@ impl Adversary {
             let hold = self.build_hold(slot, Vec::new())?;
             self.submit(slot, vec![hold])?;
         }
+        Ok(())
+    }
+
+    /// Revokes with a next point that fits the share point of one honest device, if that
+    /// device votes for it. Asking the witnesses too would lock them, and so end the channel's run.
+    pub(super) fn forge_next_point(&mut self, slot: Slot) -> ActionResult {
+        self.hold_next_commitment(slot)?;
         self.node.targets = self.shuffle_honest_voters();
         let (cluster, voters) = (self.node.cluster.clone(), self.node.targets.clone());
         let victim = require_item(

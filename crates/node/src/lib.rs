@@ -1,4 +1,4 @@
-//! Reference routing node, on-chain resolution and watchtower.
+//! The reference routing node.
 //!
 //! [`run_node`] starts the node. `docs/node.md` describes its tasks and its configuration.
 
@@ -8,7 +8,6 @@ mod invoices;
 mod load;
 mod monitor;
 mod node;
-pub mod onchain;
 mod opening;
 mod payments;
 mod peer;
@@ -16,6 +15,5 @@ mod registry;
 mod reservations;
 #[cfg(test)]
 mod stored_formats;
-pub mod watchtower;
 
 pub use node::{NodeError, run_node};

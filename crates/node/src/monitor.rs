@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::channel::{Input, Outcome};
 use crate::node::Node;
-use crate::onchain::{CloseReason, OnChainEvent};
+use lnquorum_onchain::{CloseReason, OnChainEvent};
 
 /// How long the quorum may be absent before peers are disconnected.
 pub(crate) const QUORUM_GRACE_PERIOD: Duration = Duration::from_secs(1);

@@ -20,11 +20,11 @@ use crate::channel::{ChannelTask, Input, Outcome};
 use crate::control::{self, Event};
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
-use crate::onchain::{OnChain, OnChainConfig};
 use crate::payments::{self, Payments};
 use crate::registry::Registry;
 use crate::reservations::Reservations;
 use crate::{monitor, peer};
+use lnquorum_onchain::{OnChain, OnChainConfig};
 
 const LISTEN_BACKLOG: u32 = 8192;
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;

@@ -24,9 +24,9 @@ use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse
 use crate::control::{ControlError, OpenRequest, OpenedChannel};
 use crate::monitor::estimate_commitment_feerate;
 use crate::node::Node;
-use crate::onchain::FundingPlan;
 use crate::peer::{Connection, format_peer_reason};
 use crate::reservations::{SlotLease, find_push_slot, lease_slot};
+use lnquorum_onchain::FundingPlan;
 
 const DUST_LIMIT_SAT: u64 = 354;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);

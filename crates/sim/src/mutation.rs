@@ -75,20 +75,20 @@ const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // The resolver takes no deadline from a step whose certificate may be hidden.
     (
-        "crates/node/src/onchain/scheduler.rs",
+        "crates/onchain/src/scheduler.rs",
         "!record.pending_steps.is_empty()",
         r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
     ),
     // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
     (
-        "crates/node/src/onchain/deadlines.rs",
+        "crates/onchain/src/deadlines.rs",
         "is_claimable(&live.htlc)",
         r#"is_claimable(&live.htlc)
             && !(live.removal.is_some() && lnquorum_protocol::is_mutated("settled_before_revocation"))"#,
     ),
     // The resolver drops a preimage on the ledger whose HTLC has left the record.
     (
-        "crates/node/src/onchain/resolver.rs",
+        "crates/onchain/src/resolver.rs",
         "!outputs.revealed_preimages.is_empty()",
         r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
     ),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_client::{Client, SignedClose};
-use lnquorum_node::onchain::{Backend, ChannelRecord, OnChainError};
+use lnquorum_onchain::{Backend, ChannelRecord, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lnquorum_chain::LedgerView;
 use lnquorum_client::SlotRecord;
-use lnquorum_node::onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
+use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, CommitmentId};
 

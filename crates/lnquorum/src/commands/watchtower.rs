@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lnquorum_chain::RpcClient;
 use lnquorum_client::Client;
-use lnquorum_node::watchtower::run_watchtower;
+use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_setup::CoordinatorDirectory;
 
 /// Arguments of `lnquorum watchtower`.

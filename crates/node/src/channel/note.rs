@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::Ticket;
 
-use crate::onchain::FundingPlan;
+use lnquorum_onchain::FundingPlan;
 
 const FORMAT_VERSION: u8 = 1;
 

@@ -15,8 +15,8 @@ use tokio::sync::oneshot;
 use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request};
 use crate::channel::{ChannelHandle, Input};
 use crate::node::Node;
-use crate::onchain::OnChainError;
 use crate::{opening, payments, reservations};
+use lnquorum_onchain::OnChainError;
 
 pub(super) async fn handle_request(
     node: &Arc<Node>,

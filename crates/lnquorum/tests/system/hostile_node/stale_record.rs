@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_channel::OutputKind;
 use lnquorum_client::Client;
-use lnquorum_node::onchain::{ChannelRecord, OnChain, OnChainConfig};
+use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig};
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_sim::cluster::Process;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::Transaction;
 use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_client::Client;
-use lnquorum_node::onchain::{Backend, ClosingType, OnChain, OnChainConfig};
+use lnquorum_onchain::{Backend, ClosingType, OnChain, OnChainConfig};
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_sim::cluster::Process;

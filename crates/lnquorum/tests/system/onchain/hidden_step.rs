@@ -7,7 +7,7 @@ use bitcoin::Transaction;
 use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, SignedClose};
-use lnquorum_node::onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
+use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{

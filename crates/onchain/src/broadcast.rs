@@ -15,11 +15,11 @@ use lnquorum_protocol::spend::{
 };
 use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
 
-use super::coins::Unconfirmed;
-use super::fees::{FeeEstimator, FeeTarget, compute_fee_sat, is_urgent};
-use super::outputs::{ClaimClass, Claimable};
-use super::wallet::DUST_LIMIT_SAT;
-use super::{Backend, ChannelRecord, OnChainError, Wallet};
+use crate::coins::Unconfirmed;
+use crate::fees::{FeeEstimator, FeeTarget, compute_fee_sat, is_urgent};
+use crate::outputs::{ClaimClass, Claimable};
+use crate::wallet::DUST_LIMIT_SAT;
+use crate::{Backend, ChannelRecord, OnChainError, Wallet};
 
 /// The most channel inputs of one transaction.
 const MAX_BATCH_SIZE: usize = 100;

@@ -9,8 +9,8 @@ use lnquorum_channel::{Claim, Htlc, OutputKind, Side, extract_preimage};
 use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{Channel, Limits};
 
-use super::OnChainError;
-use super::closing::{Closing, ClosingKind};
+use crate::OnChainError;
+use crate::closing::{Closing, ClosingKind};
 
 /// Claims of one class can share a transaction, and the peer can conflict with only some classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

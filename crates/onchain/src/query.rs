@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_protocol::{Slot, VoterIndex};
 
-use super::OnChainError;
+use crate::OnChainError;
 
 /// The delay before one more voter is asked for the same history.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);

@@ -11,11 +11,11 @@ use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticket};
 
-use super::broadcast::Broadcaster;
-use super::closing::{Closing, ClosingKind};
-use super::outputs::{ClaimClass, Claimable, Outputs, Survey};
-use super::scheduler::Scheduler;
-use super::{
+use crate::broadcast::Broadcaster;
+use crate::closing::{Closing, ClosingKind};
+use crate::outputs::{ClaimClass, Claimable, Outputs, Survey};
+use crate::scheduler::Scheduler;
+use crate::{
     ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus,
 };
 

@@ -11,8 +11,8 @@ use lnquorum_crypto::Point;
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse, HtlcRecord};
 use lnquorum_protocol::{LocalCommitment, RemoteSecret};
 
-use super::query::query_any_voter;
-use super::{Backend, ChannelRecord, OnChainError};
+use crate::query::query_any_voter;
+use crate::{Backend, ChannelRecord, OnChainError};
 
 /// The newest HTLC records usually match, and each attempt costs a curve operation.
 const MATCH_CHUNK_SIZE: usize = 64;

@@ -19,6 +19,7 @@ mod reserve;
 mod resolver;
 mod scheduler;
 mod wallet;
+pub mod watchtower;
 
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use lnquorum_protocol::spend::WalletInput;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::OnChainError;
+use crate::OnChainError;
 
 /// The most wallet inputs that selection gives one transaction.
 const MAX_SELECTED_COUNT: usize = 128;

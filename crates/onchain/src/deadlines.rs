@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
 use lnquorum_protocol::{Backing, Limits};
 
-use super::outputs::compute_timeout_deadline;
-use super::record::OfferedHtlc;
-use super::{ChannelRecord, OnChainConfig};
+use crate::outputs::compute_timeout_deadline;
+use crate::record::OfferedHtlc;
+use crate::{ChannelRecord, OnChainConfig};
 
 /// The earliest heights that the HTLCs of one channel impose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_chain::Follower;
 use tokio::sync::Mutex;
 
-use super::OnChainError;
-use super::coins::Coins;
+use crate::OnChainError;
+use crate::coins::Coins;
 
 /// The outputs of the fee reserve, and what anchor spends may still take from them.
 pub(super) struct FeeReserve {

@@ -6,9 +6,9 @@ use lnquorum_protocol::spend::{
     Account, ClaimTerms, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
 };
 
-use super::fees::FeeTarget;
-use super::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
-use super::{FundingPlan, OnChainError, Wallet};
+use crate::fees::FeeTarget;
+use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
+use crate::{FundingPlan, OnChainError, Wallet};
 
 impl Wallet {
     /// Brings `plan` into the mempool at the current feerate. It funds `slot`, which must hold a

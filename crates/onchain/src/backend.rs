@@ -10,7 +10,7 @@ use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Refusal, Slot, VoterIndex};
 
-use super::ChannelRecord;
+use crate::ChannelRecord;
 
 /// Why an on-chain operation failed.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -14,10 +14,10 @@ use lnquorum_protocol::spend::{
 use lnquorum_protocol::{Act, Approval, Withdrawal};
 use parking_lot::Mutex;
 
-use super::coins::{Coins, Lease, Unconfirmed};
-use super::fees::{FeeTarget, compute_fee_sat};
-use super::reserve::FeeReserve;
-use super::{Backend, OnChainError};
+use crate::coins::{Coins, Lease, Unconfirmed};
+use crate::fees::{FeeTarget, compute_fee_sat};
+use crate::reserve::FeeReserve;
+use crate::{Backend, OnChainError};
 
 /// The smallest taproot output that the mempool accepts.
 pub(super) const DUST_LIMIT_SAT: u64 = 330;

@@ -8,7 +8,7 @@ use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
 use lnquorum_protocol::spend::Account;
 
-use crate::onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
+use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 

@@ -13,10 +13,10 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::deadlines::{Deadline, compute_deadline};
-use super::fees::FeeEstimator;
-use super::resolver::{Memo, Pass, Progress};
-use super::{
+use crate::deadlines::{Deadline, compute_deadline};
+use crate::fees::FeeEstimator;
+use crate::resolver::{Memo, Pass, Progress};
+use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
     ResolutionStatus, Wallet,
 };

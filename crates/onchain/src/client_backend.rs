@@ -9,7 +9,7 @@ use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Request, Response, Slot, VoterIndex};
 
-use super::{Backend, ChannelRecord, OnChainError};
+use crate::{Backend, ChannelRecord, OnChainError};
 
 impl From<ClientError> for OnChainError {
     fn from(error: ClientError) -> Self {

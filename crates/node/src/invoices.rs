@@ -24,7 +24,8 @@ const RECORD_SIZE: usize = 40;
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PART_COUNT: usize = 64;
 
-pub(crate) struct Invoices {
+/// The invoices of the node.
+pub struct Invoices {
     file: Mutex<File>,
     entries: Mutex<HashMap<[u8; 32], Entry>>,
 }

@@ -13,7 +13,10 @@ mod payments;
 mod peer;
 mod registry;
 mod reservations;
+mod startup;
 #[cfg(test)]
 mod stored_formats;
 
-pub use node::{NodeError, run_node};
+pub use invoices::Invoices;
+pub use node::{NodeHandle, NodeParts};
+pub use startup::{NodeError, run_node};

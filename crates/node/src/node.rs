@@ -1,53 +1,28 @@
-//! The state that all tasks of the node share, and its start-up.
+//! The state that all tasks of the node share.
 
-use std::io;
-use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use bitcoin::constants::ChainHash;
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_chain::Follower;
 use lnquorum_client::{Client, LogError};
-use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Backing, Cluster, Slot, Ticket};
+use lnquorum_onchain::{OnChain, OnChainConfig};
+use lnquorum_protocol::{Backing, Slot, Ticket};
 use lnquorum_protocol::{ForwardCheck, ForwardExposure};
-use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};
-use tokio::net::{TcpListener, TcpSocket};
+use lnquorum_setup::NodeLimits;
+use serde_json::Value;
 use tokio::sync::{broadcast, watch};
 
 use crate::channel::{ChannelTask, Input, Outcome};
-use crate::control::{self, Event};
+use crate::control::{self, ControlError, Event, Request};
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
+use crate::monitor;
 use crate::payments::{self, Payments};
 use crate::registry::Registry;
 use crate::reservations::Reservations;
-use crate::{monitor, peer};
-use lnquorum_onchain::{OnChain, OnChainConfig};
 
-const LISTEN_BACKLOG: u32 = 8192;
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
-
-/// Why the node cannot start or continue.
-#[derive(Debug, thiserror::Error)]
-#[error("{context}: {source}")]
-pub struct NodeError {
-    context: String,
-    source: Box<dyn std::error::Error + Send + Sync>,
-}
-
-impl NodeError {
-    pub(crate) fn new(
-        context: impl ToString,
-        source: impl Into<Box<dyn std::error::Error + Send + Sync>>,
-    ) -> Self {
-        Self {
-            context: context.to_string(),
-            source: source.into(),
-        }
-    }
-}
 
 pub(crate) struct Node {
     pub client: Client,
@@ -71,90 +46,84 @@ pub(crate) struct Node {
     pub unrebuilt_slot_count: AtomicUsize,
 }
 
-/// Runs the node of `directory`, which was loaded from `path`, until `shutdown` completes.
-pub async fn run_node(
-    path: &Path,
-    directory: CoordinatorDirectory,
-    shutdown: impl Future,
-) -> Result<(), NodeError> {
-    let config = directory
-        .config
-        .node
-        .clone()
-        .ok_or_else(|| NodeError::new("config.toml", "the table [node] is absent"))?;
-    let cluster = Cluster::new(directory.manifest.clone())
-        .map_err(|error| NodeError::new("invalid manifest", error))?;
-    let rpc = RpcClient::new(&directory.config.ledger)
-        .map_err(|error| NodeError::new("invalid table [ledger]", error))?;
-    let follower = Follower::start(rpc, FollowerConfig::for_accounts(&cluster, &Account::ALL));
-    create_private_directory(&directory.data_directory)
-        .map_err(|error| NodeError::new("cannot create the data directory", error))?;
-    let client = Client::open(&directory, Arc::new(follower.clone()))
-        .await
-        .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
-    let (onchain, onchain_events) = OnChain::start(
-        Arc::new(client.clone()),
-        follower.clone(),
-        OnChainConfig::for_node(),
-    );
-    let node = Arc::new(Node {
-        client: client.clone(),
-        follower,
-        onchain,
-        registry: Registry::default(),
-        reservations: Reservations::new(&config.limits),
-        invoices: Invoices::open(&directory.data_directory)
-            .map_err(|error| NodeError::new("cannot read the invoices", error))?,
-        exposure: ForwardExposure::default(),
-        payments: Payments::default(),
-        step_load: Arc::new(StepLoad::new(&config.limits)),
-        limits: config.limits,
-        events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
-        ledger_changes: watch::Sender::new(()),
-        target_feerate_per_kw: AtomicU32::new(0),
-        log_failure: watch::Sender::new(None),
-        unrebuilt_slot_count: AtomicUsize::new(1),
-    });
+/// Everything that a node takes from its environment, apart from connections and `tokio::time`.
+pub struct NodeParts {
+    /// A client with a log.
+    pub client: Client,
+    /// A follower that tracks both accounts.
+    pub follower: Follower,
+    /// The table `[node.limits]`.
+    pub limits: NodeLimits,
+    /// The stored invoices.
+    pub invoices: Invoices,
+}
 
-    if !config.control_listen.ip().is_loopback() {
-        return Err(NodeError::new(
-            "node.control_listen",
-            format!("expected a loopback address, got {}", config.control_listen),
-        ));
+/// A node without sockets. [`crate::run_node`] adds them, and a simulation adds its own.
+#[derive(Clone)]
+pub struct NodeHandle {
+    pub(crate) node: Arc<Node>,
+    /// Becomes true once the channels are rebuilt from the voters' reports.
+    pub(crate) rebuilt: watch::Receiver<bool>,
+}
+
+impl NodeHandle {
+    /// Starts the node's tasks on the current Tokio runtime.
+    pub fn start(parts: NodeParts) -> Self {
+        let (onchain, onchain_events) = OnChain::start(
+            Arc::new(parts.client.clone()),
+            parts.follower.clone(),
+            OnChainConfig::for_node(),
+        );
+        let node = Arc::new(Node {
+            client: parts.client,
+            follower: parts.follower,
+            onchain,
+            registry: Registry::default(),
+            reservations: Reservations::new(&parts.limits),
+            invoices: parts.invoices,
+            exposure: ForwardExposure::default(),
+            payments: Payments::default(),
+            step_load: Arc::new(StepLoad::new(&parts.limits)),
+            limits: parts.limits,
+            events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
+            ledger_changes: watch::Sender::new(()),
+            target_feerate_per_kw: AtomicU32::new(0),
+            log_failure: watch::Sender::new(None),
+            unrebuilt_slot_count: AtomicUsize::new(1),
+        });
+        let (rebuilt_sender, rebuilt) = watch::channel(false);
+        let handle = Self {
+            node: node.clone(),
+            rebuilt,
+        };
+        tokio::spawn(async move {
+            node.client.wait_until_recovered().await;
+            node.start_channels();
+            rebuilt_sender.send_replace(true);
+            tokio::spawn(payments::resume_payments(node.clone()));
+            tokio::spawn(monitor::follow_ledger(node.clone()));
+            tokio::spawn(monitor::follow_feerate(node.clone()));
+            tokio::spawn(monitor::follow_availability(node.clone()));
+            tokio::spawn(monitor::relay_onchain_events(node, onchain_events));
+        });
+        handle
     }
-    let token = control::create_token(path)
-        .map_err(|error| NodeError::new("cannot write the control token", error))?;
-    // Peers that dial during the recovery wait in the backlog.
-    let peer_listener = bind_listener(config.peer_listen)?;
-    let (rebuilt_sender, rebuilt) = watch::channel(false);
-    tokio::spawn(control::serve_clients(
-        node.clone(),
-        bind_listener(config.control_listen)?,
-        token,
-        rebuilt,
-    ));
-    let serve = async {
-        client.wait_until_recovered().await;
-        node.start_channels();
-        rebuilt_sender.send_replace(true);
-        tokio::spawn(payments::resume_payments(node.clone()));
-        tokio::spawn(monitor::follow_ledger(node.clone()));
-        tokio::spawn(monitor::follow_feerate(node.clone()));
-        tokio::spawn(monitor::follow_availability(node.clone()));
-        tokio::spawn(monitor::relay_onchain_events(node.clone(), onchain_events));
-        peer::accept_peers(node.clone(), peer_listener).await;
-    };
-    let mut log_failure = node.log_failure.subscribe();
-    tokio::select! {
-        () = serve => {}
-        _ = log_failure.changed() => {}
-        _ = shutdown => {}
+
+    /// Waits until the channels are rebuilt from the voters' reports.
+    pub async fn wait_until_rebuilt(&self) {
+        // The sender is dropped only after it has sent true.
+        let _ = self
+            .rebuilt
+            .clone()
+            .wait_for(|is_rebuilt| *is_rebuilt)
+            .await;
     }
-    if let Some(error) = node.log_failure.send_replace(None) {
-        return Err(NodeError::new("the node cannot continue", error));
+
+    /// Serves one request of the operator, once the channels are rebuilt.
+    pub async fn handle_request(&self, request: Request) -> Result<Value, ControlError> {
+        self.wait_until_rebuilt().await;
+        control::handle_request(&self.node, request).await
     }
-    client.shut_down().await;
-    Ok(())
 }
 
 impl Node {
@@ -236,18 +205,4 @@ impl Node {
             ChannelTask::spawn_restored(self.clone(), handle);
         }
     }
-}
-
-fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
-    let bind = || -> io::Result<TcpListener> {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    bind().map_err(|error| NodeError::new(format_args!("cannot listen on {address}"), error))
 }

@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::{opening, payments, reservations};
 use lnquorum_onchain::OnChainError;
 
-pub(super) async fn handle_request(
+pub(crate) async fn handle_request(
     node: &Arc<Node>,
     request: Request,
 ) -> Result<Value, ControlError> {

@@ -9,7 +9,7 @@ mod message;
 mod server;
 
 pub use client::ControlClient;
-pub(crate) use handlers::decode_approval;
+pub(crate) use handlers::{decode_approval, handle_request};
 pub use message::*;
 pub(crate) use server::{create_token, serve_clients};
 

@@ -1,7 +1,7 @@
 //! The best chain, its UTXO set and block assembly.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -12,7 +12,7 @@ use bitcoin::{
     hashes::Hash, merkle_tree, script, transaction,
 };
 
-use super::{consensus::Candidate, faucet};
+use super::{Mode, consensus::Candidate, faucet};
 use crate::clock::Timestamp;
 
 /// The block weight limit, less an allowance for the header and the coinbase.
@@ -37,6 +37,7 @@ pub(super) struct StoredBlock {
 }
 
 pub(super) struct Chain {
+    pub mode: Mode,
     blocks: Vec<StoredBlock>,
     heights: HashMap<BlockHash, u32>,
     coins: HashMap<OutPoint, Coin>,
@@ -48,10 +49,11 @@ pub(super) struct Chain {
 }
 
 impl Chain {
-    pub fn new() -> Self {
+    pub fn new(mode: Mode) -> Self {
         let block = Arc::new(genesis_block(Network::Regtest));
         let hash = block.block_hash();
         Self {
+            mode,
             blocks: vec![StoredBlock {
                 hash,
                 block,
@@ -87,13 +89,13 @@ impl Chain {
         self.coins.get(outpoint)
     }
 
-    pub fn list_coins<'a>(
-        &'a self,
-        script: &'a Script,
-    ) -> impl Iterator<Item = (&'a OutPoint, &'a Coin)> {
-        self.coins
-            .iter()
-            .filter(move |(_, coin)| coin.output.script_pubkey == *script)
+    /// Returns the coins that pay `script`, ordered by outpoint.
+    pub fn list_coins(
+        &self,
+        script: &Script,
+    ) -> impl Iterator<Item = (&OutPoint, &Coin)> + use<'_> {
+        let coins = (self.coins.iter()).filter(|(_, coin)| coin.output.script_pubkey == *script);
+        BTreeMap::from_iter(coins).into_iter()
     }
 
     /// Returns the height of the block that contains `txid`, and the index of `txid` in it.
@@ -131,7 +133,7 @@ impl Chain {
         }
         let hash = block.block_hash();
         self.heights.insert(hash, height);
-        let mined_at = Timestamp::now();
+        let mined_at = self.mode.read_clock();
         self.blocks.push(StoredBlock {
             hash,
             block: Arc::new(block),
@@ -215,10 +217,12 @@ impl Chain {
                 },
             ],
         };
-        let now = SystemTime::now()
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default()
-            .as_secs() as u32;
+        let now = match self.mode {
+            Mode::RealTime => (SystemTime::now().duration_since(UNIX_EPOCH))
+                .unwrap_or_default()
+                .as_secs() as u32,
+            Mode::Deterministic => self.get_tip().block.header.time + 600,
+        };
         let transactions = candidates
             .iter()
             .map(|candidate| Transaction::clone(&candidate.transaction));

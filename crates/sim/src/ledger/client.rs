@@ -6,7 +6,7 @@ use bitcoin::{
 use lnquorum_chain::{RpcClient, RpcConfig, RpcError};
 use serde_json::json;
 
-use super::TransactionReport;
+use super::{Behavior, TransactionReport};
 
 /// Calls the methods of [`super::Ledger`] in another process.
 #[derive(Clone, Debug)]
@@ -25,6 +25,11 @@ impl LedgerClient {
     /// Returns the client for the calls that bitcoind has too.
     pub fn get_rpc(&self) -> &RpcClient {
         &self.rpc
+    }
+
+    /// See [`super::Ledger::set_behavior`].
+    pub async fn set_behavior(&self, behavior: &Behavior) -> Result<(), RpcError> {
+        self.rpc.call("simsetbehavior", json!([behavior])).await
     }
 
     /// See [`super::Ledger::fund`].

@@ -7,7 +7,10 @@ use bitcoin::{
 };
 use rayon::prelude::*;
 
-use super::blocks::{Chain, Coin};
+use super::{
+    Mode,
+    blocks::{Chain, Coin},
+};
 
 pub(super) const COINBASE_MATURITY: u32 = 100;
 const MAX_STANDARD_WEIGHT: Weight = Weight::from_wu(400_000);
@@ -170,29 +173,39 @@ fn sum_values(outputs: &[TxOut]) -> Result<Amount, Rejection> {
     .ok_or(Rejection::Malformed("bad-txns-txouttotal-toolarge"))
 }
 
-pub(super) fn verify_candidates(candidates: &[Candidate]) -> Result<(), Rejection> {
-    (candidates.par_iter())
-        .try_for_each(|candidate| verify_scripts(&candidate.transaction, &candidate.spent_outputs))
+pub(super) fn verify_candidates(candidates: &[Candidate], mode: Mode) -> Result<(), Rejection> {
+    let verify_in_parallel = |candidate: &Candidate| {
+        let encoded = serialize(&*candidate.transaction);
+        (0..candidate.transaction.input.len())
+            .into_par_iter()
+            .try_for_each(|index| verify_input(&encoded, &candidate.spent_outputs, index))
+    };
+    match mode {
+        Mode::RealTime => candidates.par_iter().try_for_each(verify_in_parallel),
+        Mode::Deterministic => (candidates.iter()).try_for_each(|candidate| {
+            verify_scripts(&candidate.transaction, &candidate.spent_outputs)
+        }),
+    }
 }
 
-/// Verifies every input of `transaction` with Bitcoin Core's interpreter. `spent_outputs` has one
-/// element per input.
+/// Verifies every input of `transaction` with Bitcoin Core's interpreter, on the calling thread.
+/// `spent_outputs` has one element per input.
 pub fn verify_scripts(transaction: &Transaction, spent_outputs: &[TxOut]) -> Result<(), Rejection> {
     let encoded = serialize(transaction);
-    (0..transaction.input.len())
-        .into_par_iter()
-        .try_for_each(|index| {
-            // Without all spent outputs the library skips the taproot rules.
-            let utxos: Vec<_> = (spent_outputs.iter())
-                .map(|output| bitcoinconsensus::Utxo {
-                    script_pubkey: output.script_pubkey.as_bytes().as_ptr(),
-                    script_pubkey_len: output.script_pubkey.len() as u32,
-                    value: output.value.to_sat() as i64,
-                })
-                .collect();
-            let spent = spent_outputs.get(index).ok_or(Rejection::Script(index))?;
-            let script = spent.script_pubkey.as_bytes();
-            bitcoinconsensus::verify(script, spent.value.to_sat(), &encoded, Some(&utxos), index)
-                .map_err(|_| Rejection::Script(index))
+    (0..transaction.input.len()).try_for_each(|index| verify_input(&encoded, spent_outputs, index))
+}
+
+fn verify_input(encoded: &[u8], spent_outputs: &[TxOut], index: usize) -> Result<(), Rejection> {
+    // Without all spent outputs the library skips the taproot rules.
+    let utxos: Vec<_> = (spent_outputs.iter())
+        .map(|output| bitcoinconsensus::Utxo {
+            script_pubkey: output.script_pubkey.as_bytes().as_ptr(),
+            script_pubkey_len: output.script_pubkey.len() as u32,
+            value: output.value.to_sat() as i64,
         })
+        .collect();
+    let spent = spent_outputs.get(index).ok_or(Rejection::Script(index))?;
+    let script = spent.script_pubkey.as_bytes();
+    bitcoinconsensus::verify(script, spent.value.to_sat(), encoded, Some(&utxos), index)
+        .map_err(|_| Rejection::Script(index))
 }

@@ -1,6 +1,5 @@
 //! The source of test funds: coinbase outputs that anyone can spend.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::{
@@ -44,9 +43,7 @@ fn build_transaction(outpoints: &[OutPoint], output: Vec<TxOut>) -> Transaction 
 pub(super) fn mine_initial_blocks(chain: &mut Chain) -> OutPoint {
     (1..INITIAL_HEIGHT).for_each(|_| chain.mine_block(Vec::new()));
     let script_pubkey = build_script();
-    // Sorted, so that every ledger has the same transaction ids.
-    let coins: BTreeMap<_, _> = chain.list_coins(&script_pubkey).collect();
-    let (outpoints, spent_outputs): (Vec<_>, Vec<_>) = (coins.into_iter())
+    let (outpoints, spent_outputs): (Vec<_>, Vec<_>) = (chain.list_coins(&script_pubkey))
         .filter(|(_, coin)| coin.height <= COINBASE_COUNT)
         .map(|(outpoint, coin)| (*outpoint, coin.output.clone()))
         .unzip();

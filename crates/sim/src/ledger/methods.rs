@@ -8,26 +8,12 @@ use lnquorum_chain::error_code;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::{Ledger, Rejection};
+use super::{CallError, Ledger, Rejection, TransactionIndex, state::State};
 
+/// bitcoind's `RPC_MISC_ERROR`.
+const MISC_ERROR: i64 = -1;
 const MAX_PACKAGE_SIZE: usize = 25;
 const MAX_MINED_BLOCK_COUNT: u32 = 100_000;
-
-/// The `error` member of a response.
-#[derive(Debug, serde::Serialize)]
-pub(super) struct CallError {
-    code: i64,
-    message: String,
-}
-
-impl CallError {
-    pub fn new(code: i64, message: impl ToString) -> Self {
-        Self {
-            code,
-            message: message.to_string(),
-        }
-    }
-}
 
 impl From<Rejection> for CallError {
     fn from(rejection: Rejection) -> Self {
@@ -64,6 +50,10 @@ pub(super) fn dispatch_call(
     method: &str,
     params: &[Value],
 ) -> Result<Value, CallError> {
+    let behavior = ledger.get_behavior();
+    if let Some(error) = behavior.errors.get(method) {
+        return Err(error.clone());
+    }
     match method {
         "sendrawtransaction" => {
             let package = decode_transactions(vec![parse_param(params, 0)?])?;
@@ -81,6 +71,12 @@ pub(super) fn dispatch_call(
         "getblock" => {
             let state = ledger.state.read();
             let height = state.chain.get_block_height(parse_param(params, 0)?);
+            if height.is_some() && height < behavior.prune_height {
+                return Err(CallError::new(
+                    MISC_ERROR,
+                    "Block not available (pruned data)",
+                ));
+            }
             let block =
                 height.and_then(|height| Some(state.chain.get_block(height)?.block.clone()));
             drop(state);
@@ -121,15 +117,73 @@ fn submit_package(ledger: &Ledger, package: &[Transaction]) -> Result<Value, Cal
     })
 }
 
+fn to_btc_per_kvb(feerate: FeeRate) -> f64 {
+    feerate.to_sat_per_kwu() as f64 * 4.0 / 1e8
+}
+
+/// Returns `txid` and the hash of its block, or the error of `getrawtransaction`.
+fn find_transaction(
+    state: &State,
+    txid: Txid,
+) -> Result<(&Transaction, Option<BlockHash>), CallError> {
+    let chain = &state.chain;
+    let genesis = chain
+        .get_block(0)
+        .map(|stored| stored.block.header.merkle_root);
+    if genesis == Some(txid.to_raw_hash().into()) {
+        let message = "The genesis block coinbase is not considered an ordinary transaction and cannot be retrieved";
+        return Err(CallError::new(error_code::NOT_FOUND, message));
+    }
+    if let Some(candidate) = state.mempool.get_candidate(&txid) {
+        return Ok((&candidate.transaction, None));
+    }
+    let reason = match state.behavior.transaction_index {
+        TransactionIndex::Synced => {
+            if let Some((height, index)) = chain.get_location(txid)
+                && let Some(stored) = chain.get_block(height)
+            {
+                return Ok((&stored.block.txdata[index], Some(stored.hash)));
+            }
+            "No such mempool or blockchain transaction"
+        }
+        TransactionIndex::Incomplete => {
+            "No such mempool transaction. Blockchain transactions are still in the process of being indexed"
+        }
+        TransactionIndex::Disabled => {
+            "No such mempool transaction. Use -txindex or provide a block hash to enable blockchain transaction queries"
+        }
+    };
+    let message = format!("{reason}. Use gettransaction for wallet transactions.");
+    Err(CallError::new(error_code::NOT_FOUND, message))
+}
+
 fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Value, CallError> {
     let state = ledger.state.read();
-    let chain = &state.chain;
+    let (chain, behavior) = (&state.chain, &state.behavior);
     let (tip_height, tip_hash) = (chain.get_height(), chain.get_tip().hash);
-    let min_feerate_btc_per_kvb = state.min_feerate.to_sat_per_kwu() as f64 * 4.0 / 1e8;
     Ok(match method {
-        "getblockchaininfo" => json!({
-            "chain": "regtest", "blocks": tip_height, "bestblockhash": tip_hash, "initialblockdownload": false,
-        }),
+        "getblockchaininfo" => {
+            let mut info = json!({
+                "chain": behavior.chain.as_deref().unwrap_or("regtest"),
+                "blocks": tip_height,
+                "bestblockhash": tip_hash,
+                "initialblockdownload": false,
+                "pruned": behavior.prune_height.is_some(),
+            });
+            if let Some(prune_height) = behavior.prune_height {
+                info["pruneheight"] = json!(prune_height);
+            }
+            info
+        }
+        "getindexinfo" => match behavior.transaction_index {
+            TransactionIndex::Synced => {
+                json!({"txindex": {"synced": true, "best_block_height": tip_height}})
+            }
+            TransactionIndex::Incomplete => {
+                json!({"txindex": {"synced": false, "best_block_height": 0}})
+            }
+            TransactionIndex::Disabled => json!({}),
+        },
         // The server has already waited.
         "waitforblockheight" => json!({"height": tip_height, "hash": tip_hash}),
         "getblockhash" => {
@@ -163,18 +217,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         }
         "getrawtransaction" => {
             let txid: Txid = parse_param(params, 0)?;
-            let confirmed = chain.get_location(txid).and_then(|(height, index)| {
-                let stored = chain.get_block(height)?;
-                Some((&stored.block.txdata[index], Some(stored.hash)))
-            });
-            let (transaction, block_hash) = confirmed
-                .or_else(|| Some((&state.mempool.get_candidate(&txid)?.transaction, None)))
-                .ok_or_else(|| {
-                    CallError::new(
-                        error_code::NOT_FOUND,
-                        "No such mempool or blockchain transaction",
-                    )
-                })?;
+            let (transaction, block_hash) = find_transaction(&state, txid)?;
             match parse_param::<Option<bool>>(params, 1)? {
                 Some(true) => json!({"txid": txid, "blockhash": block_hash}),
                 _ => json!(serialize_hex(transaction)),
@@ -227,9 +270,14 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
             }
             json!({"success": true, "height": tip_height, "bestblock": tip_hash, "unspents": unspents})
         }
-        "estimatesmartfee" => json!({"feerate": min_feerate_btc_per_kvb, "blocks": 1}),
+        "estimatesmartfee" if behavior.lacks_estimate => {
+            json!({"errors": ["Insufficient data or no feerate found"], "blocks": 0})
+        }
+        "estimatesmartfee" => {
+            json!({"feerate": to_btc_per_kvb(state.get_mining_feerate()), "blocks": 2})
+        }
         "getmempoolinfo" => {
-            json!({"size": state.mempool.get_size(), "mempoolminfee": min_feerate_btc_per_kvb})
+            json!({"size": state.mempool.get_size(), "mempoolminfee": to_btc_per_kvb(state.min_feerate)})
         }
         _ => {
             return Err(CallError::new(
@@ -243,6 +291,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
 /// The calls that bitcoind does not have. No product code makes them.
 fn dispatch_test_call(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Value, CallError> {
     Ok(match method {
+        "simsetbehavior" => json!(ledger.set_behavior(parse_param(params, 0)?)),
         "simfund" => json!(ledger.fund(&parse_param::<Vec<TxOut>>(params, 0)?)?),
         "simmine" => match parse_param(params, 0)? {
             block_count @ ..=MAX_MINED_BLOCK_COUNT => json!(ledger.mine(block_count)),

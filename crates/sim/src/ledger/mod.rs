@@ -3,12 +3,14 @@
 //! [`Ledger`] is the ledger itself, usable in-process. [`LedgerServer`] serves it, and
 //! [`LedgerClient`] makes the test-only calls, whose method names start with `sim`.
 
+mod behavior;
 mod blocks;
 mod client;
 mod consensus;
 mod faucet;
 mod mempool;
 mod methods;
+mod request;
 mod server;
 mod state;
 #[cfg(test)]
@@ -17,6 +19,7 @@ mod view;
 
 use std::sync::Arc;
 
+pub use behavior::{Behavior, CallError, TransactionIndex};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 pub use client::LedgerClient;
 pub use consensus::{Rejection, verify_scripts};
@@ -27,6 +30,24 @@ use state::State;
 use tokio::sync::watch;
 
 use crate::clock::Timestamp;
+
+/// Whether a ledger may use the host's clocks and threads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// Times are read from the host's clocks, and scripts are verified on a thread pool.
+    RealTime,
+    /// Every result depends only on the sequence of calls.
+    Deterministic,
+}
+
+impl Mode {
+    fn read_clock(self) -> Timestamp {
+        match self {
+            Self::RealTime => Timestamp::now(),
+            Self::Deterministic => Timestamp::default(),
+        }
+    }
+}
 
 /// A transaction in the mempool or the best chain, with its history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,11 +83,31 @@ impl Default for Ledger {
 impl Ledger {
     /// Creates a chain whose first blocks fund the faucet, with a minimum feerate of 1 sat/vB.
     pub fn new() -> Self {
-        let state = State::new();
+        Self::with_mode(Mode::RealTime)
+    }
+
+    /// Like [`Self::new`], but the ledger uses no clock and no thread. Block times are 600 s
+    /// apart, and every [`Timestamp`] is zero.
+    pub fn new_deterministic() -> Self {
+        Self::with_mode(Mode::Deterministic)
+    }
+
+    fn with_mode(mode: Mode) -> Self {
+        let state = State::new(mode);
         Self {
             height: watch::Sender::new(state.chain.get_height()),
             state: Arc::new(state.into()),
         }
+    }
+
+    /// Returns how the ledger answers RPC calls.
+    pub fn get_behavior(&self) -> Arc<Behavior> {
+        self.state.read().behavior.clone()
+    }
+
+    /// Replaces the whole behavior.
+    pub fn set_behavior(&self, behavior: Behavior) {
+        self.state.write().behavior = Arc::new(behavior);
     }
 
     /// Returns the height of the tip.
@@ -79,7 +120,8 @@ impl Ledger {
     pub fn submit(&self, package: &[Transaction]) -> Result<(), Rejection> {
         let candidates = self.state.read().resolve_package(package)?;
         // An outpoint determines its output, so the result stays valid after the lock is released.
-        consensus::verify_candidates(&candidates)?;
+        let mode = self.state.read().chain.mode;
+        consensus::verify_candidates(&candidates, mode)?;
         self.state.write().accept_package(candidates)
     }
 

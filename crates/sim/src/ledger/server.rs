@@ -10,16 +10,13 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use lnquorum_chain::RpcConfig;
-use serde::Deserialize;
-use serde_json::{Value, json};
 use tokio::{net::TcpListener, task::JoinSet};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Ledger, methods};
+use super::{Ledger, request::Request as RpcRequest};
 
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 const MAX_CONNECTION_COUNT: usize = 1024;
-const MAX_LONG_POLL_TIMEOUT_MS: u64 = 60_000;
 
 /// Settings of a [`LedgerServer`].
 #[derive(Clone)]
@@ -46,15 +43,6 @@ impl Default for ServerOptions {
 pub struct LedgerServer {
     rpc_config: RpcConfig,
     _task: AbortOnDropHandle<()>,
-}
-
-#[derive(Deserialize)]
-struct Call {
-    #[serde(default)]
-    id: Value,
-    method: String,
-    #[serde(default)]
-    params: Vec<Value>,
 }
 
 struct Service {
@@ -131,7 +119,7 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
     }
 }
 
-fn build_response(result: Result<String, StatusCode>) -> Response<Full<Bytes>> {
+fn build_response(result: Result<Vec<u8>, StatusCode>) -> Response<Full<Bytes>> {
     let mut response = Response::default();
     match result {
         Ok(body) => *response.body_mut() = Full::from(body),
@@ -141,7 +129,7 @@ fn build_response(result: Result<String, StatusCode>) -> Response<Full<Bytes>> {
 }
 
 impl Service {
-    async fn handle_request(&self, request: Request<Incoming>) -> Result<String, StatusCode> {
+    async fn handle_request(&self, request: Request<Incoming>) -> Result<Vec<u8>, StatusCode> {
         if let Some(expected) = &self.expected_authorization
             && request
                 .headers()
@@ -154,48 +142,11 @@ impl Service {
             .collect()
             .await;
         let body = body.map_err(|_| StatusCode::PAYLOAD_TOO_LARGE)?.to_bytes();
-        let is_batch = body.trim_ascii_start().starts_with(b"[");
-        let calls: Vec<Call> = match is_batch {
-            true => serde_json::from_slice(&body),
-            false => serde_json::from_slice(&body).map(|call| vec![call]),
-        }
-        .map_err(|_| StatusCode::BAD_REQUEST)?;
-        for call in calls
-            .iter()
-            .filter(|call| call.method == "waitforblockheight")
-        {
-            self.wait_for_height(&call.params)
-                .await
-                .map_err(|_| StatusCode::BAD_REQUEST)?;
-        }
+        let request = RpcRequest::parse(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        request.wait_until_ready(&self.ledger).await;
         let ledger = self.ledger.clone();
-        let run_calls = move || {
-            let run_call =
-                |call: Call| match methods::dispatch_call(&ledger, &call.method, &call.params) {
-                    Ok(result) => json!({"id": call.id, "result": result, "error": null}),
-                    Err(error) => json!({"id": call.id, "result": null, "error": error}),
-                };
-            let responses: Value = calls.into_iter().map(run_call).collect();
-            if is_batch {
-                responses.to_string()
-            } else {
-                responses[0].to_string()
-            }
-        };
-        tokio::task::spawn_blocking(run_calls)
+        tokio::task::spawn_blocking(move || request.run_calls(&ledger))
             .await
             .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
-    }
-
-    async fn wait_for_height(&self, params: &[Value]) -> Result<(), methods::CallError> {
-        let target_height: u32 = methods::parse_param(params, 0)?;
-        let timeout_ms = (methods::parse_param::<Option<u64>>(params, 1)?)
-            .filter(|timeout_ms| (1..MAX_LONG_POLL_TIMEOUT_MS).contains(timeout_ms))
-            .unwrap_or(MAX_LONG_POLL_TIMEOUT_MS);
-        let mut height = self.ledger.height.subscribe();
-        let reached = height.wait_for(|height| *height >= target_height);
-        // After a timeout the call returns the current tip.
-        let _ = tokio::time::timeout(Duration::from_millis(timeout_ms), reached).await;
-        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use bitcoin::{BlockHash, FeeRate, OutPoint, Transaction, TxOut, Txid};
 
 use super::{
-    TransactionReport,
+    Behavior, Mode, TransactionReport,
     blocks::{Chain, MAX_TRANSACTIONS_WEIGHT},
     consensus::{self, Candidate, Rejection},
     faucet,
@@ -20,6 +20,7 @@ use crate::clock::Timestamp;
 const MAX_MEMPOOL_SIZE: usize = 1_000_000;
 
 pub(super) struct State {
+    pub behavior: Arc<Behavior>,
     pub chain: Chain,
     pub mempool: Mempool,
     pub min_feerate: FeeRate,
@@ -28,10 +29,11 @@ pub(super) struct State {
 }
 
 impl State {
-    pub fn new() -> Self {
-        let mut chain = Chain::new();
+    pub fn new(mode: Mode) -> Self {
+        let mut chain = Chain::new(mode);
         Self {
             faucet_outpoint: faucet::mine_initial_blocks(&mut chain),
+            behavior: Arc::default(),
             chain,
             mempool: Mempool::default(),
             min_feerate: FeeRate::from_sat_per_kwu(250),
@@ -114,9 +116,16 @@ impl State {
         Ok(())
     }
 
+    /// Returns the lowest feerate that is mined.
+    pub fn get_mining_feerate(&self) -> FeeRate {
+        let sat_per_kwu = self.behavior.mining_sat_per_vb.saturating_mul(250);
+        self.min_feerate.max(FeeRate::from_sat_per_kwu(sat_per_kwu))
+    }
+
     pub fn mine_from_mempool(&mut self) {
+        let feerate = self.get_mining_feerate();
         self.chain
-            .mine_block(self.mempool.take_block_transactions(self.min_feerate));
+            .mine_block(self.mempool.take_block_transactions(feerate));
     }
 
     pub fn mine_transactions(&mut self, transactions: &[Transaction]) -> Result<(), Rejection> {
@@ -129,7 +138,7 @@ impl State {
             candidate.check_for_next_block(&self.chain, |txid| parents.contains(txid))?;
             parents.insert(candidate.txid);
         }
-        consensus::verify_candidates(&candidates)?;
+        consensus::verify_candidates(&candidates, self.chain.mode)?;
         candidates
             .iter()
             .for_each(|candidate| self.record_acceptance(candidate.txid));
@@ -174,7 +183,7 @@ impl State {
     fn record_acceptance(&mut self, txid: Txid) {
         self.acceptance_times
             .entry(txid)
-            .or_insert_with(Timestamp::now);
+            .or_insert_with(|| self.chain.mode.read_clock());
     }
 
     /// Keeps those of `disconnected` and of the mempool that are valid in the next block.

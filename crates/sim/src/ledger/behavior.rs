@@ -1,0 +1,71 @@
+//! Configurations and failures of bitcoind that a test selects.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The `error` member of a response.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallError {
+    /// bitcoind's error code.
+    pub code: i64,
+    /// bitcoind's message.
+    pub message: String,
+}
+
+impl CallError {
+    /// Creates the error `code`.
+    pub fn new(code: i64, message: impl ToString) -> Self {
+        Self {
+            code,
+            message: message.to_string(),
+        }
+    }
+}
+
+/// The state of bitcoind's `txindex`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransactionIndex {
+    /// `getrawtransaction` finds every confirmed transaction.
+    #[default]
+    Synced,
+    /// The index is being built, and has no block yet.
+    Incomplete,
+    /// bitcoind runs without `-txindex`.
+    Disabled,
+}
+
+/// How the ledger answers RPC calls. The default is a healthy, unpruned regtest node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Behavior {
+    /// The error with which each of these methods fails.
+    pub errors: BTreeMap<String, CallError>,
+    /// The latency of one call of each of these methods.
+    pub delays_ms: BTreeMap<String, u64>,
+    /// The `chain` field of `getblockchaininfo`; `None` is `regtest`.
+    pub chain: Option<String>,
+    /// The height of the first block that `getblock` returns; `None` disables pruning.
+    pub prune_height: Option<u32>,
+    /// The state of `txindex`.
+    pub transaction_index: TransactionIndex,
+    /// `estimatesmartfee` reports insufficient data.
+    pub lacks_estimate: bool,
+    /// The lowest feerate that is mined and estimated. The mempool's minimum is unchanged.
+    pub mining_sat_per_vb: u64,
+}
+
+impl Behavior {
+    /// Makes every call of `method` fail with `code` and `message`.
+    pub fn with_error(mut self, method: &str, code: i64, message: &str) -> Self {
+        self.errors
+            .insert(method.into(), CallError::new(code, message));
+        self
+    }
+
+    /// Makes every call of `method` take `delay_ms`.
+    pub fn with_delay(mut self, method: &str, delay_ms: u64) -> Self {
+        self.delays_ms.insert(method.into(), delay_ms);
+        self
+    }
+}

@@ -1,9 +1,6 @@
 //! The handle to a chain index that a background task keeps current.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use bitcoin::{Amount, BlockHash, OutPoint, Script, ScriptBuf, TxOut};
 use lnquorum_protocol::{Cluster, spend::Account};
@@ -74,9 +71,8 @@ pub(crate) struct State {
     pub index: Index,
     pub height: u32,
     pub tip_hash: Option<BlockHash>,
-    /// When the index last matched the server's tip. Wall-clock time, which unlike `Instant`
-    /// advances during a suspend.
-    pub synced_at: Option<SystemTime>,
+    /// When the index last matched the server's tip, by [`RpcClient::get_time`].
+    pub synced_at: Option<Duration>,
     /// Watched outpoints whose history has not been looked up.
     pub pending_lookups: Vec<OutPoint>,
     pub sync_request_count: u64,
@@ -178,7 +174,7 @@ impl Follower {
 impl LedgerView for Follower {
     fn get_height(&self) -> Option<u32> {
         let state = self.shared.state.read();
-        let age = state.synced_at?.elapsed().ok()?;
+        let age = self.shared.rpc.get_time().checked_sub(state.synced_at?)?;
         (age <= self.shared.config.max_staleness).then_some(state.height)
     }
 

@@ -1,7 +1,7 @@
 //! The in-memory index of watched outpoints, their descendants and the wallet's outputs.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
@@ -40,10 +40,10 @@ pub(crate) struct WalletEntry {
 
 #[derive(Debug, Default)]
 pub(crate) struct Index {
-    pub entries: HashMap<OutPoint, Entry>,
+    pub entries: BTreeMap<OutPoint, Entry>,
     /// The level 0 entries that have a spend.
-    pub spent_roots: HashSet<OutPoint>,
-    pub wallet: HashMap<OutPoint, WalletEntry>,
+    pub spent_roots: BTreeSet<OutPoint>,
+    pub wallet: BTreeMap<OutPoint, WalletEntry>,
     /// The total of the unspent entries of `wallet`, by script index.
     pub balances_sat: BTreeMap<usize, u64>,
     has_unreachable_entries: bool,
@@ -191,7 +191,7 @@ impl Index {
         if !std::mem::take(&mut self.has_unreachable_entries) {
             return;
         }
-        let mut reachable = HashSet::new();
+        let mut reachable = BTreeSet::new();
         let mut parents: Vec<OutPoint> = self.spent_roots.iter().copied().collect();
         for _ in 0..MAX_LEVEL {
             let mut children = Vec::new();

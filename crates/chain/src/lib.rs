@@ -5,6 +5,7 @@
 //! `txindex=1`.
 
 mod follower;
+mod http;
 mod index;
 mod methods;
 mod rescan;
@@ -12,6 +13,7 @@ mod rpc;
 mod synchronizer;
 
 pub use follower::{Follower, FollowerConfig};
+pub use http::RpcConfig;
 pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 pub use methods::{ChainTip, MempoolEntry, MempoolFees, UnspentOutput};
-pub use rpc::{RpcClient, RpcConfig, RpcError, error_code};
+pub use rpc::{RpcClient, RpcError, RpcTransport, error_code};

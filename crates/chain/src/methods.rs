@@ -1,6 +1,6 @@
 //! The bitcoind calls that the product makes, with typed parameters and results.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{
     Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid,
@@ -113,9 +113,7 @@ impl RpcClient {
             }
             Ok(block)
         };
-        tokio::task::spawn_blocking(decode)
-            .await
-            .map_err(RpcError::from_malformed)?
+        self.run_blocking(decode).await
     }
 
     /// Waits until the chain reaches `height` or `timeout` passes, and returns the tip's height
@@ -180,7 +178,7 @@ impl RpcClient {
     pub async fn get_confirmation_heights(
         &self,
         txids: &[Txid],
-    ) -> Result<HashMap<Txid, u32>, RpcError> {
+    ) -> Result<BTreeMap<Txid, u32>, RpcError> {
         #[derive(Deserialize)]
         struct Location {
             blockhash: Option<BlockHash>,
@@ -273,7 +271,7 @@ impl RpcClient {
         struct Outcome {
             package_msg: String,
             #[serde(rename = "tx-results", default)]
-            results: HashMap<String, Value>,
+            results: BTreeMap<String, Value>,
         }
         let encoded: Vec<_> = transactions.iter().map(serialize_hex).collect();
         let outcome: Outcome = self

@@ -1,27 +1,27 @@
-//! JSON-RPC over HTTP with bitcoind's authentication methods.
+//! JSON-RPC calls and batches over a transport.
 
-use std::{collections::VecDeque, fmt, path::PathBuf, sync::Arc, time::Duration};
-
-use base64::Engine;
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, StatusCode, Uri, header};
-use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
+use std::{
+    collections::VecDeque,
+    fmt,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
 };
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::{Value, json};
-use tokio::sync::{Semaphore, oneshot};
 
-const MAX_RESPONSE_BYTES: usize = 256 << 20;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::Instant,
+};
+
+use crate::{RpcConfig, http::HttpTransport};
+
 const MAX_BATCH_CALL_COUNT: usize = 1000;
 const MAX_COALESCED_CALL_COUNT: usize = 32;
 /// Below bitcoind's smallest default `rpcworkqueue`, 16.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 12;
-/// Below bitcoind's default `rpcservertimeout`, 30 s.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// bitcoind's error codes.
@@ -38,40 +38,6 @@ pub mod error_code {
     pub const ALREADY_CONFIRMED: i64 = -27;
     /// The method does not exist.
     pub const METHOD_NOT_FOUND: i64 = -32601;
-}
-
-/// The address and credentials of a bitcoind.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RpcConfig {
-    /// For example `http://127.0.0.1:8332`.
-    pub url: String,
-    /// `user:password`, as configured with `rpcauth`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub credentials: Option<String>,
-    /// A file that contains `user:password`, such as bitcoind's `.cookie`. Read for each request,
-    /// because bitcoind rewrites it at every start.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cookie_file: Option<PathBuf>,
-}
-
-impl RpcConfig {
-    /// Returns a configuration without credentials.
-    pub fn new(url: impl Into<String>) -> Self {
-        Self {
-            url: url.into(),
-            ..Self::default()
-        }
-    }
-}
-
-impl fmt::Debug for RpcConfig {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("RpcConfig")
-            .field("url", &self.url)
-            .finish_non_exhaustive()
-    }
 }
 
 /// Why a call failed.
@@ -110,12 +76,19 @@ impl RpcError {
     }
 }
 
+/// Carries JSON-RPC messages to a ledger.
+pub trait RpcTransport: fmt::Debug + Send + Sync {
+    /// Sends the JSON of one call or batch, and returns the JSON of its response. The client drops
+    /// the future after its timeout.
+    fn exchange(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>>;
+}
+
 /// An asynchronous bitcoind client. Clones share one connection pool.
 #[derive(Clone, Debug)]
 pub struct RpcClient {
-    http: Client<HttpConnector, Full<Bytes>>,
-    uri: Uri,
-    config: Arc<RpcConfig>,
+    transport: Arc<dyn RpcTransport>,
+    /// The creation time of a deterministic client.
+    virtual_epoch: Option<Instant>,
     request_permits: Arc<Semaphore>,
     queued_calls: Arc<Mutex<VecDeque<QueuedCall>>>,
     timeout: Duration,
@@ -155,25 +128,43 @@ impl Response {
 impl RpcClient {
     /// Creates a client. It connects at the first call.
     pub fn new(config: &RpcConfig) -> Result<Self, RpcError> {
-        let uri = (config.url.parse::<Uri>().ok())
-            .filter(|uri| uri.scheme_str() == Some("http") && !config.url.contains('@'))
-            .ok_or_else(|| {
-                RpcError::InvalidConfig("url must have the form http://HOST:PORT".into())
-            })?;
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let http = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .build(connector);
-        Ok(Self {
-            http,
-            uri,
-            config: Arc::new(config.clone()),
+        Ok(Self::build(Arc::new(HttpTransport::new(config)?), None))
+    }
+
+    /// Creates a client that uses no thread, file or clock but Tokio's, so that it and its
+    /// [`Follower`](crate::Follower) are deterministic on a paused runtime.
+    pub fn with_transport(transport: Arc<dyn RpcTransport>) -> Self {
+        Self::build(transport, Some(Instant::now()))
+    }
+
+    fn build(transport: Arc<dyn RpcTransport>, virtual_epoch: Option<Instant>) -> Self {
+        Self {
+            transport,
+            virtual_epoch,
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
             queued_calls: Arc::default(),
             timeout: REQUEST_TIMEOUT,
-        })
+        }
+    }
+
+    /// Returns the time since an arbitrary epoch. Over HTTP it is wall-clock time, which unlike
+    /// `Instant` advances during a suspend.
+    pub fn get_time(&self) -> Duration {
+        match self.virtual_epoch {
+            Some(epoch) => epoch.elapsed(),
+            None => UNIX_EPOCH.elapsed().unwrap_or_default(),
+        }
+    }
+
+    /// Runs `work` on the blocking pool, or inline if the client is deterministic.
+    pub(crate) async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        if self.virtual_epoch.is_some() {
+            return work();
+        }
+        (tokio::task::spawn_blocking(work).await).map_err(RpcError::from_malformed)?
     }
 
     /// Returns a client on the same connections whose requests fail after `timeout`.
@@ -284,49 +275,10 @@ impl RpcClient {
 
     /// The caller holds a request permit.
     async fn post<T: DeserializeOwned>(&self, body: &Value) -> Result<T, RpcError> {
-        let mut request = Request::post(&self.uri).header(header::CONTENT_TYPE, "application/json");
-        if let Some(credentials) = self.read_credentials().await? {
-            let encoded = base64::engine::general_purpose::STANDARD.encode(credentials.trim_end());
-            request = request.header(header::AUTHORIZATION, format!("Basic {encoded}"));
-        }
-        let request = request
-            .body(Full::from(body.to_string()))
-            .map_err(|error| RpcError::InvalidConfig(error.to_string()))?;
-        let exchange = async {
-            let response = self.http.request(request).await?;
-            let status = response.status();
-            let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES)
-                .collect()
-                .await?;
-            Ok::<_, Box<dyn std::error::Error + Send + Sync>>((status, body.to_bytes()))
-        };
-        let (status, body) = tokio::time::timeout(self.timeout, exchange)
+        let exchange = self.transport.exchange(body.to_string().into_bytes());
+        let response = tokio::time::timeout(self.timeout, exchange)
             .await
-            .map_err(|_| RpcError::Unreachable(format!("no response in {:?}", self.timeout)))?
-            .map_err(|error| RpcError::Unreachable(format!("{}: {error}", self.uri)))?;
-        match status {
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(RpcError::InvalidConfig(
-                format!("{} refused the credentials with status {status}", self.uri),
-            )),
-            StatusCode::SERVICE_UNAVAILABLE => Err(RpcError::Unreachable(status.to_string())),
-            // bitcoind reports a failed call with status 500 or 404 and a JSON body.
-            _ => serde_json::from_slice(&body).map_err(RpcError::from_malformed),
-        }
-    }
-
-    async fn read_credentials(&self) -> Result<Option<String>, RpcError> {
-        let Some(path) = &self.config.cookie_file else {
-            return Ok(self.config.credentials.clone());
-        };
-        // The file is absent while bitcoind is stopped.
-        tokio::fs::read_to_string(path)
-            .await
-            .map(Some)
-            .map_err(|error| {
-                RpcError::Unreachable(format!(
-                    "cannot read cookie_file {}: {error}",
-                    path.display()
-                ))
-            })
+            .map_err(|_| RpcError::Unreachable(format!("no response in {:?}", self.timeout)))??;
+        serde_json::from_slice(&response).map_err(RpcError::from_malformed)
     }
 }

@@ -1,9 +1,9 @@
 //! The background task that applies blocks, reorganizations and look-ups to a follower's index.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use bitcoin::{Block, BlockHash, OutPoint};
@@ -90,10 +90,11 @@ impl Synchronizer<'_> {
         }
         let mut state = self.shared.state.write();
         let max_staleness = self.shared.config.max_staleness;
+        let now = self.shared.rpc.get_time();
         let age = state
             .synced_at
-            .replace(SystemTime::now())
-            .and_then(|time| time.elapsed().ok());
+            .replace(now)
+            .and_then(|time| now.checked_sub(time));
         self.has_changes |= age.is_none_or(|age| age > max_staleness);
         if self.has_changes {
             let final_height = (state.height + 1).saturating_sub(self.hashes.len() as u32);
@@ -244,7 +245,7 @@ impl Synchronizer<'_> {
 
     /// Queues a rescan for those of `outpoints`, which are spent or unconfirmed, that are spent.
     async fn queue_rescans(&self, outpoints: Vec<OutPoint>) -> Result<(), RpcError> {
-        let txids: HashSet<_> = outpoints.iter().map(|outpoint| outpoint.txid).collect();
+        let txids: BTreeSet<_> = outpoints.iter().map(|outpoint| outpoint.txid).collect();
         let heights = self
             .shared
             .rpc

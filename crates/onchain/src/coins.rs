@@ -3,9 +3,10 @@
 //! A lease excludes an output within this process. The mempool excludes it across processes and
 //! restarts: each candidate is checked against the ledger after it is leased.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
 use lnquorum_chain::{Follower, LedgerView};
@@ -43,10 +44,11 @@ struct Pool {
     height: Option<u32>,
     /// Ordered by value, then by a hash that differs between processes.
     confirmed: BTreeSet<(u64, u64, OutPoint)>,
-    hasher: RandomState,
+    /// The start time, which salts that hash.
+    salt: Duration,
     /// The change of the transactions that this process broadcast at the current height.
-    unconfirmed: HashMap<OutPoint, Change>,
-    leased: HashSet<OutPoint>,
+    unconfirmed: BTreeMap<OutPoint, Change>,
+    leased: BTreeSet<OutPoint>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +64,7 @@ struct Change {
 pub(super) struct Lease {
     coins: Arc<Coins>,
     pub inputs: Vec<WalletInput>,
-    unconfirmed: HashMap<OutPoint, Change>,
+    unconfirmed: BTreeMap<OutPoint, Change>,
 }
 
 impl Coins {
@@ -73,9 +75,9 @@ impl Coins {
             changes,
             height: None,
             confirmed: BTreeSet::new(),
-            hasher: RandomState::new(),
-            unconfirmed: HashMap::new(),
-            leased: HashSet::new(),
+            salt: follower.get_rpc().get_time(),
+            unconfirmed: BTreeMap::new(),
+            leased: BTreeSet::new(),
         };
         Arc::new(Self {
             script,
@@ -103,7 +105,7 @@ impl Coins {
         Lease {
             coins: self.clone(),
             inputs,
-            unconfirmed: HashMap::new(),
+            unconfirmed: BTreeMap::new(),
         }
     }
 
@@ -208,7 +210,7 @@ impl Pool {
     fn build_key(&self, input: &WalletInput) -> (u64, u64, OutPoint) {
         (
             input.value_sat,
-            self.hasher.hash_one(input.outpoint),
+            BuildHasherDefault::<DefaultHasher>::default().hash_one((self.salt, input.outpoint)),
             input.outpoint,
         )
     }

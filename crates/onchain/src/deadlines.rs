@@ -1,6 +1,6 @@
 //! When an HTLC forces an open channel onto the ledger.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
 use lnquorum_protocol::{Backing, Limits};
@@ -22,7 +22,7 @@ pub(super) struct Deadline {
 /// incoming HTLCs, by payment hash.
 pub(super) fn compute_deadline(
     record: &ChannelRecord,
-    preimages: &HashMap<[u8; 32], [u8; 32]>,
+    preimages: &BTreeMap<[u8; 32], [u8; 32]>,
     limits: &Limits,
     config: &OnChainConfig,
 ) -> Option<Deadline> {

@@ -1,14 +1,12 @@
 //! The choice of a claim's fee, from its deadline and from what the mempool already has.
 
-use std::{
-    collections::HashMap,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, time::Duration};
 
 use bitcoin::FeeRate;
 use lnquorum_chain::{MempoolEntry, RpcClient, RpcError};
 use lnquorum_protocol::spend::ClaimTerms;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;

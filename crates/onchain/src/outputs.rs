@@ -1,7 +1,7 @@
 //! The outputs of a closed channel that are ours or may become ours: a pure function of the closing
 //! transaction, the ledger view and the known preimages.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_chain::{ConfirmedSpend, LedgerView};
@@ -47,9 +47,9 @@ pub(super) struct Outputs {
     /// The depth of the newest transaction that spends the funding output or one of the outputs.
     pub min_spend_depth: u32,
     /// The preimages that spends of offered HTLCs revealed, by payment hash.
-    pub revealed_preimages: HashMap<[u8; 32], [u8; 32]>,
+    pub revealed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
     /// The payment hashes of the HTLC outputs that are not spent at depth.
-    pub unsettled_hashes: HashSet<[u8; 32]>,
+    pub unsettled_hashes: BTreeSet<[u8; 32]>,
 }
 
 /// The inputs of [`Self::survey_outputs`].
@@ -61,7 +61,7 @@ pub(super) struct Survey<'a> {
     pub height: u32,
     pub limits: &'a Limits,
     /// The preimages of incoming HTLCs, by payment hash.
-    pub preimages: &'a HashMap<[u8; 32], [u8; 32]>,
+    pub preimages: &'a BTreeMap<[u8; 32], [u8; 32]>,
 }
 
 /// How one unspent output is claimed.
@@ -340,7 +340,7 @@ impl Survey<'_> {
 struct SecondLevelScan {
     script: Option<ScriptBuf>,
     /// The id of each spending transaction, by its first input.
-    txids: HashMap<OutPoint, bitcoin::Txid>,
+    txids: BTreeMap<OutPoint, bitcoin::Txid>,
 }
 
 /// Returns the height by which the timeout of an offered HTLC should confirm. The other half of the

@@ -1,6 +1,6 @@
 //! The table of channels, and the queue that runs the resolver on them in order of deadline.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ pub(super) struct Scheduler {
 
 #[derive(Default)]
 struct Table {
-    entries: HashMap<Slot, Entry>,
+    entries: BTreeMap<Slot, Entry>,
     /// The slots that wait for a pass, by deadline.
     queue: BTreeSet<(u32, Slot)>,
     timers: BTreeSet<(Instant, Slot)>,
@@ -53,7 +53,7 @@ struct Entry {
     record: ChannelRecord,
     funding_outpoint: OutPoint,
     /// Preimages of incoming HTLCs that no record may have, by payment hash.
-    preimages: HashMap<[u8; 32], [u8; 32]>,
+    preimages: BTreeMap<[u8; 32], [u8; 32]>,
     /// The last secret that the peer sent, unverified.
     remote_secret: Option<RemoteSecret>,
     /// Set once the channel needs passes.
@@ -112,7 +112,7 @@ impl Scheduler {
                     Entry {
                         record,
                         funding_outpoint,
-                        preimages: HashMap::new(),
+                        preimages: BTreeMap::new(),
                         remote_secret: None,
                         closure: None,
                     },
@@ -156,7 +156,7 @@ impl Scheduler {
     }
 
     /// Gives each of `preimages`, by payment hash, to every channel with an incoming HTLC on it.
-    pub fn distribute_preimages(&self, preimages: &HashMap<[u8; 32], [u8; 32]>) {
+    pub fn distribute_preimages(&self, preimages: &BTreeMap<[u8; 32], [u8; 32]>) {
         let mut matches = Vec::new();
         for (&slot, entry) in &self.table.lock().entries {
             let htlcs = entry.record.list_live_htlcs().map(|live| &live.htlc);
@@ -238,7 +238,7 @@ impl Scheduler {
     }
 
     /// Returns the known preimages of the incoming HTLCs of `slot`, by payment hash.
-    pub fn collect_preimages(&self, slot: Slot) -> HashMap<[u8; 32], [u8; 32]> {
+    pub fn collect_preimages(&self, slot: Slot) -> BTreeMap<[u8; 32], [u8; 32]> {
         self.table.lock().collect_preimages(slot)
     }
 
@@ -298,6 +298,7 @@ impl Scheduler {
         loop {
             let next_timer = self.start_passes(&mut passes);
             tokio::select! {
+                biased;
                 Ok(()) = changes.changed() => {
                     self.check_spends();
                     if self.config.has_current_states {
@@ -450,9 +451,9 @@ impl Table {
         self.entries.get_mut(&slot)?.closure.as_deref_mut()
     }
 
-    fn collect_preimages(&self, slot: Slot) -> HashMap<[u8; 32], [u8; 32]> {
+    fn collect_preimages(&self, slot: Slot) -> BTreeMap<[u8; 32], [u8; 32]> {
         let Some(entry) = self.entries.get(&slot) else {
-            return HashMap::new();
+            return BTreeMap::new();
         };
         let mut preimages = entry.preimages.clone();
         for live in entry

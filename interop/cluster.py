@@ -1,0 +1,145 @@
+"""Starts a local cluster, and calls its command line, its gateway and its ledger."""
+
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+from checks import TIMEOUT_S, require_true, wait_until
+
+PROTO_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/gateway/proto"
+
+
+class Cluster:
+    """A 3-of-5 cluster, and the gateway or the reference node on its node directory."""
+
+    def __init__(self, binary: str, directory: Path) -> None:
+        sys.path.append(str(PROTO_DIRECTORY))
+        self.api, self.services = grpc.protos_and_services("lnquorum.proto")
+        self.binary, self.directory, self.node_directory = binary, directory, directory / "node"
+        self.processes: list[subprocess.Popen[str]] = []
+        self.voter_pids: list[int] = []
+
+    def start_process(self, *arguments: object) -> Iterator[str]:
+        with (self.directory / f"{arguments[0]}.log").open("a") as log:
+            command = [self.binary, *map(str, arguments)]
+            self.processes.append(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True))
+        return map(str.strip, self.processes[-1].stdout or ())
+
+    def stop_last_process(self, signal_number: int = signal.SIGTERM) -> None:
+        with self.processes.pop() as process:
+            process.send_signal(signal_number)
+
+    def run_command(self, *arguments: object) -> str:
+        result = subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True, timeout=TIMEOUT_S)
+        require_true(result.returncode == 0, f"lnquorum {arguments[0]} {arguments[1]}: {result.stderr.strip()}")
+        return result.stdout.strip()
+
+    def start_voters(self) -> None:
+        for line in self.start_process("cluster", "run", "--no-node", "--watchtower", "--dir", self.directory):
+            if line.startswith(("device", "witness")):
+                self.voter_pids.append(int(line.split()[1]))
+            elif line == "The cluster is running.":
+                self.config = tomllib.loads((self.node_directory / "config.toml").read_text())
+                return
+        raise RuntimeError(f"the cluster did not start: {(self.directory / 'cluster.log').read_text()}")
+
+    def start_gateway(self) -> None:
+        address = next(self.start_process("gateway", "--dir", self.node_directory, "--listen", "127.0.0.1:0"))
+        files = ((self.node_directory / "gateway" / f"{n}.pem").read_bytes() for n in ("ca", "client-key", "client"))
+        options = [("grpc.ssl_target_name_override", "localhost"), ("grpc.enable_http_proxy", 0)]
+        self.transport = grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), options)
+        self.stub = self.services.SignerStub(self.transport)
+
+    def restart_gateway(self) -> None:
+        self.stop_last_process(signal.SIGKILL)
+        self.start_gateway()
+
+    def start_node(self) -> None:
+        self.start_process("node", "--dir", self.node_directory)
+        command = [self.binary, "channel", "list", "--dir", str(self.node_directory)]
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the node's start")
+
+    def build_request(self, method: str, **fields: object) -> Any:
+        input_type = self.api.DESCRIPTOR.services_by_name["Signer"].methods_by_name[method].input_type
+        return getattr(self.api, input_type.name)(**fields)
+
+    def call_gateway(self, method: str, **fields: object) -> Any:
+        """Makes the call, and repeats it on UNAVAILABLE for at most TIMEOUT_S."""
+        deadline_s = time.monotonic() + TIMEOUT_S
+        while True:
+            try:
+                return getattr(self.stub, method)(self.build_request(method, **fields), timeout=TIMEOUT_S)
+            except grpc.RpcError as error:
+                if error.code() != grpc.StatusCode.UNAVAILABLE or time.monotonic() > deadline_s:
+                    raise
+                time.sleep(0.1)
+
+    def call_ledger(self, method: str, *params: object) -> Any:
+        body = json.dumps({"id": 0, "method": method, "params": params}).encode()
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            reply = json.load(opener.open(self.config["ledger"]["url"], body, TIMEOUT_S))
+        except urllib.error.HTTPError as error:
+            reply = json.load(error)
+        require_true(not reply.get("error"), f"{method}: {reply.get('error')}")
+        return reply["result"]
+
+    def get_height(self) -> int:
+        return int(self.call_ledger("getblockchaininfo")["blocks"])
+
+    def fund_script(self, script: bytes, amount_sat: int) -> tuple[bytes, int]:
+        txid, index = self.call_ledger("simfund", [{"value": amount_sat, "script_pubkey": script.hex()}])[0].split(":")
+        return bytes.fromhex(txid)[::-1], int(index)
+
+    def broadcast_transaction(self, transaction: bytes) -> bytes:
+        return bytes.fromhex(self.call_ledger("sendrawtransaction", transaction.hex()))[::-1]
+
+    def approve_act(self, *act: object) -> Path:
+        """Returns a proposal file that three devices have approved."""
+        path = self.directory / f"{time.monotonic_ns()}.proposal"
+        self.run_command("approval", "propose", "--dir", self.directory / "device0", "--output", path, *act)
+        for index in range(3):
+            self.run_command("approval", "approve", "--yes", "--dir", self.directory / f"device{index}", path)
+        return path
+
+    def amend_limits(self, *limits: str) -> None:
+        self.run_command("approval", "submit", "--dir", self.directory / "device0", self.approve_act("limits", *limits))
+
+
+@contextmanager
+def run_cluster(binary: str) -> Iterator[Cluster]:
+    """Yields a running cluster, and stops every process on exit, also after SIGTERM."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = Cluster(binary, Path(directory))
+        try:
+            cluster.start_voters()
+            yield cluster
+        finally:
+            while cluster.processes:
+                cluster.stop_last_process()
+
+
+def mine_until(cluster: Cluster, predicate: Callable[[], object], description: str, block_count: int = 10) -> None:
+    def mine_and_check() -> object:
+        cluster.call_ledger("simmine", block_count)
+        time.sleep(0.5)
+        return predicate()
+
+    wait_until(mine_and_check, description, 40)
+
+
+def format_error(error: Any) -> str:
+    return f"{error.code().name}: {error.details()}" if isinstance(error, grpc.RpcError) else str(error)

@@ -1,0 +1,18 @@
+"""The table of all cases. Each gets a new cluster, with the gateway or the reference node running."""
+
+from collections.abc import Callable
+
+from cluster import Cluster
+
+Case = Callable[[Cluster], None]
+CASES: dict[str, tuple[Case, Case]] = {}
+
+
+def register_gateway_case(case: Case) -> Case:
+    CASES[case.__name__] = Cluster.start_gateway, case
+    return case
+
+
+def register_node_case(case: Case) -> Case:
+    CASES[case.__name__] = Cluster.start_node, case
+    return case

@@ -1,0 +1,60 @@
+"""Runs the interoperability cases in parallel, each in its own process and on its own local cluster."""
+
+import argparse
+import importlib
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import grpc
+
+from checks import CheckError
+from cluster import format_error, run_cluster
+from registry import CASES
+
+
+def run_case(binary: str, name: str) -> bool:
+    start_coordinator, case = CASES[name]
+    try:
+        with run_cluster(binary) as cluster:
+            start_coordinator(cluster)
+            case(cluster)
+    except (CheckError, grpc.RpcError, ConnectionError) as error:
+        print(f"FAIL {name}: {' '.join(format_error(error).split())}")
+        return False
+    print(f"PASS {name}")
+    return True
+
+
+def run_case_process(binary: str, name: str) -> bool:
+    result = subprocess.run([sys.executable, __file__, binary, name], capture_output=True, text=True)
+    print(result.stdout.strip() or f"FAIL {name}: {result.stderr.strip()}", flush=True)
+    return result.returncode == 0
+
+
+def main() -> int:
+    # Importing a module registers its cases.
+    for path in sorted(Path(__file__).parent.glob("*_cases.py")):
+        importlib.import_module(path.stem)
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"cases: {', '.join(CASES)}")
+    parser.add_argument("binary", help="path of lnquorum")
+    parser.add_argument("cases", nargs="*", help="names of cases, or of their modules; default: all")
+    parser.add_argument("--jobs", type=int, default=max(4, (os.cpu_count() or 1) // 2), help="concurrent cases")
+    arguments = parser.parse_args()
+    names: list[str] = []
+    for selector in arguments.cases or CASES:
+        matches = [name for name, (_, case) in CASES.items() if selector in (name, case.__module__)]
+        names += matches or parser.error(f"unknown case {selector}")
+    if len(names) == 1:
+        return int(not run_case(arguments.binary, names[0]))
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        pass_count = sum(executor.map(partial(run_case_process, arguments.binary), names))
+    print(f"{pass_count} of {len(names)} cases passed")
+    return int(pass_count < len(names))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

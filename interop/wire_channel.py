@@ -1,0 +1,247 @@
+"""Plays a peer of the reference node."""
+
+import json
+import os
+import socket
+import struct
+
+from pyln.proto import wire
+
+from checks import CheckError, Fields, require_true
+from cluster import Cluster
+from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer
+from taproot import Nonce, generate_scalar, multiply_point, prefix_length
+
+WARNING, INIT, ERROR, PING, PONG = 1, 16, 17, 18, 19
+OPEN_CHANNEL, ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, CHANNEL_READY, SHUTDOWN = 32, 33, 34, 35, 36, 38
+CLOSING_COMPLETE, CLOSING_SIG, UPDATE_ADD, UPDATE_FAIL, COMMITMENT_SIGNED = 40, 41, 128, 131, 132
+REVOKE_AND_ACK, UPDATE_FEE, CHANNEL_REESTABLISH = 133, 134, 136
+CONFIG_FORMAT = ">QQQQIHH"
+
+
+def encode_bits(*bits: int) -> bytes:
+    return sum(1 << bit for bit in bits).to_bytes(max(bits) // 8 + 1)
+
+
+def prefix_u16_length(data: bytes) -> bytes:
+    return len(data).to_bytes(2) + data
+
+
+def encode_tlv(tlv_type: int, value: bytes) -> bytes:
+    return (bytes([tlv_type]) if tlv_type < 253 else b"\xfe" + tlv_type.to_bytes(4)) + prefix_length(value)
+
+
+def decode_tlvs(data: bytes) -> dict[int, bytes]:
+    """Decodes records whose type and length are below 253."""
+    return {data[0]: data[2 : 2 + data[1]]} | decode_tlvs(data[2 + data[1] :]) if data else {}
+
+
+class WireChannel:
+    """A `Peer` that exchanges BOLT messages with the reference node."""
+
+    def __init__(self, cluster: Cluster, feature_bits: tuple[int, ...] = ()) -> None:
+        self.cluster, self.node_key = cluster, generate_scalar()
+        self.node_id = multiply_point(self.node_key)
+        self.features = encode_bits(1, 13, 27, 45, 61, 81, 267, *feature_bits)
+        self.channel_id, self.last_node_secret = os.urandom(32), bytes(32)
+        self.shutdown: bytes | None = None
+        self.connect_node()
+
+    def connect_node(self) -> None:
+        host, port = self.cluster.config["node"]["peer_listen"].split(":")
+        self.socket = socket.create_connection((host, int(port)), 10)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.buffer = b""
+        # A node with BOLT 8 reports its `node_id`. One without reads the peer's id from a TLV of `init`.
+        status = json.loads(self.cluster.run_command("status", "--json", "--dir", self.cluster.node_directory))
+        self.transport, id_tlv = None, encode_tlv(65537, self.node_id)
+        if "node_id" in status:
+            keys = wire.PublicKey(bytes.fromhex(status["node_id"])), wire.PrivateKey(self.node_key.to_bytes(32))
+            self.transport, id_tlv = wire.LightningConnection(self.socket, *keys, is_initiator=True), b""
+            self.transport.shake()
+        self.send_message(INIT, bytes(2), prefix_u16_length(self.features), id_tlv)
+        self.expect_message(INIT)
+
+    def send_message(self, message_type: int, *parts: bytes) -> None:
+        message = message_type.to_bytes(2) + b"".join(parts)
+        if self.transport:
+            self.transport.send_message(message)
+        else:
+            self.socket.sendall(prefix_u16_length(message))
+
+    def read_frame(self) -> bytes:
+        if self.transport:
+            try:
+                return bytes(self.transport.read_message())
+            except ValueError:
+                raise CheckError("the node closed the connection") from None
+        while len(self.buffer) < (end := 2 + int.from_bytes(self.buffer[:2])):
+            chunk = self.socket.recv(65536)
+            require_true(chunk, "the node closed the connection")
+            self.buffer += chunk
+        frame, self.buffer = self.buffer[2:end], self.buffer[end:]
+        return frame
+
+    def receive_message(self) -> tuple[int, bytes]:
+        frame = self.read_frame()
+        message_type, body = int.from_bytes(frame[:2]), frame[2:]
+        if message_type in (WARNING, ERROR):
+            raise CheckError(f"the node sent {'error' if message_type == ERROR else 'warning'}: {body[34:].decode()}")
+        return message_type, body
+
+    def expect_message(self, expected_type: int) -> bytes:
+        """Applies the node's messages to the peer's state, up to the first one of `expected_type`."""
+        while True:
+            try:
+                message_type, body = self.receive_message()
+            except TimeoutError:
+                raise CheckError(f"no message of type {expected_type} within {self.socket.gettimeout()} s") from None
+            self.apply_message(message_type, body)
+            if message_type == expected_type:
+                return body
+
+    def apply_message(self, message_type: int, body: bytes) -> None:
+        if message_type == UPDATE_FAIL:
+            self.peer.parties[NODE].updates.append({"fail": int.from_bytes(body[32:40])})
+        elif message_type == UPDATE_FEE:
+            self.peer.parties[NODE].updates.append({"feerate_per_kw": int.from_bytes(body[32:36])})
+        elif message_type == COMMITMENT_SIGNED:
+            end = 98 + 64 * int.from_bytes(body[96:98])
+            self.verify_commitment(body[end:], [body[start : start + 64] for start in range(98, end, 64)])
+        elif message_type == REVOKE_AND_ACK:
+            self.last_node_secret = body[32:64]
+            self.peer.verify_revocation(body[32:64], body[64:97], decode_tlvs(body[97:])[22][32:])
+        elif message_type == SHUTDOWN:
+            self.shutdown = body
+
+    def verify_commitment(self, tlvs: bytes, htlc_signatures: list[bytes]) -> None:
+        record = decode_tlvs(tlvs)[2]
+        self.peer.verify_commitment(self.peer.append_commitment(PEER), record[:32], record[32:], htlc_signatures)
+
+    def check_connection(self) -> None:
+        self.send_message(PING, bytes(4))
+        self.expect_message(PONG)
+
+    def encode_terms(self, feerate_or_depth: int, flags: bytes) -> bytes:
+        party = self.peer.parties[PEER]
+        values = list(party.config.values())
+        config = struct.pack(CONFIG_FORMAT, *values[:4], feerate_or_depth, *values[4:])
+        tlvs = encode_tlv(0, b"") + encode_tlv(1, encode_bits(80, 266)) + encode_tlv(4, self.peer.nonce.encode_public())
+        return config + b"".join(party.keys.values()) + party.points[0] + flags + tlvs
+
+    def apply_terms(self, data: bytes, flag_size: int) -> None:
+        values = struct.unpack_from(CONFIG_FORMAT, data)
+        points = [data[start : start + 33] for start in range(40, 238, 33)]
+        keys, config = (
+            dict(zip(KEY_NAMES, points[:5], strict=True)),
+            dict(zip(CONFIG, values[:4] + values[5:], strict=True)),
+        )
+        self.peer.set_node(keys, config, points[5], decode_tlvs(data[238 + flag_size :])[4])
+
+    def encode_signatures(self, has_htlc_count: bool) -> bytes:
+        signatures = self.peer.sign_commitment(self.peer.append_commitment(NODE))
+        htlc_part = len(signatures["htlc_signatures"]).to_bytes(2) + b"".join(signatures["htlc_signatures"])
+        record = encode_tlv(2, signatures["partial_signature"] + signatures["nonce"])
+        return bytes(64) + (htlc_part if has_htlc_count else b"") + record
+
+    def set_funding(self, txid: bytes, index: int) -> None:
+        self.peer.funding_txid, self.peer.funding_index = txid, index
+        self.channel_id = (int.from_bytes(txid) ^ index).to_bytes(32)
+
+    def request_channel(self, push_msat: int = 0, feerate_per_kw: int = 1_000, **config: int) -> None:
+        self.peer = Peer(PEER, 1_000_000, push_msat, feerate_per_kw, config)
+        chain_hash = bytes.fromhex(self.cluster.call_ledger("getblockhash", 0))[::-1]
+        amounts = struct.pack(">QQ", self.peer.funding_sat, push_msat)
+        self.send_message(OPEN_CHANNEL, chain_hash, self.channel_id, amounts, self.encode_terms(feerate_per_kw, b"\0"))
+        self.apply_terms(self.expect_message(ACCEPT_CHANNEL)[32:], 0)
+
+    def fund_channel(self) -> None:
+        temporary_id = self.channel_id
+        self.set_funding(*self.cluster.fund_script(self.peer.funding_key.script, self.peer.funding_sat))
+        outpoint = self.peer.funding_txid + self.peer.funding_index.to_bytes(2)
+        self.send_message(FUNDING_CREATED, temporary_id, outpoint, self.encode_signatures(False))
+        self.verify_commitment(self.expect_message(FUNDING_SIGNED)[96:], [])
+
+    def accept_channel(self, minimum_depth: int = 3, **config: int) -> None:
+        request = self.expect_message(OPEN_CHANNEL)
+        funding_sat, push_msat, feerate_per_kw = struct.unpack_from(">QQ32xI", request, 64)
+        self.peer = Peer(NODE, funding_sat, push_msat, feerate_per_kw, config)
+        self.apply_terms(request[80:], 1)
+        self.send_message(ACCEPT_CHANNEL, request[32:64], self.encode_terms(minimum_depth, b""))
+        created = self.expect_message(FUNDING_CREATED)
+        self.set_funding(created[32:64], int.from_bytes(created[64:66]))
+        self.verify_commitment(created[130:], [])
+        self.send_message(FUNDING_SIGNED, self.channel_id, self.encode_signatures(False))
+
+    def receive_ready(self) -> None:
+        self.cluster.call_ledger("simmine", 3)
+        ready = self.expect_message(CHANNEL_READY)
+        self.peer.parties[NODE].points.append(ready[32:65])
+        self.peer.node_nonce = decode_tlvs(ready[65:])[4]
+
+    def send_ready(self, odd_tlvs: bytes = b"") -> None:
+        point, nonce = self.peer.parties[PEER].points[1], self.peer.renew_nonce()
+        self.send_message(CHANNEL_READY, self.channel_id, point, odd_tlvs, encode_tlv(4, nonce))
+
+    def open_channel(self, push_msat: int = 0) -> None:
+        self.request_channel(push_msat)
+        self.fund_channel()
+        self.receive_ready()
+        self.send_ready()
+
+    def send_update(self, update: Fields, tlvs: bytes = b"") -> None:
+        """Sends `update_fee`, or `update_add_htlc` with the node itself as the payee."""
+        updates = self.peer.parties[PEER].updates
+        if htlc := update.get("add"):
+            htlc_id = sum("add" in earlier for earlier in updates)
+            terms = struct.pack(">QQ32sI", htlc_id, htlc["amount_msat"], htlc["payment_hash"], htlc["cltv_expiry"])
+            self.send_message(UPDATE_ADD, self.channel_id, terms, b"\x81".ljust(1366, b"\0"), tlvs)
+        else:
+            self.send_message(UPDATE_FEE, self.channel_id, update["feerate_per_kw"].to_bytes(4), tlvs)
+        updates.append(update)
+
+    def send_commitment(self) -> None:
+        self.send_message(COMMITMENT_SIGNED, self.channel_id, self.encode_signatures(True))
+
+    def encode_nonces(self) -> bytes:
+        return encode_tlv(22, self.peer.funding_txid + self.peer.nonce.encode_public())
+
+    def send_revocation(self) -> None:
+        _, secret, point = self.peer.revoke_commitment().values()
+        self.send_message(REVOKE_AND_ACK, self.channel_id, secret, point, self.encode_nonces())
+
+    def commit_updates(self) -> None:
+        """Signs the updates that were sent, and completes the exchange."""
+        self.send_commitment()
+        self.expect_message(COMMITMENT_SIGNED)
+        self.send_revocation()
+
+    def send_shutdown(self) -> None:
+        nonce = encode_tlv(8, Nonce().encode_public())
+        self.send_message(SHUTDOWN, self.channel_id, prefix_u16_length(PEER_SCRIPT), nonce)
+
+    def reestablish_channel(self) -> None:
+        self.socket.close()
+        self.connect_node()
+        self.peer.node_nonce = decode_tlvs(self.expect_message(CHANNEL_REESTABLISH)[113:])[22][32:]
+        (node, peer), _ = self.peer.parties, self.peer.renew_nonce()
+        numbers = struct.pack(">QQ", len(peer.commitments), node.revoked_count)
+        self.send_message(
+            CHANNEL_REESTABLISH, self.channel_id, numbers, self.last_node_secret, peer.points[-1], self.encode_nonces()
+        )
+        if len(node.commitments) == len(peer.commitments) == 1:
+            self.send_message(
+                CHANNEL_READY, self.channel_id, peer.points[1], encode_tlv(4, self.peer.nonce.encode_public())
+            )
+
+    def propose_close(self, fee_sat: int) -> None:
+        """Closes as the closer, after both `shutdown` messages. The ledger must know the transaction."""
+        shutdown = self.shutdown or self.expect_message(SHUTDOWN)
+        node_script, node_nonce, nonce = shutdown[34:68], decode_tlvs(shutdown[68:])[8], Nonce()
+        spend = self.peer.build_closing(PEER, fee_sat, node_script)
+        record = encode_tlv(7, self.peer.sign_spend(spend, nonce, node_nonce) + nonce.encode_public())
+        terms = prefix_u16_length(PEER_SCRIPT) + prefix_u16_length(node_script) + struct.pack(">QI", fee_sat, 0)
+        self.send_message(CLOSING_COMPLETE, self.channel_id, terms, record)
+        partial = decode_tlvs(self.expect_message(CLOSING_SIG)[32 + len(terms) :])[7]
+        self.peer.complete_spend(spend, nonce, partial, node_nonce)
+        self.cluster.call_ledger("getrawtransaction", spend.compute_txid()[::-1].hex())

@@ -212,7 +212,7 @@ pub enum Event {
     },
 }
 
-/// Why a request failed.
+/// Why a request has no answer. Only after [`ControlError::Pending`] can it still take effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum ControlError {
@@ -222,6 +222,9 @@ pub enum ControlError {
     /// The request will not succeed.
     #[error("{0}")]
     Refused(String),
+    /// The request has not finished, and can still take effect.
+    #[error("accepted, pending: {0}")]
+    Pending(String),
 }
 
 /// A line from the client.

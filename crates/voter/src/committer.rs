@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use lnquorum_protocol::{Reply, Request, Response};
+use lnquorum_protocol::{Reply, Request, Response, SyncProof, Writes};
 
 use crate::VoterError;
 use crate::records::build_batch;
@@ -13,10 +13,13 @@ use crate::session::ResponseFrame;
 /// Releases the replies in batches until their queue is closed.
 pub(crate) fn run_committer(service: &Service) -> Result<(), VoterError> {
     while let Some(mut batch) = service.replies.take_batch() {
+        let mut proof = SyncProof::default();
         if batch.needs_commit {
             // Taken after the replies, so the writes include everything that a reply depends on.
-            sync_writes(service)?;
-            batch.replies.append(&mut service.replies.finish_commit());
+            proof = sync_writes(service)?;
+            let covered =
+                (service.replies).update_schedule(|schedule, _| schedule.finish_commit(proof));
+            batch.replies.extend(covered);
         }
         let (jobs, replies): (Vec<Job>, Vec<Reply>) = batch.replies.into_iter().unzip();
         if jobs.iter().any(|job| {
@@ -29,14 +32,22 @@ pub(crate) fn run_committer(service: &Service) -> Result<(), VoterError> {
         }) {
             service.update_allowed_keys();
         }
-        send_responses(service, &jobs, service.voter.release_replies(replies));
+        send_responses(
+            service,
+            &jobs,
+            service.voter.release_replies(replies, proof),
+        );
     }
     Ok(())
 }
 
 /// Makes the voter's changes durable, and watches new funding outputs.
-pub(crate) fn sync_writes(service: &Service) -> Result<(), VoterError> {
+pub(crate) fn sync_writes(service: &Service) -> Result<SyncProof, VoterError> {
     let writes = service.voter.take_writes();
+    writes.persist(|writes| commit_writes(service, writes))
+}
+
+fn commit_writes(service: &Service, writes: Writes) -> Result<(), VoterError> {
     for outpoint in &writes.funding_outpoints {
         service.ledger.watch_outpoint(*outpoint);
     }
@@ -45,7 +56,9 @@ pub(crate) fn sync_writes(service: &Service) -> Result<(), VoterError> {
         let start = Instant::now();
         service.interceptor.commit_batch(&service.store, batch)?;
         let duration = start.elapsed();
-        service.replies.record_commit(duration);
+        service
+            .replies
+            .update_schedule(|schedule, _| schedule.record_commit(duration));
         service
             .metrics
             .commit_duration

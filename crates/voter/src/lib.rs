@@ -3,7 +3,7 @@
 //! A request passes three threads. The network thread decodes it (`session`). A worker serves it,
 //! in order with the other requests of its slot (`scheduler`, `worker`). The commit thread syncs
 //! the writes of all finished requests at once, and only then signs and sends their responses
-//! (`reply_queue`, `committer`).
+//! (`reply_schedule`, `committer`).
 
 mod clock;
 mod committer;
@@ -16,6 +16,7 @@ mod metrics;
 mod network;
 mod records;
 mod reply_queue;
+mod reply_schedule;
 mod scheduler;
 mod service;
 mod session;
@@ -26,3 +27,4 @@ pub use error::VoterError;
 pub use history::IRREVOCABLE_DEPTH;
 pub use interceptor::{Interceptor, PassThrough};
 pub use records::{RECORD_TABLE, STORE_DIRECTORY, open_store};
+pub use reply_schedule::{CommitNumber, ReplyBatch, ReplySchedule, Urgency};

@@ -91,7 +91,7 @@ fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<Slot>, Job)>) {
         let votes = jobs
             .iter()
             .filter(|(_, job)| matches!(job.request, Request::Propose { .. }));
-        service.replies.expect_votes(votes.count());
+        (service.replies).update_schedule(|schedule, _| schedule.expect_votes(votes.count()));
         service.update_jobs.push_jobs(jobs.drain(..));
     }
 }

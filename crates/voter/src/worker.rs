@@ -1,13 +1,13 @@
 //! The worker threads, which run the state machine.
 
-use lnquorum_protocol::{Context, Progress, RecordedVote, Reply, Request, Response};
+use lnquorum_protocol::{Context, Progress, RecordedVote, Reply, Request, Response, SyncProof};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
 use crate::VoterError;
 use crate::committer::send_responses;
 use crate::history::serve_history;
-use crate::reply_queue::Urgency;
+use crate::reply_schedule::{ReplySchedule, Urgency};
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
 
@@ -72,30 +72,31 @@ pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(),
 fn finish_vote(service: &Service, job: Job, vote: RecordedVote) {
     let voter = &service.voter;
     let is_device = voter.cluster().is_device(voter.index());
-    let early_commit = is_device.then(|| service.replies.request_early_commit());
+    let early_commit = is_device.then(|| {
+        service
+            .replies
+            .update_schedule(ReplySchedule::request_early_commit)
+    });
     let reply = with_context(service, &job, |context| voter.finish_vote(vote, context));
     let Some(number) = early_commit.flatten() else {
         return dispatch_reply(service, job, reply);
     };
-    if let Some((job, reply)) = service.replies.push_covered_reply((job, reply), number) {
-        send_responses(service, &[job], voter.release_replies(vec![reply]));
+    let durable = (service.replies)
+        .update_schedule(|schedule, _| schedule.push_covered_reply((job, reply), number));
+    if let Some(((job, reply), proof)) = durable {
+        send_responses(service, &[job], voter.release_replies(vec![reply], proof));
     }
 }
 
 fn dispatch_reply(service: &Service, job: Job, reply: Reply) {
-    let urgency = match job.request {
-        // These depend on no record, and have no signature to share.
-        Request::GetNonces { .. } | Request::GetSharePoints(_) | Request::EndorsePoints(_) => {
-            return send_responses(service, &[job], service.voter.release_replies(vec![reply]));
+    match Urgency::classify(&job.request, &reply) {
+        Some(urgency) => (service.replies)
+            .update_schedule(|schedule, now| schedule.push_reply((job, reply), urgency, now)),
+        None => {
+            let responses = (service.voter).release_replies(vec![reply], SyncProof::default());
+            send_responses(service, &[job], responses);
         }
-        Request::Propose { .. } => Urgency::Vote,
-        Request::Commit(_) | Request::Apply { .. } if reply.get_missing_slot().is_none() => {
-            Urgency::Acknowledgement
-        }
-        Request::GetTermPoints(_) => Urgency::Prefetch,
-        _ => Urgency::Immediate,
-    };
-    service.replies.push_reply((job, reply), urgency);
+    }
 }
 
 fn start_job(service: &Service, job: &Job) -> Result<Progress, VoterError> {

@@ -96,8 +96,11 @@ impl Host {
             rng: &mut self.rng,
         };
         let reply = self.voter.handle_request(request.clone(), &mut context);
-        self.disk.extend(self.voter.take_writes().records);
-        let response = self.voter.release_replies(vec![reply]).remove(0);
+        let Ok(proof) = self.voter.take_writes().persist(|writes| {
+            self.disk.extend(writes.records);
+            Ok::<_, std::convert::Infallible>(())
+        });
+        let response = self.voter.release_replies(vec![reply], proof).remove(0);
         match &self.hook {
             Some(hook) => hook(&request, response),
             None => Some(response),

@@ -2,8 +2,8 @@
 //!
 //! A driver calls [`Voter::handle_request`] from any number of threads, with the requests of one
 //! slot in order. No response exists until its writes are durable: the driver collects [`Reply`]
-//! values, then calls [`Voter::take_writes`], syncs those writes, and only then calls
-//! [`Voter::release_replies`].
+//! values, then calls [`Voter::take_writes`], and [`Writes::persist`] gives it the proof
+//! that [`Voter::release_replies`] takes.
 
 mod administration;
 mod allowance;
@@ -19,6 +19,7 @@ mod restart;
 mod signing;
 mod slot_record;
 mod step_log;
+mod sync;
 mod voting;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use self::nonces::NoncePools;
 use self::points::TermPointCache;
 use self::records::Records;
 use self::restart::Restart;
+use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
 use crate::{
     CertifiedState, Cluster, Facts, ForwardExposure, Missing, Refusal, Request, Response, Settings,
@@ -43,6 +45,7 @@ pub use self::records::{EncodedRecords, RecordError, RecordKey, StoredRecord, Wr
 pub use self::reply::{Progress, Reply};
 pub use self::slot_record::{Output, VoteRecord};
 pub use self::step_log::CertifiedStep;
+pub use self::sync::SyncProof;
 pub use self::voting::RecordedVote;
 
 /// A voter's secrets.
@@ -87,6 +90,7 @@ pub struct Voter {
     lock_keys: VoteLockKeys,
     /// Never held during a curve operation.
     records: Mutex<Records>,
+    write_counter: WriteCounter,
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
     sighashes: SighashCache,
@@ -137,6 +141,7 @@ impl Voter {
                 cluster.manifest().settings.clone(),
                 Restart::new(rng),
             )),
+            write_counter: WriteCounter::default(),
             record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
             sighashes: SighashCache::default(),
@@ -186,8 +191,14 @@ impl Voter {
 
     /// Serves one request, but stops once a vote is recorded, so that its sync can start.
     pub fn start_request(&self, request: Request, context: &mut Context) -> Progress {
-        self.dispatch_request(request, context)
-            .unwrap_or_else(|refusal| Reply::from(Response::Refused(refusal)).into())
+        let depends_on_records = request.depends_on_records();
+        let mut progress = self
+            .dispatch_request(request, context)
+            .unwrap_or_else(|refusal| Reply::from(Response::Refused(refusal)).into());
+        if depends_on_records {
+            progress.require_writes(self.write_counter.get_next_number());
+        }
+        progress
     }
 
     /// Checks that `sender` may make `request`. A driver calls it for requests that it serves itself.

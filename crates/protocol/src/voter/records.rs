@@ -39,6 +39,7 @@ pub struct Writes {
     pub history_heads: BTreeMap<Slot, HistoryHead>,
     /// Funding outputs that the ledger view must watch from now on, including the loaded ones.
     pub funding_outpoints: Vec<OutPoint>,
+    pub(super) number: super::WriteNumber,
 }
 
 /// Yields the key and the value of each record. It encodes them one at a time, because a commit can
@@ -395,6 +396,7 @@ impl Voter {
 
     /// Takes the changes since the last call. Several changes to one record make one write.
     pub fn take_writes(&self) -> Writes {
+        let number = self.write_counter.start_writes();
         let mut records = self.records.lock();
         let dirty_keys = mem::take(&mut records.dirty_keys);
         let mut deleted_keys = Vec::new();
@@ -418,6 +420,7 @@ impl Voter {
         let history_heads = mem::take(&mut records.new_history_heads);
         drop(records);
         Writes {
+            number,
             history_heads,
             records: EncodedRecords(changed.into_iter()),
             deleted_keys: deleted_keys.iter().map(encode_key).collect(),

@@ -2,11 +2,14 @@
 
 use lnquorum_crypto::Digest;
 
-use super::{RecordedVote, Voter};
-use crate::{Attested, Refusal, Response, Slot, Statement, Vote};
+use super::{RecordedVote, SyncProof, Voter, WriteNumber};
+use crate::{Attested, Refusal, Request, Response, Slot, Statement, Vote};
 
 /// A response that may not leave the voter until [`Voter::release_replies`].
-pub struct Reply(Content);
+pub struct Reply {
+    content: Content,
+    pub(super) required_writes: WriteNumber,
+}
 
 enum Content {
     Complete(Response),
@@ -22,6 +25,28 @@ pub enum Progress {
     Recorded(RecordedVote),
 }
 
+impl Progress {
+    pub(super) fn require_writes(&mut self, number: WriteNumber) {
+        match self {
+            Self::Finished(reply) => reply.required_writes = number,
+            Self::Recorded(vote) => vote.required_writes = number,
+        }
+    }
+}
+
+impl Request {
+    /// Tells whether the response depends on a stored record, and so must wait for a sync.
+    pub fn depends_on_records(&self) -> bool {
+        !matches!(
+            self,
+            Self::GetNonces { .. }
+                | Self::GetTermPoints(_)
+                | Self::GetSharePoints(_)
+                | Self::EndorsePoints(_)
+        )
+    }
+}
+
 impl From<Reply> for Progress {
     fn from(reply: Reply) -> Self {
         Self::Finished(reply)
@@ -30,14 +55,21 @@ impl From<Reply> for Progress {
 
 impl From<Response> for Reply {
     fn from(response: Response) -> Self {
-        Self(Content::Complete(response))
+        Self::new(Content::Complete(response))
     }
 }
 
 impl Reply {
+    fn new(content: Content) -> Self {
+        Self {
+            content,
+            required_writes: WriteNumber::default(),
+        }
+    }
+
     /// Returns the slot whose later certified state would turn a "not yet" into an answer.
     pub fn get_missing_slot(&self) -> Option<Slot> {
-        match &self.0 {
+        match &self.content {
             Content::Complete(Response::Refused(Refusal::NotYet(missing))) => missing.get_slot(),
             _ => None,
         }
@@ -47,7 +79,7 @@ impl Reply {
         digest: Digest,
         build: impl FnOnce(Vote) -> Response + Send + 'static,
     ) -> Self {
-        Self(Content::Unsigned(
+        Self::new(Content::Unsigned(
             vec![digest],
             Box::new(|mut votes| build(votes.remove(0))),
         ))
@@ -55,12 +87,20 @@ impl Reply {
 }
 
 impl Voter {
-    /// Turns replies into responses, in order. Call it only once the result of a
-    /// [`Voter::take_writes`] that followed the [`Voter::start_request`] of each, and every earlier one, is durable.
-    pub fn release_replies(&self, replies: Vec<Reply>) -> Vec<Response> {
+    /// Turns replies into responses, in order.
+    ///
+    /// # Panics
+    ///
+    /// If `proof` is for writes that were taken before the [`Voter::start_request`] of a reply
+    /// returned. A voter must stop rather than answer from records that a crash can lose.
+    pub fn release_replies(&self, replies: Vec<Reply>, proof: SyncProof) -> Vec<Response> {
+        assert!(
+            (replies.iter()).all(|reply| proof.covers(reply.required_writes)),
+            "a reply is released before the sync of its writes"
+        );
         let digests: Vec<_> = replies
             .iter()
-            .flat_map(|reply| match &reply.0 {
+            .flat_map(|reply| match &reply.content {
                 Content::Complete(_) => &[][..],
                 Content::Unsigned(digests, _) => digests,
             })
@@ -77,7 +117,7 @@ impl Voter {
             voter: self.index,
             attestation,
         });
-        let responses = replies.into_iter().map(|reply| match reply.0 {
+        let responses = replies.into_iter().map(|reply| match reply.content {
             Content::Complete(response) => response,
             Content::Unsigned(digests, build) => {
                 build(votes.by_ref().take(digests.len()).collect())
@@ -104,6 +144,6 @@ impl Voter {
                     .collect(),
             )
         };
-        Reply(Content::Unsigned(digests, Box::new(build)))
+        Reply::new(Content::Unsigned(digests, Box::new(build)))
     }
 }

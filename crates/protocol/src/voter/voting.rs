@@ -20,6 +20,7 @@ pub struct RecordedVote {
     /// Whether an earlier request has passed all checks of this step.
     is_validated: bool,
     outputs: Option<PlannedOutputs>,
+    pub(super) required_writes: super::WriteNumber,
 }
 
 /// The outputs of a vote, with the shares still to be computed.
@@ -72,12 +73,20 @@ impl Voter {
             transition,
             is_validated,
             outputs,
+            required_writes: self.write_counter.get_next_number(),
         })
     }
 
     /// Checks the peer's signatures and computes the shares. The reply depends on no write that
     /// follows the [`Voter::start_request`] that returned `vote`.
     pub fn finish_vote(&self, vote: RecordedVote, context: &mut Context) -> Reply {
+        let required_writes = vote.required_writes;
+        let mut reply = self.compute_vote(vote, context);
+        reply.required_writes = required_writes;
+        reply
+    }
+
+    fn compute_vote(&self, vote: RecordedVote, context: &mut Context) -> Reply {
         let transition = vote.transition;
         if !vote.is_validated {
             if let Err(refusal) = self.check_peer_signatures(&transition) {

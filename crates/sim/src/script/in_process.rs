@@ -1,6 +1,5 @@
 //! Real voter cores in this process, each over a disk in memory.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bitcoin::constants::ChainHash;
@@ -8,17 +7,16 @@ use lnquorum_crypto::{
     GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
     generate_local_group_keys, hash_tagged,
 };
-use lnquorum_protocol::history::HistoryEntry;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, Context, Limits, Manifest, Proposal, Reply, Request, Response, Roster,
-    Settings, Slot, Vote, Voter, VoterIndex, VoterKeys, Writes,
+    Act, Approval, Cluster, Context, Limits, Manifest, Progress, Proposal, RecordedVote, Reply,
+    Request, Response, Roster, Settings, Vote, Voter, VoterIndex, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::{Colluder, Coordinator, ScriptError, VoterLinks};
+use super::{Colluder, Coordinator, Disk, ScriptError, VoterLinks};
 use crate::ledger::Ledger;
 
 /// Every secret of a cluster, derived from a seed.
@@ -124,28 +122,6 @@ impl ClusterKeys {
     }
 }
 
-/// What survives a voter's crash.
-#[derive(Clone, Default)]
-pub struct Disk {
-    /// The stored values by key.
-    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
-    /// The peer's secrets by slot and commitment number.
-    pub history: BTreeMap<(Slot, u64), HistoryEntry>,
-}
-
-impl Disk {
-    /// Makes `writes` durable.
-    pub fn apply_writes(&mut self, writes: Writes) {
-        self.records.extend(writes.records);
-        for key in &writes.deleted_keys {
-            self.records.remove(key);
-        }
-        let entries = writes.history.into_iter();
-        self.history
-            .extend(entries.map(|(slot, previous, entry)| ((slot, previous.count), entry)));
-    }
-}
-
 /// One voter's core and disk.
 pub struct VoterHost {
     /// The running state machine.
@@ -195,13 +171,41 @@ impl VoterHost {
 
     /// Serves `request` in memory. The reply may leave only after the next sync.
     pub fn handle_request(&mut self, sender: PublicIdentity, request: Request) -> Reply {
+        match self.start_request(sender, request) {
+            Progress::Finished(reply) => reply,
+            Progress::Recorded(vote) => self.finish_vote(sender, vote),
+        }
+    }
+
+    /// Serves `request`, but stops once a vote is recorded.
+    pub fn start_request(&mut self, sender: PublicIdentity, request: Request) -> Progress {
+        if let Request::History(history_request) = &request {
+            let response = match self.core.authorize_request(&sender, &request) {
+                Ok(()) => Response::History(self.disk.serve_history(history_request)),
+                Err(refusal) => Response::Refused(refusal),
+            };
+            return Reply::from(response).into();
+        }
+        self.with_context(sender, |core, context| core.start_request(request, context))
+    }
+
+    /// Runs the curve operations of `vote`.
+    pub fn finish_vote(&mut self, sender: PublicIdentity, vote: RecordedVote) -> Reply {
+        self.with_context(sender, |core, context| core.finish_vote(vote, context))
+    }
+
+    fn with_context<T>(
+        &mut self,
+        sender: PublicIdentity,
+        serve: impl FnOnce(&Voter, &mut Context) -> T,
+    ) -> T {
         let mut context = Context {
             sender,
             now_s: self.now_s,
             ledger: &*self.ledger,
             rng: &mut self.rng,
         };
-        self.core.handle_request(request, &mut context)
+        serve(&self.core, &mut context)
     }
 
     /// Serves `request`, syncs, and releases the response.
@@ -210,8 +214,8 @@ impl VoterHost {
             return None;
         }
         let reply = self.handle_request(sender, request);
-        self.disk.apply_writes(self.core.take_writes());
-        self.core.release_replies(vec![reply]).pop()
+        let proof = self.disk.apply_writes(self.core.take_writes());
+        self.core.release_replies(vec![reply], proof).pop()
     }
 }
 

@@ -9,6 +9,7 @@ mod channel;
 mod colluder;
 mod coordinator;
 mod counterparty;
+mod disk;
 mod in_process;
 mod outputs;
 mod points;
@@ -22,7 +23,8 @@ pub use channel::{ScriptedChannel, build_add, build_preimage};
 pub use colluder::Colluder;
 pub use coordinator::{Ballot, Coordinator, PreparedStep};
 pub use counterparty::{ChannelTerms, CommitmentSignatures, Counterparty, PeerCommitment};
-pub use in_process::{ClusterKeys, Disk, InProcessCluster, InProcessLinks, VoterHost};
+pub use disk::Disk;
+pub use in_process::{ClusterKeys, InProcessCluster, InProcessLinks, VoterHost};
 pub use outputs::LockedStepResult;
 pub use tls::TlsLinks;
 

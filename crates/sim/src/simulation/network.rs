@@ -222,8 +222,8 @@ impl World {
             let responses = {
                 let mut machine = self.get_machine(voter);
                 let writes = machine.syncing_writes.take().unwrap_or_default();
-                machine.host.disk.apply_writes(writes);
-                machine.host.core.release_replies(replies)
+                let proof = machine.host.disk.apply_writes(writes);
+                machine.host.core.release_replies(replies, proof)
             };
             for (envelope, mut response) in envelopes.into_iter().zip(responses) {
                 self.capture_response(voter, &envelope.request, &response);

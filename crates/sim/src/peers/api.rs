@@ -83,7 +83,13 @@ pub enum ChannelAction {
     Describe,
     /// Jumps from commitment 0 to a later one with the same balances, while disconnected.
     SkipCommitments(Box<SkippedCommitments>),
+    /// Reports [`ChannelEvent::Saved`]. The peer must be disconnected.
+    Save,
 }
+
+/// All that a peer needs to resume a channel in another process.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SavedChannel(pub Vec<u8>);
 
 /// The node's signatures that a peer would have kept from `count` updates. Both are for
 /// [`ChannelSnapshot::next_nonce`]; the peer completes at most one.
@@ -271,6 +277,7 @@ pub enum ChannelEvent {
         reason: String,
     },
     Snapshot(Box<ChannelSnapshot>),
+    Saved(SavedChannel),
 }
 
 /// How an HTLC changed.

@@ -3,7 +3,7 @@
 //! They verify every signature and secret with stock libsecp256k1, and use no threshold code. Only
 //! most HTLC signatures of a large commitment go through the product's batch verification instead.
 //! [`Peers::start`] runs them in this process; [`Peers::connect`] controls a `lnquorum sim-peers`
-//! process. Their state is in memory only.
+//! process. Their state is in memory only, unless [`ChannelAction::Save`] exports it.
 
 mod api;
 mod channel;
@@ -95,6 +95,14 @@ struct Shared {
 impl Peers {
     /// Starts the peers on the current runtime. They dial the node at once.
     pub fn start(config: PeersConfig) -> Self {
+        Self::resume(config, &[])
+    }
+
+    /// As [`Self::start`], with `saved_channels`, each of which follows the index of its peer.
+    ///
+    /// # Panics
+    /// If a saved channel is malformed.
+    pub fn resume(config: PeersConfig, saved_channels: &[(u32, SavedChannel)]) -> Self {
         let (commands, command_receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
         let (funding_requests, funding_receiver) = mpsc::channel(QUEUE_CAPACITY);
@@ -110,7 +118,11 @@ impl Peers {
         });
         let mut tasks = JoinSet::new();
         for (peer_index, inputs) in (0..).zip(input_receivers) {
-            tasks.spawn(Peer::new(peer_index, Arc::clone(&shared)).run(inputs));
+            let mut peer = Peer::new(peer_index, Arc::clone(&shared));
+            for (_, saved) in (saved_channels.iter()).filter(|(index, _)| *index == peer_index) {
+                peer.restore_channel(saved);
+            }
+            tasks.spawn(peer.run(inputs));
         }
         tasks.spawn(funding::serve_requests(
             funding_receiver,

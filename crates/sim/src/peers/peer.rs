@@ -17,8 +17,8 @@ use super::connection::{Connection, ConnectionEvent};
 use super::funding::{FundingRequest, Watcher};
 use super::keys::ChannelKeys;
 use super::{
-    ChannelAction, ChannelEvent, Command, ConnectionAction, DropPoint, EventKind, Shared,
-    TransactionKind,
+    ChannelAction, ChannelEvent, Command, ConnectionAction, DropPoint, EventKind, SavedChannel,
+    Shared, TransactionKind,
 };
 use crate::clock::Timestamp;
 
@@ -71,6 +71,16 @@ impl Peer {
             funding_requests: Vec::new(),
             claiming_ids: Vec::new(),
         }
+    }
+
+    pub fn restore_channel(&mut self, saved: &SavedChannel) {
+        let channel = PeerChannel::restore_channel(saved, self.shared.config.options);
+        self.created_channel_count += 1;
+        let channel = channel.expect("a saved channel must be well-formed");
+        let is_confirmed = channel.is_funding_confirmed();
+        self.insert_channel(channel);
+        // A second confirmation would send `channel_ready` again.
+        self.funding_requests.pop_if(|_| is_confirmed);
     }
 
     pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {

@@ -15,7 +15,7 @@ use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
 use lnquorum_sim::link::{LinkConditions, ShapedLink};
 use lnquorum_sim::peers::{
     ChannelAction, ChannelEvent, ChannelSnapshot, Command, EventKind, Forward, HtlcChange, Payment,
-    PeerOptions, Peers, PeersConfig, Resolution,
+    PeerOptions, Peers, PeersConfig, Resolution, SavedChannel,
 };
 use tempfile::TempDir;
 use tokio::sync::mpsc;
@@ -83,6 +83,18 @@ impl Fixture {
         configure: impl FnOnce(&mut ClusterOptions),
         prepare: impl FnOnce(&mut LocalCluster),
     ) -> Self {
+        let mut fixture = Self::resume(configure, async |cluster| prepare(cluster), &[]).await;
+        (fixture.incoming, fixture.outgoing) =
+            tokio::join!(fixture.open_from_peer(0), fixture.open_from_peer(1));
+        fixture
+    }
+
+    /// Opens no channel. The peers start with `saved_channels`, which are by peer index.
+    pub async fn resume(
+        configure: impl FnOnce(&mut ClusterOptions),
+        prepare: impl AsyncFnOnce(&mut LocalCluster),
+        saved_channels: &[(u32, SavedChannel)],
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         configure(&mut options);
@@ -98,7 +110,7 @@ impl Fixture {
             cluster.set_dial_address(voter, link.get_address()).unwrap();
             links.push(link);
         }
-        prepare(&mut cluster);
+        prepare(&mut cluster).await;
         cluster.start_all().unwrap();
 
         let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
@@ -107,13 +119,6 @@ impl Fixture {
             closes_on_error: false,
             ..PeerOptions::new(1)
         };
-        let mut peers = Peers::start(PeersConfig {
-            node_address: proxy.address,
-            ledger: ledger.clone(),
-            peer_count: 2,
-            options: peer_options,
-        });
-        let events = Arc::<Mutex<Vec<_>>>::default();
         let mut fixture = Self {
             control: connect_control(&cluster).await,
             wallet_script: Cluster::new(cluster.load_coordinator(Name::Node).unwrap().manifest)
@@ -127,11 +132,27 @@ impl Fixture {
             incoming: ChannelId::ALL,
             outgoing: ChannelId::ALL,
             links,
-            commands: peers.commands.clone(),
-            events: events.clone(),
+            commands: mpsc::channel(1).0,
+            events: Arc::default(),
             next_id: AtomicU32::new(1),
             _directory: directory,
         };
+        fixture.start_peers(saved_channels).await;
+        fixture
+    }
+
+    /// Starts two peers with [`Self::peer_options`]. Earlier peers must be offline.
+    pub async fn start_peers(&mut self, saved_channels: &[(u32, SavedChannel)]) {
+        let config = PeersConfig {
+            node_address: self.proxy.address,
+            ledger: self.ledger.clone(),
+            peer_count: 2,
+            options: self.peer_options,
+        };
+        let mut peers = Peers::resume(config, saved_channels);
+        self.commands = peers.commands.clone();
+        let events = self.events.clone();
+        events.lock().unwrap().clear();
         tokio::spawn(async move {
             while let Some(event) = peers.events.recv().await {
                 match event.kind {
@@ -146,10 +167,7 @@ impl Fixture {
             }
             drop(peers);
         });
-        fixture.wait_for_peer_count(2).await;
-        (fixture.incoming, fixture.outgoing) =
-            tokio::join!(fixture.open_from_peer(0), fixture.open_from_peer(1));
-        fixture
+        self.wait_for_peer_count(2).await;
     }
 
     pub fn allocate_id(&self) -> u32 {

@@ -1,20 +1,31 @@
-//! Runs a small cluster through every kind of write, and keeps its files.
+//! Runs a small cluster through every kind of write, and keeps two snapshots of it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lnquorum_channel::compute_payment_hash;
-use lnquorum_node::control::{Invoice, TOKEN_FILE};
-use lnquorum_setup::{DATA_DIRECTORY, Name};
-use lnquorum_sim::cluster::{LocalCluster, Process, copy_directory};
-use lnquorum_sim::peers::{Instruction, Resolution};
+use bitcoin::{Address, Amount, TxOut};
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_node::control::Invoice;
+use lnquorum_setup::Name;
+use lnquorum_sim::cluster::{LocalCluster, Process};
+use lnquorum_sim::ledger::Ledger;
+use lnquorum_sim::peers::{
+    ChannelAction, ChannelEvent, Command, ConnectionAction, HtlcChange, Instruction, Resolution,
+    SavedChannel,
+};
 use lnquorum_storage::SECRETS_PER_PAGE;
 
-use super::{DAILY_LIMIT_SAT, EXPECTED_FILE, Expected, PASSPHRASE_FILE, PAYMENT_MSAT};
+use super::snapshot::*;
+use super::{DAILY_LIMIT_SAT, EXPECTED_FILE, PAYMENT_MSAT};
+use crate::admin::run_command;
 use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, wait_until};
 use crate::node::proxy::Sender;
 
 const OUTPUT_VARIABLE: &str = "LNQUORUM_FIXTURE_DIRECTORY";
+/// Every approval has expired when the generator ends, so the tests do not depend on the date.
+const LIFETIME_S: u64 = 10;
+const VOTER_NAMES: [&str; 4] = ["device0", "device1", "device2", "witness0"];
 
 #[tokio::test]
 #[ignore = "writes a new fixture; see docs/formats.md"]
@@ -25,70 +36,155 @@ async fn generate_format_fixture() {
         .unwrap_or_else(|| {
             panic!("{OUTPUT_VARIABLE} must be an absolute path that does not exist")
         });
-    let mut fixture = Fixture::start_with(
-        |options| (options.threshold, options.device_count) = (2, 3),
-        shrink_slot_pool,
-    )
-    .await;
-    for arguments in [
-        &format!(
-            "approval propose --dir . --output limits.proposal limits daily_spending_limit_sat={DAILY_LIMIT_SAT}"
-        ),
-        "approval approve --dir device0 --yes limits.proposal",
-        "approval approve --dir device1 --yes limits.proposal",
-        "approval submit --dir device0 limits.proposal",
-    ] {
-        run_in_cluster(&fixture.cluster, arguments);
-    }
-    let payment_hash = pay_under_daily_limit(&fixture).await;
+    let start_height = Ledger::new().get_height();
+    let mut fixture = Fixture::start_with(configure_cluster, shrink_slot_pool).await;
+    let expected = run_traffic(&mut fixture).await;
+
+    let directory = output_directory.join(RUNNING_DIRECTORY);
+    let names = [&VOTER_NAMES[..], &["node", "watchtower", "operator"]].concat();
+    save_snapshot(&fixture.cluster, &names, start_height, &directory).await;
+    let channels = [
+        (0, &expected.incoming.channel_id),
+        (0, &expected.opening_channel_id),
+        (1, &expected.outgoing.channel_id),
+    ];
+    let channels = channels.map(|(peer_index, id)| (peer_index, ChannelId(*id)));
+    let saved_channels = save_channels(&fixture, &channels).await;
+    let bytes = borsh::to_vec(&saved_channels).unwrap();
+    fs::write(directory.join(PEERS_FILE), bytes).unwrap();
+    write_json(&output_directory.join(EXPECTED_FILE), &expected);
+
+    let directory = output_directory.join(RECOVERY_DIRECTORY);
+    interrupt_recovery(&mut fixture, &expected).await;
+    let names = ["device0", "device1", RESCUE_DIRECTORY];
+    save_snapshot(&fixture.cluster, &names, start_height, &directory).await;
+    let plan_path = fixture.cluster.directory().join(PLAN_FILE);
+    fs::copy(plan_path, directory.join(PLAN_FILE)).unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(LIFETIME_S)).await;
+}
+
+/// Leaves only the ledger running. Device 0 and the node are killed, and the others stopped.
+async fn run_traffic(fixture: &mut Fixture) -> Expected {
+    let directory = fixture.cluster.directory().to_owned();
+    fund_accounts(fixture, &directory).await;
+    let propose = format!(
+        "approval propose --dir . --output limits.proposal --expires-in-s {LIFETIME_S} limits daily_spending_limit_sat={DAILY_LIMIT_SAT}"
+    );
+    approve_proposal(&directory, &propose, "limits.proposal");
+    run_command(&directory, "approval submit --dir device0 limits.proposal");
+    let payment_hash = pay_under_daily_limit(fixture).await;
     let invoice = format!("invoice --amount-msat {FORWARD_MSAT}");
     let invoice: Invoice =
         serde_json::from_str(&fixture.run_command(&invoice).await.unwrap()).unwrap();
+    fixture.wait_until_both_idle(0).await;
 
+    let closing_id = fixture.outgoing;
+    let payment = fixture.build_forward(Resolution::Hold).await;
+    let closing_expiry = payment.forward.as_ref().unwrap().cltv_expiry;
+    let closing_payment_id = fixture.send_payment(payment).await;
+    fixture.wait_until_both_idle(1).await;
+    let closing = describe_channel(fixture, closing_id).await;
+
+    // A channel keeps its kind of secrets, and those opened from now on have a shachain.
+    let saved_channels = save_channels(fixture, &[(0, fixture.incoming), (1, closing_id)]).await;
+    fixture.wait_for_peer_count(0).await;
+    fixture.peer_options.uses_shachain = true;
+    fixture.start_peers(&saved_channels).await;
+    fixture.outgoing = fixture.open_from_peer(1).await;
     // Enough revocations for one sealed page and an incomplete one.
     while fixture.describe_peer(fixture.outgoing).await.local_number <= SECRETS_PER_PAGE {
-        let payment_id = fixture.send_forward(Resolution::Fail).await;
-        fixture.wait_for_outcome(payment_id).await;
+        run_forward(fixture, Resolution::Fail).await;
     }
-    fixture.wait_until_both_idle(0).await;
-    let peer = fixture.describe_peer(fixture.outgoing).await;
-    let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
-    let last_secret = peer.secrets.derive_secret(peer.local_number - 1);
+    // A clean stop empties the journals, which keeps the files small.
+    for process in (0..4).map(Process::Voter) {
+        fixture.cluster.restart(process).unwrap();
+    }
+    fixture.cluster.stop(Process::Node).unwrap();
+    fixture.start_node().await;
+    // The first points after a start have weighted terms, and the later ones are share points.
+    for _ in 0..3 {
+        wait_until_idle(fixture, 1, 0).await;
+        let outcome = run_forward(fixture, Resolution::Fulfill).await;
+        assert_eq!(outcome, HtlcChange::Fulfilled);
+    }
+    wait_until_idle(fixture, 1, 0).await;
 
-    // Each of the next three leaves one field of a note filled.
-    fixture.deposit_to_wallet(2 * FUNDING_SAT).await;
-    let opening = fixture
-        .control
-        .open_channel(fixture.get_peer_id(0), FUNDING_SAT);
-    let funding_txid = opening.await.unwrap().funding_txid;
-    let mut held_messages = Vec::new();
+    let opening = (fixture.control).open_channel(fixture.get_peer_id(0), FUNDING_SAT);
+    let opening = opening.await.unwrap();
+    let closing_call = fixture.control.close_channel(closing_id, true);
+    let commitment_txid = closing_call.await.unwrap();
+    let held_payment_id = fixture.send_forward(Resolution::Hold).await;
+    wait_until_idle(fixture, 2, 1).await;
+    // Each of the two leaves one field of a note filled.
+    let (mut held_messages, mut unsent_payment_ids) = (Vec::new(), Vec::new());
     for channel_id in [fixture.outgoing, fixture.incoming] {
-        fixture
-            .wait_for_summary(channel_id, |summary| summary.is_usable)
-            .await;
         let interception =
-            fixture
-                .proxy
-                .intercept_message(Sender::Node, channel_id, "commitment_signed");
-        fixture.send_forward(Resolution::Hold).await;
+            (fixture.proxy).intercept_message(Sender::Node, channel_id, "commitment_signed");
+        unsent_payment_ids.push(fixture.send_forward(Resolution::Fulfill).await);
         held_messages.push(interception.await);
     }
+    wait_until("the last revoke_and_ack", async || {
+        let summary = fixture.control.show_channel(fixture.incoming).await.ok()?;
+        let peer = fixture.describe_peer(fixture.incoming).await;
+        (peer.remote_number == summary.local_number).then_some(())
+    })
+    .await;
 
     let expected = Expected {
         deposit_address: fixture.control.get_info().await.unwrap().wallet_address,
-        slot: summary.slot,
-        balance_msat: peer.remote_balance_msat,
-        secret_count: peer.local_number,
-        first_secret: peer.secrets.derive_secret(0),
-        last_secret,
+        incoming: describe_channel(fixture, fixture.incoming).await,
+        outgoing: describe_channel(fixture, fixture.outgoing).await,
+        closing,
+        commitment_txid,
+        closing_expiry,
+        closing_payment_id,
+        held_payment_id,
+        unsent_payment_ids: unsent_payment_ids.try_into().unwrap(),
         payment_hash,
         invoice_hash: invoice.payment_hash,
-        funding_txid,
+        opening_channel_id: opening.channel_id.0,
+        funding_txid: opening.funding_txid,
     };
-    fixture.cluster.stop_all().unwrap();
-    save_files(&fixture.cluster, &output_directory);
-    let json = serde_json::to_string_pretty(&expected).unwrap();
-    fs::write(output_directory.join(EXPECTED_FILE), json + "\n").unwrap();
+    fixture.cluster.kill(Process::Voter(0));
+    fixture.cluster.kill(Process::Node);
+    for process in (1..4).map(Process::Voter) {
+        fixture.cluster.stop(process).unwrap();
+    }
+    expected
+}
+
+/// Freezes devices 0 and 1, and stops the sweep once it has broadcast the planned commitments.
+async fn interrupt_recovery(fixture: &mut Fixture, expected: &Expected) {
+    let directory = fixture.cluster.directory().to_owned();
+    fixture.ledger.mine(3).await.unwrap();
+    let devices = [0, 1].map(Process::Voter);
+    for device in devices {
+        fixture.cluster.start(device).unwrap();
+        fixture.cluster.wait_until_listening(device).unwrap();
+    }
+    let url = fixture.cluster.get_ledger_config().url;
+    let start = format!(
+        "recover start --dir {RESCUE_DIRECTORY} --manifest device0/manifest.bin --devices 0,1 --ledger-url {url} --output freeze.proposal --expires-in-s {LIFETIME_S}"
+    );
+    approve_proposal(&directory, &start, "freeze.proposal");
+    run_command(&directory, "approval submit --dir device0 freeze.proposal");
+    let destination = super::format_2::DESTINATION;
+    let plan = format!(
+        "recover plan --dir {RESCUE_DIRECTORY} --destination {destination} --yes --output {PLAN_FILE} --expires-in-s {LIFETIME_S}"
+    );
+    approve_proposal(&directory, &plan, PLAN_FILE);
+    let sweep = spawn_sweep(&mut fixture.cluster);
+    let outpoints =
+        [&expected.incoming, &expected.outgoing].map(|channel| channel.funding_outpoint);
+    wait_until("the planned commitments", async || {
+        let spends = fixture.ledger.get_spends(&outpoints).await.unwrap();
+        spends.iter().all(Option::is_some).then_some(())
+    })
+    .await;
+    fixture.cluster.kill(sweep);
+    for device in devices {
+        fixture.cluster.stop(device).unwrap();
+    }
 }
 
 fn shrink_slot_pool(cluster: &mut LocalCluster) {
@@ -99,8 +195,26 @@ fn shrink_slot_pool(cluster: &mut LocalCluster) {
         .unwrap();
 }
 
-fn run_in_cluster(cluster: &LocalCluster, arguments: &str) {
-    super::run_command(cluster.directory(), arguments);
+/// Runs `arguments`, which write the proposal `file`, and approves it on devices 0 and 1.
+fn approve_proposal(directory: &Path, arguments: &str, file: &str) {
+    run_command(directory, arguments);
+    for device in 0..2 {
+        let approve = format!("approval approve --dir device{device} --yes {file}");
+        run_command(directory, &approve);
+    }
+}
+
+async fn fund_accounts(fixture: &Fixture, directory: &Path) {
+    let address = run_command(directory, "wallet address --dir device0 --fee-reserve");
+    let address = address.trim().parse::<Address<_>>().unwrap();
+    let deposit = TxOut {
+        value: Amount::from_sat(FEE_RESERVE_SAT),
+        script_pubkey: address.assume_checked().script_pubkey(),
+    };
+    fixture.ledger.fund(&[deposit]).await.unwrap();
+    for amount_sat in DEPOSITS_SAT {
+        fixture.deposit_to_wallet(amount_sat).await;
+    }
 }
 
 /// Pays peer 1 once the node has learned the amended limit, and returns the payment hash.
@@ -124,24 +238,55 @@ async fn pay_under_daily_limit(fixture: &Fixture) -> [u8; 32] {
     payment_hash
 }
 
-/// Copies the files of the stopped `cluster`. Only device 0 keeps its store and its plaintext keys.
-fn save_files(cluster: &LocalCluster, output_directory: &Path) {
-    let directory = cluster.directory();
-    fs::write(directory.join(PASSPHRASE_FILE), "fixture\n").unwrap();
-    run_in_cluster(
-        cluster,
-        &format!("setup passphrase --dir device1 --new-passphrase-file {PASSPHRASE_FILE}"),
-    );
-    run_in_cluster(
-        cluster,
-        "setup backup --dir device1 --output device1.backup",
-    );
-    fs::remove_dir_all(directory.join("device1").join(DATA_DIRECTORY)).unwrap();
-    fs::remove_file(cluster.get_directory(Process::Node).join(TOKEN_FILE)).unwrap();
-    for name in ["device0", "device1", "node", "exchange"] {
-        copy_directory(&directory.join(name), &output_directory.join(name)).unwrap();
+async fn run_forward(fixture: &Fixture, resolution: Resolution) -> HtlcChange {
+    let payment_id = fixture.send_forward(resolution).await;
+    fixture.wait_for_outcome(payment_id).await
+}
+
+async fn wait_until_idle(fixture: &Fixture, incoming_count: usize, outgoing_count: usize) {
+    (fixture.wait_until_idle(fixture.incoming, incoming_count)).await;
+    (fixture.wait_until_idle(fixture.outgoing, outgoing_count)).await;
+}
+
+async fn describe_channel(fixture: &Fixture, channel_id: ChannelId) -> ExpectedChannel {
+    let summary = fixture.wait_for_summary(channel_id, |_| true).await;
+    let peer = fixture.describe_peer(channel_id).await;
+    let offered = peer
+        .htlcs
+        .iter()
+        .filter(|htlc| htlc.offerer == Side::Remote);
+    ExpectedChannel {
+        channel_id: channel_id.0,
+        slot: summary.slot,
+        funding_outpoint: summary.funding_outpoint,
+        balance_msat: peer.remote_balance_msat + offered.map(|htlc| htlc.amount_msat).sum::<u64>(),
+        secret_count: peer.local_number,
+        revoked_count: peer.remote_number,
+        first_secret: peer.secrets.derive_secret(0),
+        last_secret: peer.secrets.derive_secret(peer.local_number - 1),
     }
-    for name in [PASSPHRASE_FILE, "device1.backup", "limits.proposal"] {
-        fs::copy(directory.join(name), output_directory.join(name)).unwrap();
+}
+
+/// Takes the peers offline, and saves `channels`, which are by peer index.
+async fn save_channels(
+    fixture: &Fixture,
+    channels: &[(u32, ChannelId)],
+) -> Vec<(u32, SavedChannel)> {
+    let command = Command::Connection {
+        peer_index: None,
+        action: ConnectionAction::GoOffline,
+    };
+    fixture.send_command(command).await;
+    let mut saved_channels = Vec::new();
+    for &(peer_index, expected_id) in channels {
+        fixture.send_action(expected_id, ChannelAction::Save).await;
+        let select = |channel_id, event: &ChannelEvent| match event {
+            ChannelEvent::Saved(saved) if channel_id == expected_id => Some(saved.clone()),
+            ChannelEvent::ActionFailed { reason } => panic!("{reason}"),
+            _ => None,
+        };
+        let saved = fixture.wait_for_event("a saved channel", select).await;
+        saved_channels.push((peer_index, saved));
     }
+    saved_channels
 }

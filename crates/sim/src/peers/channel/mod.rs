@@ -8,6 +8,7 @@ mod commitment;
 mod onchain;
 mod opening;
 mod reestablish;
+mod saved;
 #[cfg(test)]
 mod tests;
 mod update_log;
@@ -167,6 +168,7 @@ impl PeerChannel {
             }
             ChannelAction::Broadcast(choice) => self.broadcast_commitment(choice, outbox),
             ChannelAction::ClaimHtlcs => Ok(()),
+            ChannelAction::Save => self.save_channel(outbox),
             ChannelAction::SkipCommitments(skipped) => self.skip_commitments(&skipped),
             ChannelAction::Misbehave(Misbehavior::SaveCommitment) => {
                 self.old_commitments.saved = Some(Arc::clone(&self.local));

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::OnionPacket;
 use lnquorum_channel::{ChannelParameters, Htlc, Side, compute_funder_cost_sat, is_htlc_trimmed};
 
@@ -98,7 +99,7 @@ impl UpdateLog {
 }
 
 /// The contents of one commitment, and how much of each log it contains.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CommitmentState {
     pub number: u64,
     pub local_update_count: u64,

@@ -1,0 +1,323 @@
+//! This release must resume the two snapshots of a 2-of-3 cluster in `fixtures/format-2`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bitcoin::{Address, OutPoint, Script, ScriptBuf};
+use lnquorum_admin::audit::AuditReport;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_protocol::history::{HistoryHead, HistoryRange};
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Cluster, Sharing, StoredRecord};
+use lnquorum_setup::{DATA_DIRECTORY, MANIFEST_FILE, ManifestFile};
+use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
+use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
+use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
+use lnquorum_storage::{SECRETS_PER_PAGE, Store};
+use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
+use tempfile::TempDir;
+
+use super::snapshot::*;
+use super::{EXPECTED_FILE, PAYMENT_MSAT};
+use crate::admin::run_command;
+use crate::command::EXECUTABLE;
+use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+
+/// The destination of the recovery plan.
+pub const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-2");
+const ANCHOR_SAT: u64 = 330;
+
+fn get_path(name: &str) -> PathBuf {
+    Path::new(FIXTURE_DIRECTORY).join(name)
+}
+
+fn read_expected() -> Expected {
+    read_json(&get_path(EXPECTED_FILE))
+}
+
+fn load_cluster() -> Cluster {
+    let path = get_path(RUNNING_DIRECTORY).join("node").join(MANIFEST_FILE);
+    Cluster::new(ManifestFile::load(&path).unwrap().to_manifest().unwrap()).unwrap()
+}
+
+fn open_store(name: &str) -> (Store, TempDir) {
+    let (copy, source) = (TempDir::new().unwrap(), get_path(RUNNING_DIRECTORY));
+    let source = source.join(name).join(DATA_DIRECTORY).join(STORE_DIRECTORY);
+    copy_directory(&source, copy.path()).unwrap();
+    (Store::open(copy.path()).unwrap(), copy)
+}
+
+fn list_records(store: &Store) -> Vec<StoredRecord> {
+    let mut records = Vec::new();
+    let read_record = |_: &[u8], value: &[u8]| -> anyhow::Result<()> {
+        records.push(StoredRecord::decode(value)?);
+        Ok(())
+    };
+    store.scan(RECORD_TABLE, read_record).unwrap();
+    records
+}
+
+#[test]
+fn stopped_device_has_certified_states_share_points_and_both_kinds_of_history() {
+    let (expected, cluster) = (read_expected(), load_cluster());
+    let (store, _copy) = open_store("device1");
+    let records = list_records(&store);
+    let mut states = BTreeMap::new();
+    for certified in (records.into_iter()).filter_map(|record| record.into_slot_parts().0) {
+        certified.verify(&cluster).unwrap();
+        states.insert(certified.state.slot, certified.state.clone());
+    }
+    for expected in [&expected.incoming, &expected.outgoing, &expected.closing] {
+        let state = &states[&expected.slot];
+        let channel = state.channel.as_ref().unwrap();
+        assert_eq!(channel.local_balance_msat, expected.balance_msat);
+        assert_eq!(state.revoked_count, expected.revoked_count);
+        let (start, end) = (0, expected.secret_count);
+        let chunk = store.read_chunk(expected.slot, HistoryRange { start, end });
+        let chunk = chunk.unwrap().unwrap();
+        assert_eq!(chunk.previous, HistoryHead::default());
+        assert_eq!(chunk.compute_end_head(), channel.history);
+    }
+    for expected in [&expected.incoming, &expected.outgoing] {
+        assert!(expected.secret_count > SECRETS_PER_PAGE);
+        let point = states[&expected.slot].get_point(expected.revoked_count);
+        assert!(matches!(point.unwrap().sharing, Sharing::Shamir(_)));
+    }
+}
+
+#[test]
+fn signers_of_the_payment_have_charged_the_daily_limit() {
+    let payment_hash = read_expected().payment_hash;
+    let charge_text = format!("{payment_hash:?}, amount_msat: {PAYMENT_MSAT}");
+    let has_charge = |name: &&str| {
+        let (store, _copy) = open_store(name);
+        format!("{:?}", list_records(&store)).contains(&charge_text)
+    };
+    let devices = ["device0", "device1", "device2"];
+    assert!(devices.into_iter().filter(has_charge).count() >= 2);
+}
+
+#[test]
+fn killed_device_has_steps_and_secrets_in_its_journal() {
+    let expected = read_expected();
+    let (store, _copy) = open_store("device0");
+    let records = list_records(&store);
+    assert!((records.iter()).any(|record| matches!(record, StoredRecord::Step(_))));
+    for channel in [&expected.incoming, &expected.outgoing, &expected.closing] {
+        let read_secret = |number| store.read_secret(channel.slot, number).unwrap();
+        assert_eq!(read_secret(0), Some(channel.first_secret));
+        assert_eq!(
+            read_secret(channel.secret_count - 1),
+            Some(channel.last_secret)
+        );
+    }
+}
+
+#[tokio::test]
+async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force_close() {
+    let (expected, directory) = (read_expected(), get_path(RUNNING_DIRECTORY));
+    let saved_channels = std::fs::read(directory.join(PEERS_FILE)).unwrap();
+    let mut fixture = Fixture::resume(
+        configure_cluster,
+        async |cluster| restore_snapshot(cluster, &directory).await,
+        &borsh::from_slice::<Vec<_>>(&saved_channels).unwrap(),
+    )
+    .await;
+    fixture.incoming = ChannelId(expected.incoming.channel_id);
+    fixture.outgoing = ChannelId(expected.outgoing.channel_id);
+    // New payment ids must differ from the snapshot's.
+    while u64::from(fixture.allocate_id()) < expected.unsent_payment_ids[1] {}
+    let ledger = fixture.ledger.clone();
+    let info = fixture.control.get_info().await.unwrap();
+    assert_eq!(info.wallet_address, expected.deposit_address);
+
+    let action = ChannelAction::ResolveHtlc {
+        payment_id: expected.held_payment_id,
+        resolution: Resolution::Fulfill,
+    };
+    fixture.send_action(fixture.outgoing, action).await;
+    let mut payment_ids = [
+        &expected.unsent_payment_ids[..],
+        &[expected.held_payment_id],
+    ]
+    .concat();
+    for &payment_id in &payment_ids {
+        assert_fulfilled(&fixture, payment_id).await;
+    }
+    // The peers check each secret against its point, so these cover the stored share points.
+    for _ in 0..3 {
+        payment_ids.push(fixture.send_forward(Resolution::Fulfill).await);
+        assert_fulfilled(&fixture, payment_ids[payment_ids.len() - 1]).await;
+    }
+    let payment = Payment {
+        payment_hash: Some(expected.invoice_hash),
+        forward: None,
+        ..fixture.build_forward(Resolution::Hold).await
+    };
+    assert_fulfilled(&fixture, fixture.send_payment(payment).await).await;
+
+    // The node broadcasts the funding transaction and the commitment again.
+    let commitment = confirm_spend(&ledger, expected.closing.funding_outpoint).await;
+    assert_eq!(commitment.txid, expected.commitment_txid);
+    wait_until("the funding transaction", async || {
+        mine_block(&ledger).await;
+        let report = ledger.get_transaction(expected.funding_txid).await;
+        report.unwrap()?.height
+    })
+    .await;
+    let opening_id = ChannelId(expected.opening_channel_id);
+    fixture.confirm_channel(opening_id).await;
+
+    let block_count = expected.closing_expiry - ledger.mine(0).await.unwrap();
+    ledger.mine(block_count).await.unwrap();
+    let htlc_outpoint = find_output(&commitment, FORWARD_MSAT / 1000);
+    let timeout = confirm_spend(&ledger, htlc_outpoint).await;
+    ledger.mine(3).await.unwrap();
+    let outcome = fixture.wait_for_outcome(expected.closing_payment_id).await;
+    assert_eq!(outcome, HtlcChange::Failed);
+    ledger.mine(144).await.unwrap();
+    let closing_sat = PUSH_SAT - PAYMENT_MSAT / 1000;
+    let balance_outpoint = find_output(&commitment, closing_sat - FORWARD_MSAT / 1000);
+    confirm_spend(&ledger, balance_outpoint).await;
+    confirm_spend(&ledger, find_output(&timeout, FORWARD_MSAT / 1000)).await;
+
+    let forwarded_msat = payment_ids.len() as u64 * FORWARD_MSAT;
+    let [incoming, outgoing] = fixture.wait_until_both_idle(0).await;
+    assert_eq!(
+        [incoming.local_balance_msat, outgoing.local_balance_msat],
+        [
+            expected.incoming.balance_msat + forwarded_msat + FORWARD_MSAT,
+            expected.outgoing.balance_msat - forwarded_msat
+        ]
+    );
+    assert!(incoming.local_number > expected.incoming.revoked_count + 2);
+    assert!(outgoing.local_number > expected.outgoing.revoked_count + 2);
+    let scripts = list_account_scripts();
+    let gross_sat = sum_gross_balance_sat(&ledger, &scripts).await;
+    assert_eq!(gross_sat, sum_deposits_sat() - FUNDING_SAT + closing_sat);
+    let output = run_command(fixture.cluster.directory(), "audit --dir . --json");
+    let report: AuditReport = serde_json::from_str(&output).unwrap();
+    assert!(report.release_count > 0 && report.is_clean(), "{report}");
+}
+
+#[tokio::test]
+async fn frozen_devices_finish_the_recovery_under_the_stored_plan() {
+    let (expected, directory) = (read_expected(), TempDir::new().unwrap());
+    let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
+    configure_cluster(&mut options);
+    let mut cluster = LocalCluster::create(options).unwrap();
+    restore_snapshot(&mut cluster, &get_path(RECOVERY_DIRECTORY)).await;
+    for device in [0, 1].map(Process::Voter) {
+        cluster.start(device).unwrap();
+        cluster.wait_until_listening(device).unwrap();
+    }
+    let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
+    let sweep = spawn_sweep(&mut cluster);
+    for channel in [&expected.incoming, &expected.outgoing] {
+        confirm_spend(&ledger, channel.funding_outpoint).await;
+    }
+    let status = wait_until("the end of the sweep", async || {
+        for _ in 0..5 {
+            ledger.mine(1).await.unwrap();
+        }
+        mine_block(&ledger).await;
+        cluster.get_child(sweep).unwrap().poll_exit().unwrap()
+    })
+    .await;
+    assert!(status.success());
+
+    let mut scripts = list_account_scripts();
+    for script in &scripts {
+        assert_eq!(ledger.get_balance(script).await.unwrap().to_sat(), 0);
+    }
+    let destination = DESTINATION.parse::<Address<_>>().unwrap();
+    scripts.push(destination.assume_checked().script_pubkey());
+    // We pay the fee and the anchor of the channel that we funded.
+    let funding = ledger.get_transaction(expected.funding_txid).await;
+    let funding_outpoint = find_output(&funding.unwrap().unwrap(), FUNDING_SAT);
+    let commitment = confirm_spend(&ledger, funding_outpoint).await;
+    let commitment_cost_sat = commitment.fee.to_sat() + ANCHOR_SAT;
+    let channels = [&expected.incoming, &expected.outgoing, &expected.closing];
+    let channels_msat: u64 = channels.iter().map(|channel| channel.balance_msat).sum();
+    assert_eq!(
+        sum_gross_balance_sat(&ledger, &scripts).await,
+        sum_deposits_sat() + channels_msat / 1000 - commitment_cost_sat
+    );
+}
+
+async fn assert_fulfilled(fixture: &Fixture, payment_id: u64) {
+    let outcome = fixture.wait_for_outcome(payment_id).await;
+    assert_eq!(outcome, HtlcChange::Fulfilled, "payment {payment_id}");
+}
+
+fn list_account_scripts() -> Vec<ScriptBuf> {
+    let cluster = load_cluster();
+    let accounts = [Account::Wallet, Account::FeeReserve];
+    accounts
+        .map(|account| cluster.get_script(account).to_owned())
+        .into()
+}
+
+fn sum_deposits_sat() -> u64 {
+    DEPOSITS_SAT.iter().sum::<u64>() + FEE_RESERVE_SAT
+}
+
+/// Mines a block, and gives the cluster time to act on it.
+async fn mine_block(ledger: &LedgerClient) {
+    ledger.mine(1).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+}
+
+/// Waits for a spend of `outpoint`, and mines until one is confirmed.
+async fn confirm_spend(ledger: &LedgerClient, outpoint: OutPoint) -> TransactionReport {
+    wait_until("a confirmed spend", async || {
+        let spend = ledger.get_spends(&[outpoint]).await.unwrap().remove(0)?;
+        if spend.height.is_none() {
+            mine_block(ledger).await;
+        }
+        spend.height.map(|_| spend)
+    })
+    .await
+}
+
+#[track_caller]
+fn find_output(report: &TransactionReport, amount_sat: u64) -> OutPoint {
+    let mut outputs = report.transaction.output.iter();
+    let index = outputs.position(|output| output.value.to_sat() == amount_sat);
+    OutPoint::new(report.txid, index.unwrap() as u32)
+}
+
+/// Returns the balance of `scripts`, plus the fees of our transactions, less the
+/// anchors that those spend. Ours are the transactions with a taproot input but the commitments.
+async fn sum_gross_balance_sat(ledger: &LedgerClient, scripts: &[ScriptBuf]) -> u64 {
+    let mut total_sat = 0;
+    for script in scripts {
+        total_sat += ledger.get_balance(script).await.unwrap().to_sat();
+    }
+    let mut outputs = HashMap::new();
+    for block in list_blocks(ledger, 0).await {
+        for transaction in block {
+            let txid = transaction.compute_txid();
+            let spent: Vec<(u64, bool)> = (transaction.input.iter())
+                .filter_map(|input| outputs.get(&input.previous_output).copied())
+                .collect();
+            let is_commitment = spent.iter().any(|(sat, _)| *sat == FUNDING_SAT);
+            let is_ours = !is_commitment && spent.iter().any(|(_, is_taproot)| *is_taproot);
+            if is_ours {
+                let report = ledger.get_transaction(txid).await.unwrap().unwrap();
+                let anchor_count = spent.iter().filter(|(sat, _)| *sat == ANCHOR_SAT).count();
+                total_sat = total_sat + report.fee.to_sat() - anchor_count as u64 * ANCHOR_SAT;
+            }
+            for (index, output) in (0..).zip(&transaction.output) {
+                let entry = (
+                    output.value.to_sat(),
+                    Script::is_p2tr(&output.script_pubkey),
+                );
+                outputs.insert(OutPoint::new(txid, index), entry);
+            }
+        }
+    }
+    total_sat
+}

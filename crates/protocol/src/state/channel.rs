@@ -67,6 +67,19 @@ pub struct Channel {
     pub tickets: TicketBook,
     /// Whether `revoke_and_ack` was sent after `commitment_signed`, for retransmission.
     pub revoked_after_signing: bool,
+    /// The fields that most channels lack. [`SlotState`] encodes them.
+    #[borsh(skip)]
+    pub extension: ChannelExtension,
+}
+
+/// The part of a [`Channel`] that is encoded only if it differs from the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ChannelExtension {
+    /// The most of the peer's funds that one of its commitments leaves to fees and trimmed HTLCs,
+    /// or 0 if that never exceeded `max_dust_exposure_sat`.
+    pub peak_fee_exposure_sat: u64,
+    /// Whether the node may have sent `shutdown`, which it must then repeat on each connection.
+    pub has_sent_shutdown: bool,
 }
 
 /// How far a channel has come.
@@ -76,7 +89,8 @@ pub enum Phase {
     Opening,
     /// Updates are possible.
     Ready,
-    /// The balances are final, and closing transactions can be signed.
+    /// The balances are final, and closing transactions can be signed. Only the peer's `update_fee`
+    /// can follow, because it may cross our last `revoke_and_ack`.
     Shutdown,
 }
 

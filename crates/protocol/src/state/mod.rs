@@ -1,6 +1,7 @@
 //! The state that a certificate commits to.
 
 mod channel;
+mod encoding;
 mod htlc;
 
 use std::sync::Arc;
@@ -39,6 +40,10 @@ pub struct SlotState {
     /// Our point `revoked_count - 2`, for a peer that missed the last revocation.
     pub earlier_point: Option<Point>,
     /// The channel, from `Open` on.
+    #[borsh(
+        serialize_with = "encoding::serialize_channel",
+        deserialize_with = "encoding::deserialize_channel"
+    )]
     pub channel: Option<Channel>,
     /// The approved payments; empty except on [`PAYMENT_SLOT`].
     pub payments: PaymentBook,

@@ -137,6 +137,7 @@ impl Draft<'_> {
             replaced_htlcs: Vec::new(),
             tickets: Default::default(),
             revoked_after_signing: false,
+            extension: Default::default(),
         });
         Ok(check_funder_balance(channel, Side::Local, 0)?)
     }

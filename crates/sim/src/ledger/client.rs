@@ -22,6 +22,11 @@ impl LedgerClient {
         })
     }
 
+    /// Creates a client that makes its calls through `rpc`.
+    pub fn from_rpc(rpc: RpcClient) -> Self {
+        Self { rpc }
+    }
+
     /// Returns the client for the calls that bitcoind has too.
     pub fn get_rpc(&self) -> &RpcClient {
         &self.rpc

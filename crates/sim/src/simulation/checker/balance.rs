@@ -22,6 +22,8 @@ pub(in crate::simulation) struct BalanceChecker {
     confirmed: BTreeMap<Slot, ConfirmedCommitment>,
     /// The hashes whose preimage is on the ledger.
     revealed_hashes: BTreeSet<[u8; 32]>,
+    /// The outgoing slot and the ticket of each route that a certified state has had.
+    routes: BTreeSet<(Slot, u64)>,
 }
 
 struct ConfirmedCommitment {
@@ -59,6 +61,13 @@ impl BalanceChecker {
         let (mut choices, mut known_hashes) = (Vec::new(), self.revealed_hashes.clone());
         for (slot, peer) in channels {
             let state = checker.get_state(slot)?;
+            let routes = state
+                .get_channel()?
+                .htlcs
+                .iter()
+                .filter_map(|live| live.get_route());
+            self.routes
+                .extend(routes.map(|route| (route.slot, route.ticket)));
             choices.push(self.list_live_commitments(&state, peer)?);
             known_hashes.extend(
                 list_stored_preimages(&state)?
@@ -81,7 +90,14 @@ impl BalanceChecker {
                 worst.map(|content| (content.owner, content.number)),
             ),
         )?;
+        // An incoming HTLC that is fulfilled early still pays for the forward of its unused ticket.
+        let has_unused_ticket = self.routes.iter().any(|&(slot, ticket)| {
+            checker.get_state(slot).is_ok_and(|state| {
+                (state.channel.as_ref()).is_some_and(|channel| channel.tickets.is_unused(ticket))
+            })
+        });
         if self.confirmed.is_empty()
+            && !has_unused_ticket
             && choices
                 .iter()
                 .flatten()

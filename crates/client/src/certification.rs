@@ -66,6 +66,7 @@ impl Client {
         entry: &SlotEntry,
         step: Arc<SignedStep>,
         state: &Arc<SlotState>,
+        statements: Arc<Vec<Vote>>,
         mut outputs: BTreeMap<VoterIndex, OutputRequest>,
         mut standby: Standby,
     ) -> Result<(Exchange, LockedOutputs)> {
@@ -73,6 +74,7 @@ impl Client {
         let build_request = |voter| Request::Propose {
             step: step.clone(),
             outputs: outputs.remove(&voter),
+            statements: statements.clone(),
         };
         let asked = self.list_voters().difference(standby.list_devices());
         let mut exchange = Exchange::start_each(self, asked, build_request);

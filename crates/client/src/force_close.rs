@@ -145,7 +145,7 @@ impl Client {
         };
         let prepared = self.compute(usize::MAX, prepare).await?;
         let signatures = list_schnorr_signatures(
-            self.sign_jobs(subject, Arc::new(prepared.jobs.clone()), None)
+            self.sign_jobs(subject, Arc::new(prepared.jobs.clone()))
                 .await?,
         );
         let signatures: Vec<_> = signatures.iter().map(|signature| signature.0).collect();

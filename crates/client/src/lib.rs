@@ -34,6 +34,7 @@ mod signing;
 mod slot_pool;
 mod slots;
 mod standby;
+mod statements;
 mod step;
 mod step_rate;
 mod store_log;

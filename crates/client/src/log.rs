@@ -11,8 +11,8 @@ use futures::future::{BoxFuture, join};
 use futures::stream::{self, BoxStream};
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::{
-    Attested, CertifiedState, CoordinatorSignature, SignatureProof, SignedStep, Slot,
-    SlotStatement, Step, StepHeader,
+    Attested, CertifiedState, Channel, CoordinatorSignature, Operation, SignatureProof, SignedStep,
+    Slot, SlotStatement, Step, StepHeader,
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::statements::CheckedOffer;
 
 /// How long a certified state waits for its write. Later steps in that time share the write.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
@@ -119,6 +120,16 @@ enum Record {
         header: StepHeader,
         note: Vec<u8>,
     },
+    CheckpointV3 {
+        certified: Arc<CertifiedState>,
+        checked_offer: Option<CheckedOffer>,
+    },
+    /// A sign check can turn false, so a logged step must not depend on new statements.
+    StepV3 {
+        step: Step,
+        note: Vec<u8>,
+        checked_offer: Option<CheckedOffer>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -200,9 +211,14 @@ impl Client {
         check: impl Future<Output = Result<T>>,
     ) -> Result<(Arc<SignedStep>, T)> {
         let header = step.header;
-        let record = Record::StepV2 {
+        let entry = self.shared.slots.get_or_insert_entry(header.slot);
+        let is_storing =
+            |operation: &Operation| matches!(operation, Operation::StoreRemoteSecret { .. });
+        let checked_offer = entry.data.lock().checked_offer.clone();
+        let record = Record::StepV3 {
             step: step.clone(),
             note,
+            checked_offer: checked_offer.filter(|_| step.operations.iter().any(is_storing)),
         };
         let (signature, checked) = join(self.append_record(&header, Some(&record)), async {
             // The log writer was woken on this thread, and would otherwise wait for `check`.
@@ -214,7 +230,7 @@ impl Client {
         if checked.is_ok() {
             self.load_record(record);
         } else {
-            let previous = self.require_entry(header.slot)?.data.lock().note.clone();
+            let previous = entry.data.lock().note.clone();
             let previous = previous.map(|(header, note)| Record::NoteV1 { header, note });
             self.append_record(&header, previous.as_ref()).await?;
         }
@@ -363,30 +379,47 @@ impl Client {
         let entry = self.shared.slots.find_entry(slot)?;
         let mut data = entry.data.lock();
         data.is_checkpoint_scheduled = false;
-        Some(Record::CheckpointV2 {
-            certified: data.certified.clone()?,
-            proof: data.proof.clone(),
+        let certified = data.certified.clone()?;
+        let is_needed =
+            (certified.state.channel.as_ref()).is_some_and(Channel::needs_signature_proof);
+        Some(Record::CheckpointV3 {
+            checked_offer: data.checked_offer.clone().filter(|_| is_needed),
+            certified,
         })
     }
 
     fn load_record(&self, record: Record) {
         let slots = &self.shared.slots;
         match record {
-            Record::CheckpointV1 { certified, proof }
-            | Record::CheckpointV2 { certified, proof } => {
-                slots
-                    .get_or_insert_entry(certified.state.slot)
-                    .data
-                    .lock()
-                    .proof = proof;
+            Record::CheckpointV1 { certified, .. } | Record::CheckpointV2 { certified, .. } => {
+                slots.insert_state(certified);
+            }
+            Record::CheckpointV3 {
+                certified,
+                checked_offer,
+            } => {
+                let entry = slots.get_or_insert_entry(certified.state.slot);
+                entry.data.lock().checked_offer = checked_offer;
                 slots.insert_state(certified);
             }
             Record::StepV1 { step, note } | Record::StepV2 { step, note } => {
+                self.load_record(Record::StepV3 {
+                    step,
+                    note,
+                    checked_offer: None,
+                });
+            }
+            Record::StepV3 {
+                step,
+                note,
+                checked_offer,
+            } => {
                 let entry = slots.get_or_insert_entry(step.header.slot);
                 let mut data = entry.data.lock();
                 data.note = Some((step.header, note));
                 if step.header.sequence >= data.get_step_count() {
                     data.pending_steps.push(step);
+                    data.checked_offer = checked_offer.or(data.checked_offer.take());
                 }
             }
             Record::NoteV1 { header, note } => {

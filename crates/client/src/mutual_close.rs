@@ -101,7 +101,7 @@ impl Client {
                 self.sign_with_closing_nonce(subject, job, nonce.session)
                     .await?
             }
-            None => self.sign_jobs(subject, Arc::new(vec![job]), None).await?,
+            None => self.sign_jobs(subject, Arc::new(vec![job])).await?,
         };
         let [
             JobSignature::Musig {
@@ -139,7 +139,14 @@ impl Client {
             .collect();
         let (subject, jobs) = (Arc::new(subject), Arc::new(vec![job]));
         let failed = match self
-            .collect_shares(&subject, &jobs, session, plans, &AwaitedSigners::default())
+            .collect_shares(
+                &subject,
+                &jobs,
+                None,
+                session,
+                plans,
+                &AwaitedSigners::default(),
+            )
             .await
         {
             Ok(signatures) => return Ok(signatures),

@@ -7,12 +7,10 @@ use std::task::{Context, Poll};
 
 use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{
-    CryptoError, Digest, JobSignature, PartialSignature, Point, PublicNonce, SchnorrSignature,
-    SigningJob, Terms, hash_tagged,
+    CryptoError, JobSignature, PartialSignature, PublicNonce, SchnorrSignature, SigningJob, Terms,
 };
 use lnquorum_protocol::{
-    Operation, Refusal, Request, Response, Rule, SignatureProof, Slot, SlotState, Subject,
-    VoterIndex,
+    OfferStatement, Refusal, Request, Response, Rule, Slot, SlotState, Subject, VoterIndex,
 };
 use tokio::task::JoinHandle;
 use zeroize::Zeroize;
@@ -22,7 +20,6 @@ use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::exchange::{Exchange, Refusals};
 use crate::signing::RunningSession;
-use crate::slots::SlotEntry;
 
 /// An output that is being collected, whether or not this future is polled.
 #[derive(Debug)]
@@ -57,7 +54,8 @@ pub(crate) struct CommitmentJobs {
     pub slot: Slot,
     sequence: u64,
     number: u64,
-    content_digest: Digest,
+    /// What the signers must state with their shares.
+    pub statement: Option<OfferStatement>,
 }
 
 impl<T> Future for PendingOutput<T> {
@@ -210,13 +208,13 @@ impl Client {
                 slot: state.slot,
                 sequence: state.sequence,
                 number: content.number,
-                content_digest: hash_content(&content),
+                statement: state.build_offer_statement(),
             })
         })
         .await
     }
 
-    /// Signs a commitment of a certified state, and keeps the signature as proof.
+    /// Signs a commitment of a certified state, and keeps the signers' statements.
     pub(crate) async fn sign_commitment(
         &self,
         jobs: &CommitmentJobs,
@@ -236,7 +234,7 @@ impl Client {
             peer_nonce,
         };
         let mut signatures = self
-            .sign_jobs(subject, jobs.jobs.clone(), first)
+            .sign_stated_jobs(subject, jobs.jobs.clone(), jobs.statement, first)
             .await?
             .into_iter();
         let Some(JobSignature::Musig {
@@ -247,13 +245,6 @@ impl Client {
             unreachable!("the first job of a commitment is its MuSig2 job");
         };
         tracing::trace!(slot, "signed a commitment");
-        let proof = Box::new(SignatureProof {
-            partial_signature,
-            nonce,
-            peer_nonce,
-        });
-        self.require_entry(slot)?.data.lock().proof = Some((jobs.content_digest, proof));
-        self.schedule_checkpoint(slot);
         Ok(CommitmentSignatures {
             number,
             partial_signature,
@@ -261,62 +252,6 @@ impl Client {
             htlc_signatures: list_schnorr_signatures(signatures),
         })
     }
-
-    /// Gives each `StoreRemoteSecret` that needs one our signature on the peer's newest commitment.
-    /// If a restart lost it, the commitment is signed again.
-    pub(crate) async fn fill_signature_proofs(
-        &self,
-        entry: &SlotEntry,
-        parent: &Arc<SlotState>,
-        operations: &mut [Operation],
-    ) -> Result<()> {
-        // Only a signature that the client has verified is used: devices would refuse an invalid
-        // one after witnesses have locked on the step.
-        let mut is_needed = parent
-            .channel
-            .as_ref()
-            .is_some_and(|channel| channel.needs_signature_proof());
-        for operation in operations {
-            let Operation::StoreRemoteSecret {
-                proof, next_point, ..
-            } = operation
-            else {
-                continue;
-            };
-            *proof = None;
-            if std::mem::take(&mut is_needed) {
-                let digest = hash_content(&get_newest_remote_commitment(parent)?);
-                let find_proof = || {
-                    entry
-                        .data
-                        .lock()
-                        .proof
-                        .clone()
-                        .filter(|(signed, _)| *signed == digest)
-                        .map(|(_, proof)| proof)
-                };
-                if find_proof().is_none() {
-                    let peer_nonce = build_placeholder_proof(*next_point).peer_nonce;
-                    let jobs = self
-                        .build_commitment_jobs(parent.clone(), peer_nonce)
-                        .await?;
-                    self.sign_commitment(&jobs, None).await?;
-                }
-                *proof = find_proof();
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Returns a proof that has the right form and does not verify.
-pub(crate) fn build_placeholder_proof(point: Point) -> Box<SignatureProof> {
-    let nonce = PublicNonce([point; 2]);
-    Box::new(SignatureProof {
-        partial_signature: PartialSignature([0; 32]),
-        nonce,
-        peer_nonce: nonce,
-    })
 }
 
 /// Returns the BIP 340 signatures among `signatures`.
@@ -335,8 +270,4 @@ pub(crate) fn get_newest_remote_commitment(state: &SlotState) -> Result<Commitme
         channel.get_remote_commitment(channel.next_remote_number.checked_sub(1)?)
     });
     content.ok_or_else(|| ClientError::from_invalid("the peer has no commitment to sign"))
-}
-
-fn hash_content(content: &CommitmentContent) -> Digest {
-    hash_tagged("lnquorum/client/signed-commitment/v1", content)
 }

@@ -13,7 +13,9 @@ use lnquorum_crypto::{
     AggregateNonce, CryptoError, DeviceSet, JobShares, JobSignature, KeyLabel, PreparedSession,
     ShareCombiner, SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
-use lnquorum_protocol::{Backing, Refusal, Request, Response, SigningPlan, Subject, VoterIndex};
+use lnquorum_protocol::{
+    Backing, OfferStatement, Refusal, Request, Response, SigningPlan, Subject, VoterIndex,
+};
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -126,12 +128,22 @@ impl Session {
 }
 
 impl Client {
-    /// Signs the `jobs` of `subject`, beginning with the session `first` if there is one, and
-    /// returns verified signatures.
+    /// Signs the `jobs` of `subject`, and returns verified signatures.
     pub(crate) async fn sign_jobs(
         &self,
         subject: Subject,
         jobs: Arc<Vec<SigningJob>>,
+    ) -> Result<Vec<JobSignature>> {
+        self.sign_stated_jobs(subject, jobs, None, None).await
+    }
+
+    /// Like [`Self::sign_jobs`], beginning with the session `first` if there is one. The signers
+    /// must also sign `statement`.
+    pub(crate) async fn sign_stated_jobs(
+        &self,
+        subject: Subject,
+        jobs: Arc<Vec<SigningJob>>,
+        statement: Option<OfferStatement>,
         mut first: Option<RunningSession<'_>>,
     ) -> Result<Vec<JobSignature>> {
         let subject = Arc::new(subject);
@@ -157,7 +169,7 @@ impl Client {
                 let awaited = Arc::new(AwaitedSigners::default());
                 awaited_sets.push(awaited.clone());
                 sessions.push(Box::pin(
-                    self.run_session(&subject, &jobs, signers, awaited),
+                    self.run_session(&subject, &jobs, statement, signers, awaited),
                 ));
                 hedge_timeout
             } else {
@@ -208,6 +220,7 @@ impl Client {
         &self,
         subject: &Arc<Subject>,
         jobs: &Arc<Vec<SigningJob>>,
+        statement: Option<OfferStatement>,
         session: Session,
         plans: Vec<(VoterIndex, SigningPlan)>,
         awaited: &AwaitedSigners,
@@ -222,12 +235,14 @@ impl Client {
             );
             async move {
                 match response.await {
-                    Some(Response::Shares(shares)) => (device, Ok(shares)),
+                    Some(Response::Shares(shares, vote)) => (device, Ok((shares, vote))),
                     other => (device, Err(other.map(Box::new))),
                 }
             }
         });
-        let shares = gather_results(calls.collect(), session.signers, awaited).await?;
+        let results = gather_results(calls.collect(), session.signers, awaited).await?;
+        let (shares, votes) = results.into_iter().unzip();
+        self.record_statements(statement, session.signers, votes)?;
         self.combine_shares(jobs, session, shares).await
     }
 
@@ -320,6 +335,7 @@ impl Client {
         &self,
         subject: &Arc<Subject>,
         jobs: &Arc<Vec<SigningJob>>,
+        statement: Option<OfferStatement>,
         signers: DeviceSet,
         awaited: Arc<AwaitedSigners>,
     ) -> SessionResult {
@@ -334,7 +350,7 @@ impl Client {
             .compute(jobs.len() / 4, move |_| Session::new(signers, nonces))
             .await;
         let plans = session.iter_plans().collect();
-        self.collect_shares(subject, jobs, session, plans, &awaited)
+        self.collect_shares(subject, jobs, statement, session, plans, &awaited)
             .await
     }
 
@@ -362,7 +378,7 @@ impl Client {
                 for device in self.report_invalid_shares(error)?.iter() {
                     failures
                         .refusals
-                        .insert(device, Response::Shares(Vec::new()));
+                        .insert(device, Response::Shares(Vec::new(), None));
                 }
                 return Ok(());
             }

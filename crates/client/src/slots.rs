@@ -5,16 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lnquorum_crypto::{DeviceSet, Digest, PublicNonce};
+use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    CertifiedState, CloseCertificate, CloseRequest, SignatureProof, Slot, SlotState, StateSource,
-    Step, StepHeader, VoterIndex,
+    CertifiedState, CloseCertificate, CloseRequest, Slot, SlotState, StateSource, Step, StepHeader,
+    VoterIndex,
 };
 use parking_lot::{Mutex, RwLock};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::points::PointQueue;
+use crate::statements::CheckedOffer;
 
 #[derive(Default)]
 pub(crate) struct SlotTable {
@@ -38,10 +39,8 @@ pub(crate) struct SlotData {
     pub pending_steps: Vec<Step>,
     /// The last logged step's header and note.
     pub note: Option<(StepHeader, Vec<u8>)>,
-    /// Our last signature on a commitment of the peer, with the digest of its content.
-    pub proof: Option<(Digest, Box<SignatureProof>)>,
-    /// The devices that were asked to sign that commitment.
-    pub last_signers: DeviceSet,
+    /// The statements that came with our last signature on newly offered HTLCs.
+    pub checked_offer: Option<CheckedOffer>,
     pub points: PointQueue,
     pub close_request: Option<Arc<CloseRequest>>,
     /// The certificate under which this client signed our commitment.

@@ -83,15 +83,9 @@ impl Standby {
 
 impl Client {
     /// Chooses the devices that stand by for one step. The outputs of the step need `signers`.
-    /// `preferred` devices are asked unless they are slow.
     /// A step that `is_large` is a high load by itself.
     /// Returns `None` if the step goes to all voters.
-    pub(crate) fn plan_standby(
-        &self,
-        signers: DeviceSet,
-        preferred: DeviceSet,
-        is_large: bool,
-    ) -> Option<Standby> {
+    pub(crate) fn plan_standby(&self, signers: DeviceSet, is_large: bool) -> Option<Standby> {
         if !is_large && !self.is_load_high() {
             return None;
         }
@@ -103,8 +97,11 @@ impl Client {
                 && self.lock_link(*voter).latency.estimate_latency(now) <= max_latency
         };
         let witnesses = self.list_voters().difference(self.list_devices());
-        let optional = witnesses.iter().chain(preferred.iter());
-        let mut asked: DeviceSet = optional.filter(is_prompt).chain(signers.iter()).collect();
+        let mut asked: DeviceSet = witnesses
+            .iter()
+            .filter(is_prompt)
+            .chain(signers.iter())
+            .collect();
         let quorum = self.cluster().quorums().update;
         let missing_count = quorum.saturating_sub(asked.len());
         if missing_count > 0 {

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::nonces::LARGE_JOB_COUNT;
-use crate::outputs::{build_placeholder_proof, get_newest_remote_commitment};
+use crate::outputs::get_newest_remote_commitment;
 use crate::slots::SlotEntry;
 use crate::standby::Standby;
 use crate::vote_lock::PlannedSession;
@@ -28,7 +28,7 @@ const MAX_NOTE_BYTES: usize = 16 << 20;
 pub struct StepRequest {
     /// The slot.
     pub slot: Slot,
-    /// The operations. The client fills in the `proof` of `StoreRemoteSecret`.
+    /// The operations.
     pub operations: Vec<Operation>,
     /// What the node needs after a restart, such as the peer messages behind the step. It is
     /// logged with the step, and replaces the slot's previous note.
@@ -103,16 +103,7 @@ impl Client {
         let parent = self
             .get_certified(slot)
             .ok_or(ClientError::UnknownSlot(slot))?;
-        let mut operations = operations.to_vec();
-        for operation in &mut operations {
-            if let Operation::StoreRemoteSecret {
-                proof, next_point, ..
-            } = operation
-            {
-                *proof = Some(build_placeholder_proof(*next_point));
-            }
-        }
-        self.check_operations(slot, Some(&parent), &operations)
+        self.check_operations(slot, Some(&parent), operations)
     }
 
     /// Finishes the pending steps of `slot`. Call it before every `channel_reestablish`.
@@ -155,7 +146,7 @@ impl Client {
     ) -> Result<CertifiedStep> {
         let StepRequest {
             slot,
-            mut operations,
+            operations,
             note,
             peer_nonce,
         } = request;
@@ -170,10 +161,7 @@ impl Client {
         {
             return Err(ClientError::Closing);
         }
-        if let Some(parent) = &parent {
-            self.fill_signature_proofs(entry, &parent.state, &mut operations)
-                .await?;
-        }
+        let statements = (self.obtain_statements(entry, parent.as_deref(), &operations)).await?;
         self.prefetch_points(slot);
         self.shared.step_rate.lock().count_step(Instant::now());
         let _permit = self.shared.step_permits.acquire().await;
@@ -218,9 +206,9 @@ impl Client {
                 .and_then(|(jobs, planned)| jobs.as_ref().ok().zip(planned.as_ref())),
         );
         let planned = signing.as_ref().and_then(|(_, planned)| planned.as_ref());
-        let standby = self.plan_step_standby(entry, &step.step, planned);
+        let standby = self.plan_step_standby(&step.step, planned);
         tracing::trace!(slot, "proposing a step");
-        let certification = self.certify_step(entry, step, &state, outputs, standby);
+        let certification = self.certify_step(entry, step, &state, statements, outputs, standby);
         let (certified, ()) = join(certification, async {
             if let Some((Ok(jobs), Some(planned))) = &mut signing {
                 self.prepare_combination(jobs, planned).await;
@@ -253,30 +241,10 @@ impl Client {
         })
     }
 
-    /// Prefers the devices that signed a commitment for the step that proves that signature,
-    /// because they need not build the commitment again.
-    fn plan_step_standby(
-        &self,
-        entry: &SlotEntry,
-        step: &Step,
-        planned: Option<&PlannedSession>,
-    ) -> Standby {
-        let has_proof = step.operations.iter().any(|operation| {
-            matches!(
-                operation,
-                Operation::StoreRemoteSecret { proof: Some(_), .. }
-            )
-        });
-        let (signers, preferred) = match planned {
-            Some(planned) => {
-                entry.data.lock().last_signers = planned.signers();
-                (planned.signers(), DeviceSet::EMPTY)
-            }
-            None if has_proof => (DeviceSet::EMPTY, entry.data.lock().last_signers),
-            None => (DeviceSet::EMPTY, DeviceSet::EMPTY),
-        };
+    fn plan_step_standby(&self, step: &Step, planned: Option<&PlannedSession>) -> Standby {
+        let signers = planned.map_or(DeviceSet::EMPTY, PlannedSession::signers);
         let is_large = count_peer_signatures(&step.operations) >= LARGE_JOB_COUNT;
-        self.plan_standby(signers, preferred, is_large)
+        self.plan_standby(signers, is_large)
             .unwrap_or_else(Standby::new_empty)
     }
 
@@ -300,7 +268,7 @@ impl Client {
                 };
                 (data.certified.clone(), step)
             };
-            let header = step.header;
+            let (header, certified) = (step.header, parent.clone());
             let checked = self.compute(count_peer_signatures(&step.operations), move |client| {
                 let transition = client.replay_step(parent.as_deref(), &step)?;
                 transition
@@ -326,6 +294,12 @@ impl Client {
                     continue;
                 }
             };
+            let obtained = self.obtain_statements(entry, certified.as_deref(), &step.operations);
+            // The step cannot be replaced, but a voter that has validated it needs no statements.
+            let (statements, sign_check) = match obtained.await {
+                Err(error @ ClientError::SignCheck { .. }) => (Arc::default(), Some(error)),
+                result => (result?, None),
+            };
             let signature = self.sign_request(&header);
             let _permit = self.shared.step_permits.acquire().await;
             match self
@@ -333,12 +307,16 @@ impl Client {
                     entry,
                     Arc::new(SignedStep { step, signature }),
                     &state,
+                    statements,
                     BTreeMap::new(),
                     Standby::new_empty(),
                 )
                 .await
             {
                 Ok(_) | Err(ClientError::Superseded) => has_changed = true,
+                Err(ClientError::Refused(_)) if let Some(error) = sign_check => {
+                    return Err(ClientError::from_unavailable(error));
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -385,6 +363,12 @@ impl Client {
     ) -> Result<Transition> {
         let settings = self.get_settings();
         let transition = self.compute_transition(&settings, slot, parent, operations)?;
+        // Only a commitment of the parent can have been signed.
+        if let Some(offer) = transition.effects.checked_offer
+            && parent.and_then(|parent| parent.state.build_offer_statement()) != Some(offer)
+        {
+            offer.verify(self.cluster(), &[])?;
+        }
         self.with_facts(&settings, |facts| transition.check_links(facts))?;
         Ok(transition)
     }

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lnquorum_crypto::{CryptoError, DeviceSet, Digest, LockedOutput, PreparedSession, VoteMasks};
-use lnquorum_protocol::{OutputRequest, Response, SlotState, StepOutputs, StepVote, VoterIndex};
+use lnquorum_protocol::{
+    OutputRequest, Response, SlotState, StepOutputs, StepVote, Vote, VoterIndex,
+};
 use rayon::prelude::*;
 use tokio::time::Instant;
 
@@ -23,6 +25,7 @@ pub(crate) struct LockedOutputs {
     digest: Digest,
     masks: BTreeMap<VoterIndex, VoteMasks>,
     outputs: BTreeMap<VoterIndex, LockedOutput>,
+    statements: BTreeMap<VoterIndex, Vote>,
 }
 
 /// A signing session whose plans are sent with the proposal.
@@ -44,6 +47,7 @@ impl LockedOutputs {
             digest,
             masks: BTreeMap::new(),
             outputs: BTreeMap::new(),
+            statements: BTreeMap::new(),
         }
     }
 
@@ -51,6 +55,8 @@ impl LockedOutputs {
         self.masks.insert(voter, vote.masks);
         self.outputs
             .extend(vote.outputs.map(|output| (voter, output)));
+        self.statements
+            .extend(vote.statement.map(|statement| (voter, statement)));
     }
 }
 
@@ -201,6 +207,8 @@ impl Client {
             .iter()
             .map(open_shares)
             .collect::<Result<_, _>>()?;
+        let votes = (session.signers.iter()).map(|device| locked.statements.remove(&device));
+        self.record_statements(jobs.statement, session.signers, votes.collect())?;
         self.combine_shares(&jobs.jobs, session, shares).await
     }
 

@@ -152,6 +152,14 @@ impl Cluster {
         voter < self.threshold().n()
     }
 
+    /// Counts those of `votes` that name a device.
+    pub fn count_device_votes(&self, votes: &[Vote]) -> usize {
+        votes
+            .iter()
+            .filter(|vote| self.is_device(vote.voter))
+            .count()
+    }
+
     /// Returns the index of the voter that has `identity`.
     pub fn find_voter(&self, identity: &PublicIdentity) -> Option<VoterIndex> {
         (0..)

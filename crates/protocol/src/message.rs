@@ -51,6 +51,8 @@ pub enum Request {
         step: Arc<SignedStep>,
         /// Outputs for a device to return with its vote, locked until a quorum has voted.
         outputs: Option<OutputRequest>,
+        /// The signatures of K devices on [`crate::Effects::checked_offer`], if the step has one.
+        statements: Arc<Vec<Vote>>,
     },
     /// Certifies the voter's pending step. If it has another or none, it answers "not yet".
     Commit(Arc<Certificate>),
@@ -173,8 +175,9 @@ pub enum Response {
     StepVote(Box<StepVote>),
     /// To `GetTerms`.
     Terms(Terms),
-    /// To `Sign`, in job order.
-    Shares(Vec<SignatureShare>),
+    /// To `Sign`: the shares in job order, and the signature on the commitment's
+    /// [`crate::OfferStatement`] if it has one.
+    Shares(Vec<SignatureShare>, Option<Vote>),
     /// To `GetNonces`.
     Nonces {
         /// The id of the first nonce; the others follow.
@@ -256,6 +259,9 @@ pub struct StepVote {
     pub masks: VoteMasks,
     /// The device's [`StepOutputs`], locked under the digest that the vote signs.
     pub outputs: Option<LockedOutput>,
+    /// The signature on the resulting state's [`crate::OfferStatement`], if it has one and the
+    /// outputs have shares.
+    pub statement: Option<Vote>,
 }
 
 /// A peer's claim that `secret` is that of our commitment `number`.

@@ -66,7 +66,7 @@ define_rules! {
     ExpiryMargin = "expiry_margin",
     /// Sign check: the operator has not suspended new HTLCs.
     Suspended = "suspended",
-    /// No step builds on newly offered HTLCs without proof that K devices signed them.
+    /// No step builds on newly offered HTLCs without the statements of K devices that signed them.
     SignatureProof = "signature_proof",
     /// An incoming HTLC is failed only if it has no live or fulfilled forward.
     FailBack = "fail_back",

@@ -145,7 +145,7 @@ pub enum Operation {
         secret: RemoteSecret,
         /// The peer's point `number + 2`.
         next_point: Point,
-        /// Our signature on commitment `number + 1`, if [`crate::Channel::needs_signature_proof`].
+        /// `None` in a new step. Voters ignore it, but the digests of formats 1 and 2 cover it.
         proof: Option<Box<SignatureProof>>,
     },
     /// Records one version of our commitment `number`.
@@ -335,8 +335,8 @@ pub enum Update<F> {
     },
 }
 
-/// Our partial signature on a commitment of the peer. Only K devices can make it, so it proves
-/// that an honest device passed the sign checks.
+/// Our partial signature on a commitment of the peer, with both nonces. Whoever chooses the nonces
+/// can forge one, so voters require an [`crate::OfferStatement`] instead.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SignatureProof {
     /// The partial signature.

@@ -89,6 +89,7 @@ impl FaultyVoter {
                     vote: sign_statement(voter, header),
                     masks,
                     outputs: None,
+                    statement: None,
                 };
                 Some(Response::StepVote(Box::new(vote)))
             }
@@ -226,7 +227,7 @@ impl Interceptor for FaultyVoter {
                 });
             }
             (WrongShare, Response::Terms(terms), _) => corrupt_terms(terms),
-            (WrongSignature, Response::Shares(shares), _) => {
+            (WrongSignature, Response::Shares(shares, _), _) => {
                 shares.fill(SignatureShare(draw_scalar()))
             }
             (WrongSignature, Response::CloseShare(share), _) => {
@@ -238,6 +239,7 @@ impl Interceptor for FaultyVoter {
                 Request::Propose {
                     step,
                     outputs: Some(outputs),
+                    ..
                 },
             ) if (behavior == WrongShare && outputs.terms)
                 || (behavior == WrongSignature && outputs.signing.is_some()) =>

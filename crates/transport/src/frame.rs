@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::ReceiveError;
 
 /// The version byte of every frame.
-pub const FRAME_VERSION: u8 = 2;
+pub const FRAME_VERSION: u8 = 3;
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = 5;
@@ -50,18 +50,18 @@ mod tests {
     fn format_is_stable() {
         let mut buffer = Vec::new();
         encode_frame(b"ab", &mut buffer);
-        assert_eq!(buffer, [2, 0, 0, 0, 2, b'a', b'b']);
+        assert_eq!(buffer, [3, 0, 0, 0, 2, b'a', b'b']);
     }
 
     #[test]
     fn bad_header_is_refused_without_its_payload() {
-        let oversized = decode_frame(&mut BytesMut::from(&[2, 1, 0, 0, 1][..]));
+        let oversized = decode_frame(&mut BytesMut::from(&[3, 1, 0, 0, 1][..]));
         assert!(matches!(
             oversized,
             Err(ReceiveError::FrameTooLarge(0x0100_0001))
         ));
-        let future = decode_frame(&mut BytesMut::from(&[3, 0, 0, 0, 1][..]));
-        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(3))));
+        let future = decode_frame(&mut BytesMut::from(&[4, 0, 0, 0, 1][..]));
+        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(4))));
     }
 
     proptest! {
@@ -83,7 +83,7 @@ mod tests {
         }
 
         #[test]
-        fn arbitrary_bytes_are_consumed_only_as_whole_frames(bytes in vec(0..3u8, 0..30)) {
+        fn arbitrary_bytes_are_consumed_only_as_whole_frames(bytes in vec(0..4u8, 0..30)) {
             let mut buffer = BytesMut::from(&bytes[..]);
             let consumed_bytes = match decode_frame(&mut buffer) {
                 Ok(Some(payload)) => HEADER_BYTES + payload.len(),

@@ -47,7 +47,7 @@ async fn invalid_shares_and_terms_are_replaced_and_named() {
     let (cluster, _, channel) = start_with_channel(2).await;
     channel.run_update().await;
     cluster.set_hook(1, |_, mut response| {
-        if let Response::Shares(shares) = &mut response {
+        if let Response::Shares(shares, _) = &mut response {
             shares.last_mut().unwrap().0[31] ^= 1;
         }
         Some(response)
@@ -132,6 +132,7 @@ fn install_point_liar(cluster: &TestCluster) {
                     },
                     masks: VoteMasks(Vec::new()),
                     outputs: None,
+                    statement: None,
                 }));
             }
             _ => {}

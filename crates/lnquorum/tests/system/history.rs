@@ -295,6 +295,7 @@ fn archived_state_is_still_reported_and_its_slot_stays_used() {
         let request = Request::Propose {
             step: first_step.signed.clone(),
             outputs: None,
+            statements: Default::default(),
         };
         let Some(Response::Refused(Refusal::Superseded(actual))) =
             fixture.node.call(voter, request)

@@ -10,7 +10,7 @@ use super::{CryptographicCheck, Draft, Effects, get_channel, refuse_order, requi
 use crate::history::{HistoryEntry, HtlcRecord};
 use crate::{
     Backing, Channel, Link, LiveHtlc, LocalUpdate, PeerSignatures, Phase, PointProposal,
-    RemoteSecret, RemoteUpdate, Rule, SignatureProof, Stage, Violation,
+    RemoteSecret, RemoteUpdate, Rule, Stage, Violation,
 };
 
 impl Draft<'_> {
@@ -58,7 +58,6 @@ impl Draft<'_> {
         number: u64,
         secret: &RemoteSecret,
         next_point: Point,
-        proof: Option<&SignatureProof>,
     ) -> Result<(), Violation> {
         // Voters store the secret when they vote, so certified steps must fix its point and its HTLCs.
         let certified_count = self
@@ -71,13 +70,14 @@ impl Draft<'_> {
             "the oldest unrevoked commitment of the parent",
             number,
         )?;
+        self.effects.checked_offer = self.state.build_offer_statement();
         let channel = get_channel(&mut self.state)?;
         Rule::CommitmentOrder.require_equal(
             "revoked peer commitment",
             number,
             channel.history.count,
         )?;
-        let successor = channel
+        channel
             .get_remote_commitment(number + 1)
             .ok_or_else(|| refuse_order("a signed successor of the revoked commitment", "none"))?;
         Rule::PeerSecret.require(
@@ -85,16 +85,6 @@ impl Draft<'_> {
             format_args!("the secret of the peer's point {number}"),
             "another value",
         )?;
-        if channel.needs_signature_proof() {
-            Rule::SignatureProof.require(
-                proof.is_some(),
-                "our signature on the commitment with the new HTLCs",
-                "none",
-            )?;
-            let check = proof
-                .map(|proof| CryptographicCheck::OwnSignature(successor, Box::new(proof.clone())));
-            self.effects.cryptographic_checks.extend(check);
-        }
 
         let entry = HistoryEntry {
             secret: secret.0,

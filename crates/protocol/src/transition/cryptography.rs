@@ -5,12 +5,11 @@
 
 use std::ops::Range;
 
-use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{Digest, GroupKeys, SchnorrSignature, SignatureBatch};
 use rayon::prelude::*;
 
-use super::{SighashCache, Transition};
-use crate::{Cluster, LocalCommitment, PointProposal, Refusal, Rule, SignatureProof, SlotState};
+use super::Transition;
+use crate::{Cluster, LocalCommitment, PointProposal, Refusal, Rule, SlotState};
 
 /// HTLC signatures that share a batch and a task.
 const SIGNATURES_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
@@ -21,8 +20,6 @@ pub(super) enum CryptographicCheck {
     Point(PointProposal),
     /// The peer signed this commitment of ours and its HTLC transactions.
     PeerSignatures(LocalCommitment),
-    /// K devices signed this commitment of the peer.
-    OwnSignature(CommitmentContent, Box<SignatureProof>),
 }
 
 impl Transition {
@@ -32,7 +29,6 @@ impl Transition {
         &self,
         cluster: &Cluster,
         keys: &GroupKeys,
-        sighashes: &SighashCache,
         get_own_digest: impl Fn(u64) -> Option<Digest>,
     ) -> Result<(), Refusal> {
         self.effects
@@ -44,24 +40,6 @@ impl Transition {
                     proposal.verify(cluster, keys, self.state.slot, own_digest)
                 }
                 CryptographicCheck::PeerSignatures(_) => Ok(()),
-                CryptographicCheck::OwnSignature(content, proof) => {
-                    let setup = &self.state.get_channel()?.setup;
-                    let sighash = match sighashes.take(self.state.slot, &setup.context, content) {
-                        Some(sighash) => sighash,
-                        None => setup.context.build_commitment(content)?.funding_sighash,
-                    };
-                    let is_valid = setup.musig.verify_local_signature(
-                        &sighash,
-                        &proof.nonce,
-                        &proof.peer_nonce,
-                        &proof.partial_signature,
-                    );
-                    Ok(Rule::SignatureProof.require(
-                        is_valid,
-                        "our signature on the commitment with the new HTLCs",
-                        "an invalid one",
-                    )?)
-                }
             })
     }
 

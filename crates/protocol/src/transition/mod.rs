@@ -11,7 +11,6 @@ mod cryptography;
 mod links;
 mod opening;
 mod routes;
-mod sighash_cache;
 mod updates;
 
 use std::sync::Arc;
@@ -22,12 +21,11 @@ use self::cryptography::CryptographicCheck;
 use self::links::LinkCheck;
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
-    Channel, Cluster, Limits, LiveHtlc, Operation, Phase, Refusal, Rule, Settings, Slot, SlotState,
-    StepHeader, Violation, hash_operations,
+    Channel, Cluster, Limits, LiveHtlc, OfferStatement, Operation, Phase, Refusal, Rule, Settings,
+    Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
 pub use self::opening::{check_open_parameters, get_party_keys};
-pub use self::sighash_cache::SighashCache;
 pub(crate) use self::updates::check_dust_exposure;
 
 /// The most operations in one step.
@@ -54,6 +52,8 @@ pub struct Effects {
     /// The HTLCs that no commitment which can still confirm has any more. One without a removal
     /// was only in replaced versions.
     pub finished_htlcs: Vec<LiveHtlc>,
+    /// What K devices must have stated before a voter votes for the step.
+    pub checked_offer: Option<OfferStatement>,
     link_checks: Vec<LinkCheck>,
     cryptographic_checks: Vec<CryptographicCheck>,
 }
@@ -149,10 +149,8 @@ impl Draft<'_> {
                 number,
                 secret,
                 next_point,
-                proof,
-            } => {
-                self.store_remote_secret(*number, secret, *next_point, proof.as_deref())?;
-            }
+                proof: _,
+            } => self.store_remote_secret(*number, secret, *next_point)?,
             Operation::HoldLocal {
                 number,
                 updates,

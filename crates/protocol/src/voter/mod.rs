@@ -37,7 +37,7 @@ use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
 use crate::{
     CertifiedState, Cluster, Facts, ForwardExposure, Missing, Refusal, Request, Response, Settings,
-    SighashCache, Slot, SlotState, StateSource, VoterIndex, VoterStatus,
+    Slot, SlotState, StateSource, VoterIndex, VoterStatus,
 };
 
 pub use self::archive::RecordReader;
@@ -93,7 +93,6 @@ pub struct Voter {
     write_counter: WriteCounter,
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
-    sighashes: SighashCache,
     exposure: ForwardExposure,
     term_points: Mutex<TermPointCache>,
 }
@@ -144,7 +143,6 @@ impl Voter {
             write_counter: WriteCounter::default(),
             record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
-            sighashes: SighashCache::default(),
             term_points: Mutex::default(),
             exposure: ForwardExposure::default(),
             cluster,
@@ -228,8 +226,13 @@ impl Voter {
             self.restore_state(slot)?;
         }
         let response = match request {
-            Request::Propose { step, outputs } => {
-                return Ok(Progress::Recorded(self.start_vote(step, outputs, context)?));
+            Request::Propose {
+                step,
+                outputs,
+                statements,
+            } => {
+                let vote = self.start_vote(step, outputs, &statements, context)?;
+                return Ok(Progress::Recorded(vote));
             }
             Request::Commit(certificate) => self.commit_step(&certificate, None, context)?,
             Request::Apply { step, certificate } => {
@@ -240,7 +243,7 @@ impl Voter {
                 Response::Terms(self.release_certified_terms(slot, number)?)
             }
             Request::Sign { subject, plan } => {
-                Response::Shares(self.sign_subject(&subject, &plan, context)?)
+                return Ok(self.sign_subject(&subject, &plan, context)?.into());
             }
             Request::GetNonces { count } => self.generate_nonces(count, context)?,
             Request::GetClosingNonce { slot, signers } => {

@@ -23,8 +23,8 @@ use crate::{
 /// A page of own records ends with the slot that takes it past this size.
 const OWN_RECORD_PAGE_BYTES: usize = 6 << 20;
 
-/// The first byte of every stored value. Version 2 only adds variants to version 1.
-const RECORD_FORMAT_VERSION: u8 = 2;
+/// The first byte of every stored value. Each version only adds variants to the one before.
+const RECORD_FORMAT_VERSION: u8 = 3;
 
 /// What must be durable before the replies that were collected earlier are released.
 #[derive(Debug, Default)]

@@ -79,9 +79,18 @@ impl Reply {
         digest: Digest,
         build: impl FnOnce(Vote) -> Response + Send + 'static,
     ) -> Self {
+        Self::from_vote_pair(digest, None, |vote, _| build(vote))
+    }
+
+    /// Like [`Self::from_vote`], with a second vote if there is a `second_digest`.
+    pub(super) fn from_vote_pair(
+        digest: Digest,
+        second_digest: Option<Digest>,
+        build: impl FnOnce(Vote, Option<Vote>) -> Response + Send + 'static,
+    ) -> Self {
         Self::new(Content::Unsigned(
-            vec![digest],
-            Box::new(|mut votes| build(votes.remove(0))),
+            [digest].into_iter().chain(second_digest).collect(),
+            Box::new(|mut votes| build(votes.remove(0), votes.pop())),
         ))
     }
 }

@@ -4,10 +4,10 @@ use lnquorum_channel::Side;
 use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
 use rayon::prelude::*;
 
-use super::{Context, Voter};
+use super::{Context, Reply, Voter};
 use crate::{
-    Backing, Facts, ForwardCheck, LiveHtlc, Missing, Refusal, SigningPlan, Slot, SlotState,
-    StateSource, Subject, run_sign_checks,
+    Backing, Facts, ForwardCheck, LiveHtlc, Missing, Refusal, Response, SigningPlan, Slot,
+    SlotState, StateSource, Subject, run_sign_checks,
 };
 
 /// Jobs that are worth a task of their own.
@@ -27,9 +27,10 @@ impl Voter {
         subject: &Subject,
         plan: &SigningPlan,
         context: &Context,
-    ) -> Result<Vec<SignatureShare>, Refusal> {
+    ) -> Result<Reply, Refusal> {
         drop(self.lock_for_close()?);
-        match subject {
+        let mut statement = None;
+        let shares = match subject {
             &Subject::RemoteCommitment {
                 slot,
                 sequence,
@@ -43,6 +44,7 @@ impl Voter {
                 let state = &certified.state;
                 let signing =
                     self.admit_signing(state, number, peer_nonce, plan.clone(), context)?;
+                statement = state.build_offer_statement();
                 self.compute_shares(state, signing)
             }
             Subject::Closing(closing) => {
@@ -67,7 +69,13 @@ impl Voter {
                 let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
                 self.sign_jobs(&prepared.jobs, plan, nonces)
             }
-        }
+        }?;
+        Ok(match statement {
+            Some(statement) => Reply::from_vote(self.cluster.hash_statement(&statement), |vote| {
+                Response::Shares(shares, Some(vote))
+            }),
+            None => Response::Shares(shares, None).into(),
+        })
     }
 
     /// Runs the sign checks on the peer's commitment `number`, and takes the nonces.
@@ -100,17 +108,7 @@ impl Voter {
         state: &SlotState,
         signing: AdmittedSigning,
     ) -> Result<Vec<SignatureShare>, Refusal> {
-        let number = signing.number;
-        let jobs = state.build_remote_commitment_jobs(number, signing.peer_nonce)?;
-        let channel = state.get_channel()?;
-        if channel.needs_signature_proof()
-            && let Some((content, funding_job)) =
-                channel.get_remote_commitment(number).zip(jobs.first())
-        {
-            let context = &channel.setup.context;
-            self.sighashes
-                .insert(state.slot, context, &content, funding_job.message);
-        }
+        let jobs = state.build_remote_commitment_jobs(signing.number, signing.peer_nonce)?;
         self.sign_jobs(&jobs, &signing.plan, signing.nonces)
     }
 

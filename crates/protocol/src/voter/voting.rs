@@ -10,7 +10,7 @@ use super::slot_record::{Output, SlotRecord};
 use super::{CertifiedStep, Context, Reply, Voter};
 use crate::{
     Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule,
-    SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition,
+    SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -37,6 +37,7 @@ impl Voter {
         &self,
         signed: Arc<SignedStep>,
         outputs: Option<OutputRequest>,
+        statements: &[Vote],
         context: &Context,
     ) -> Result<RecordedVote, Refusal> {
         let header = signed.step.header;
@@ -60,6 +61,9 @@ impl Voter {
             Some(transition) => transition,
             None => {
                 let transition = self.compute_transition(&signed.step, parent.as_deref())?;
+                if let Some(offer) = &transition.effects.checked_offer {
+                    offer.verify(&self.cluster, statements)?;
+                }
                 self.check_own_evidence(&transition)?;
                 self.check_links(&transition, context)?;
                 self.record_vote(signed, &transition)?;
@@ -95,18 +99,24 @@ impl Voter {
             self.records.lock().mark_validated(&transition);
         }
         let digest = self.cluster.hash_statement(&transition.header);
+        let mut offer = None;
         let outputs = vote.outputs.map(|PlannedOutputs { terms, signing }| {
             let shares = signing.map(|signing| self.compute_shares(&transition.state, signing?));
+            if matches!(shares, Some(Ok(_))) {
+                offer = transition.state.build_offer_statement();
+            }
             let outputs = encode_value(&StepOutputs { terms, shares });
             self.lock_keys
                 .lock_output(&digest, &outputs, &mut context.rng)
         });
         let masks = self.lock_keys.derive_masks(&digest);
-        Reply::from_vote(digest, |vote| {
+        let offer_digest = offer.map(|offer| self.cluster.hash_statement(&offer));
+        Reply::from_vote_pair(digest, offer_digest, |vote, statement| {
             Response::StepVote(Box::new(StepVote {
                 vote,
                 masks,
                 outputs,
+                statement,
             }))
         })
     }
@@ -158,7 +168,7 @@ impl Voter {
         let Some(keys) = &self.keys.group_keys else {
             return Ok(());
         };
-        transition.check_own_evidence(&self.cluster, keys, &self.sighashes, |number| {
+        transition.check_own_evidence(&self.cluster, keys, |number| {
             self.take_term_digest(transition.header.slot, number)
         })
     }

@@ -67,6 +67,7 @@ impl Colluder {
                 .derive_masks(&self.cluster.hash_statement(&header)),
             vote: self.attest(header).vote,
             outputs: None,
+            statement: None,
         }
     }
 

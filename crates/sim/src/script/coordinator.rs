@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lnquorum_crypto::IdentityKey;
+use lnquorum_crypto::{Digest, IdentityKey};
 use lnquorum_protocol::{
     Certificate, CertifiedState, Cluster, CoordinatorSignature, Missing, Operation, OutputRequest,
     RecoveryPlan, Refusal, Request, Reservation, Response, Settings, SignedStep, Slot, SlotState,
-    SlotStatement, StateSource, Statement, Step, StepHeader, StepVote, Transition, VoterIndex,
-    hash_operations,
+    SlotStatement, StateSource, Statement, Step, StepHeader, StepVote, Transition, Vote,
+    VoterIndex, hash_operations,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -38,6 +38,8 @@ pub struct Coordinator {
     pub links: Box<dyn VoterLinks>,
     /// Whether points have a Shamir sharing if 2K-1 devices answer. Initially not.
     pub uses_share_points: bool,
+    /// The devices' signatures on each offer statement, by its digest.
+    pub(super) statements: BTreeMap<Digest, BTreeMap<VoterIndex, Vote>>,
     pub(super) rng: StdRng,
 }
 
@@ -48,6 +50,9 @@ pub struct PreparedStep {
     pub signed: Arc<SignedStep>,
     /// The resulting state, or the rule that the operations break.
     pub state: Result<Arc<SlotState>, Refusal>,
+    /// The signatures on the offer statement that the step requires: the colluders', and those
+    /// that came with shares.
+    pub statements: Arc<Vec<Vote>>,
 }
 
 /// The answers to a proposal.
@@ -74,6 +79,7 @@ impl Coordinator {
             uses_share_points: false,
             colluders: Vec::new(),
             certified: BTreeMap::new(),
+            statements: BTreeMap::new(),
             links: Box::new(links),
             rng: StdRng::seed_from_u64(seed),
             cluster,
@@ -210,7 +216,19 @@ impl Coordinator {
                 state: [0; 32],
             },
         };
+        let required =
+            (transition.as_ref().ok()).and_then(|transition| transition.effects.checked_offer);
+        let statements = required.map(|statement| {
+            let digest = self.cluster.hash_statement(&statement);
+            let mut votes = self.statements.get(&digest).cloned().unwrap_or_default();
+            let colluders = self.colluders.iter();
+            votes.extend(
+                colluders.map(|colluder| (colluder.index, colluder.attest(statement).vote)),
+            );
+            votes.into_values().collect()
+        });
         PreparedStep {
+            statements: Arc::new(statements.unwrap_or_default()),
             signed: Arc::new(SignedStep {
                 signature: self.sign_request(&header),
                 step: Step { header, operations },
@@ -239,14 +257,31 @@ impl Coordinator {
             let request = Request::Propose {
                 step: step.signed.clone(),
                 outputs: get_outputs(voter),
+                statements: step.statements.clone(),
             };
             match self.call(voter, request) {
-                Some(Response::StepVote(vote)) => drop(ballot.votes.insert(voter, *vote)),
+                Some(Response::StepVote(vote)) => {
+                    if let Ok(state) = &step.state {
+                        self.keep_statement(state, vote.statement.clone());
+                    }
+                    ballot.votes.insert(voter, *vote);
+                }
                 Some(Response::Refused(refusal)) => ballot.refusals.push((voter, refusal)),
                 _ => {}
             }
         }
         ballot
+    }
+
+    /// Keeps `vote` if it is a signature on the offer statement of `state`.
+    pub(super) fn keep_statement(&mut self, state: &SlotState, vote: Option<Vote>) {
+        if let Some((vote, statement)) = vote.zip(state.build_offer_statement()) {
+            let digest = self.cluster.hash_statement(&statement);
+            if self.cluster.verify_vote(&digest, &vote).is_ok() {
+                let votes = self.statements.entry(digest).or_default();
+                votes.insert(vote.voter, vote);
+            }
+        }
     }
 
     /// Builds the certificate of `step` and takes over its state, without telling any voter.

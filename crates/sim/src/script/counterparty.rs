@@ -282,19 +282,14 @@ impl Counterparty {
             .map_err(ScriptError::from_reason)
     }
 
-    /// Builds `StoreRemoteSecret` for the peer's oldest unrevoked commitment. The proof is our last
-    /// signature on its successor, if the peer got one.
+    /// Builds `StoreRemoteSecret` for the peer's oldest unrevoked commitment.
     pub fn build_revocation(&self, state: &SlotState) -> Result<Operation, ScriptError> {
         let number = state.get_channel()?.history.count;
-        let successor = self
-            .commitments
-            .iter()
-            .rfind(|signed| signed.content.number == number + 1);
         Ok(Operation::StoreRemoteSecret {
             number,
             secret: RemoteSecret(self.derive_secret(number)),
             next_point: self.derive_point(number + 2),
-            proof: successor.map(|signed| Box::new(signed.signatures.proof.clone())),
+            proof: None,
         })
     }
 

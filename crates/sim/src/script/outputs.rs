@@ -155,8 +155,11 @@ impl Coordinator {
                         plan,
                     },
                 ) {
-                    Some(Response::Shares(device_shares)) => {
-                        drop(shares.insert(device, device_shares))
+                    Some(Response::Shares(device_shares, statement)) => {
+                        if let Some(Ok(state)) = subject.slot().map(|slot| self.get_state(slot)) {
+                            self.keep_statement(&state, statement);
+                        }
+                        shares.insert(device, device_shares);
                     }
                     response => {
                         if let Some(Response::Refused(refusal)) = response {

@@ -69,7 +69,7 @@ fn corrupt_content(world: &World, liar: &Colluder, request: &Request, response: 
         },
         Response::CloseVote(vote) => vote.attestation.signature.0[0] ^= 1,
         Response::Terms(terms) => terms.0.iter_mut().for_each(|term| term[31] ^= 1),
-        Response::Shares(shares) => shares.iter_mut().for_each(|share| share.0[31] ^= 1),
+        Response::Shares(shares, _) => shares.iter_mut().for_each(|share| share.0[31] ^= 1),
         Response::CloseShare(share) => share.0[31] ^= 1,
         Response::Nonces { nonces, .. } => {
             nonces.iter_mut().for_each(|nonce| nonce.0[0] = other_point)

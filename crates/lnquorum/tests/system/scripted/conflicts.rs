@@ -190,6 +190,7 @@ fn scenario_7_conflicting_requests_reach_a_voter_a_millisecond_apart() {
     let build_proposal = |step: PreparedStep| Request::Propose {
         step: step.signed,
         outputs: None,
+        statements: step.statements,
     };
     for delay in [0, 250, 500, 1000, 2000].map(Duration::from_micros) {
         let [mut first, mut second] = [(); 2].map(|()| testbed.open_channel());

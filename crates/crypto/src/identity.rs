@@ -18,6 +18,7 @@ pub struct IdentityKey {
     signing_key: SigningKey,
     exchange_key: StaticSecret,
     public_identity: PublicIdentity,
+    inherited_node_secret: Option<Zeroizing<[u8; 32]>>,
 }
 
 /// The public keys of a voter or coordinator. Its text and serde form is 128 hex digits.
@@ -59,6 +60,7 @@ impl IdentityKey {
             signing_key,
             exchange_key,
             public_identity,
+            inherited_node_secret: None,
         }
     }
 
@@ -77,6 +79,22 @@ impl IdentityKey {
     /// The RFC 8032 secret key of [`PublicIdentity::signing_key`], for TLS.
     pub fn ed25519_seed(&self) -> &[u8; 32] {
         self.signing_key.as_bytes()
+    }
+
+    /// Returns the secret of the Lightning node id: the inherited one, or one derived from the seed.
+    pub fn derive_node_secret(&self) -> Zeroizing<[u8; 32]> {
+        (self.inherited_node_secret.clone())
+            .unwrap_or_else(|| Zeroizing::new(evaluate_prf(&self.seed, "identity/node-id", &())))
+    }
+
+    /// Keeps the node id of the replaced identity whose [`Self::derive_node_secret`] is `secret`.
+    pub fn inherit_node_secret(&mut self, secret: Zeroizing<[u8; 32]>) {
+        self.inherited_node_secret = Some(secret);
+    }
+
+    /// The argument of [`Self::inherit_node_secret`], for the key file.
+    pub fn get_inherited_node_secret(&self) -> Option<&[u8; 32]> {
+        self.inherited_node_secret.as_deref()
     }
 
     /// The public keys.

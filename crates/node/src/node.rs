@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use bitcoin::constants::ChainHash;
 use lnquorum_chain::Follower;
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError};
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::{Backing, Slot, Ticket};
 use lnquorum_protocol::{ForwardCheck, ForwardExposure};
 use lnquorum_setup::NodeLimits;
 use serde_json::Value;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{broadcast, watch};
 
 use crate::channel::{ChannelTask, Input, Outcome};
@@ -19,6 +21,7 @@ use crate::invoices::Invoices;
 use crate::load::StepLoad;
 use crate::monitor;
 use crate::payments::{self, Payments};
+use crate::peer::PeerServer;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
 
@@ -56,12 +59,15 @@ pub struct NodeParts {
     pub limits: NodeLimits,
     /// The stored invoices.
     pub invoices: Invoices,
+    /// The key of the node id.
+    pub node_key: NodeKey,
 }
 
 /// A node without sockets. [`crate::run_node`] adds them, and a simulation adds its own.
 #[derive(Clone)]
 pub struct NodeHandle {
     pub(crate) node: Arc<Node>,
+    pub(crate) peer_server: Arc<PeerServer>,
     /// Becomes true once the channels are rebuilt from the voters' reports.
     pub(crate) rebuilt: watch::Receiver<bool>,
 }
@@ -94,6 +100,7 @@ impl NodeHandle {
         let (rebuilt_sender, rebuilt) = watch::channel(false);
         let handle = Self {
             node: node.clone(),
+            peer_server: Arc::new(PeerServer::new(node.clone(), parts.node_key)),
             rebuilt,
         };
         tokio::spawn(async move {
@@ -117,6 +124,12 @@ impl NodeHandle {
             .clone()
             .wait_for(|is_rebuilt| *is_rebuilt)
             .await;
+    }
+
+    /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.
+    pub async fn serve_peer(&self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+        self.wait_until_rebuilt().await;
+        self.peer_server.serve_stream(stream).await;
     }
 
     /// Serves one request of the operator, once the channels are rebuilt.

@@ -90,15 +90,18 @@ impl Registry {
         self.opening_ids.lock().contains(channel_id)
     }
 
-    /// Makes `connection` the current one of its peer, and closes the previous one.
-    pub fn insert_connection(&self, connection: Arc<Connection>) {
-        if let Some(previous) = self
-            .connections
-            .lock()
-            .insert(connection.peer_id, connection)
-        {
-            previous.close();
+    /// Makes `connection` the current one of its peer, and closes the previous one. Returns `false`
+    /// if the peer has a later connection.
+    pub fn insert_connection(&self, connection: Arc<Connection>) -> bool {
+        let mut connections = self.connections.lock();
+        if let Some(current) = connections.get(&connection.peer_id) {
+            if current.id > connection.id {
+                return false;
+            }
+            current.close();
         }
+        connections.insert(connection.peer_id, connection);
+        true
     }
 
     pub fn remove_connection(&self, connection: &Connection) {

@@ -6,17 +6,22 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::Client;
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
-use lnquorum_setup::{CoordinatorDirectory, create_private_directory};
+use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::control;
 use crate::invoices::Invoices;
 use crate::node::{NodeHandle, NodeParts};
-use crate::{control, peer};
+use crate::peer::MAX_HANDSHAKE_COUNT;
 
 const LISTEN_BACKLOG: u32 = 8192;
+/// File descriptors for the log, the voters, the ledger and the control socket.
+const RESERVED_DESCRIPTOR_COUNT: usize = 512;
 
 /// Why the node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -76,8 +81,9 @@ pub async fn run_node(
     let handle = NodeHandle::start(NodeParts {
         client: client.clone(),
         follower,
-        limits: config.limits,
+        limits: fit_descriptor_limit(config.limits),
         invoices,
+        node_key: NodeKey::derive(&directory.identity),
     });
     let node = &handle.node;
     tokio::spawn(control::serve_clients(
@@ -88,7 +94,7 @@ pub async fn run_node(
     ));
     let serve = async {
         handle.wait_until_rebuilt().await;
-        peer::accept_peers(node.clone(), peer_listener).await;
+        handle.peer_server.accept_peers(peer_listener).await;
     };
     let mut log_failure = node.log_failure.subscribe();
     tokio::select! {
@@ -101,6 +107,27 @@ pub async fn run_node(
     }
     client.shut_down().await;
     Ok(())
+}
+
+/// Lowers `max_connection_count` until peers cannot use up the process's file descriptors.
+fn fit_descriptor_limit(mut limits: NodeLimits) -> NodeLimits {
+    let descriptor_count = (getrlimit(Resource::Nofile).current)
+        .and_then(|count| usize::try_from(count).ok())
+        .unwrap_or(usize::MAX);
+    let free_count = descriptor_count
+        .saturating_sub(RESERVED_DESCRIPTOR_COUNT)
+        .max(2);
+    // `PeerServer` allows no more handshakes than `max_connection_count`.
+    let max_count = free_count - MAX_HANDSHAKE_COUNT.min(free_count.div_ceil(2));
+    if limits.max_connection_count > max_count {
+        tracing::warn!(
+            descriptor_count,
+            max_count,
+            "RLIMIT_NOFILE lowers max_connection_count"
+        );
+        limits.max_connection_count = max_count;
+    }
+    limits
 }
 
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU32};
 
 use lnquorum_chain::RpcConfig;
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,8 @@ pub struct NodeLimits {
     pub slot_pool_size: usize,
     /// The most peer connections.
     pub max_connection_count: usize,
+    /// A peer that sends no message for half of this gets a `ping`, and then is disconnected.
+    pub peer_idle_timeout_ms: NonZeroU32,
     /// The most key slots that peers' `open_channel` messages may use up in an hour.
     pub max_reservations_per_hour: u32,
     /// New forwards, payments and channels are refused while this many steps are in flight.
@@ -95,6 +97,7 @@ impl Default for NodeLimits {
         Self {
             slot_pool_size: 1024,
             max_connection_count: 16_384,
+            peer_idle_timeout_ms: const { NonZeroU32::new(120_000).unwrap() },
             max_reservations_per_hour: 5_000,
             max_in_flight_step_count: 8_192,
             max_mean_step_ms: 500,

@@ -8,7 +8,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use crate::file::{PRIVATE_MODE, Record, check_private_mode};
 use crate::passphrase::Ciphertext;
-use crate::{Fingerprint, KEY_FILE, Name, Passphrase, SetupError};
+use crate::{DATA_DIRECTORY, Fingerprint, KEY_FILE, Name, Passphrase, SetupError};
 
 /// Larger than the secrets of any valid threshold, so that encoding never reallocates.
 const PLAINTEXT_CAPACITY_BYTES: usize = 8 << 10;
@@ -44,6 +44,28 @@ pub fn change_passphrase(
     keys.save()
 }
 
+/// Gives the node of `directory` the Lightning node id of the node of `old_directory`, so that
+/// peers keep their channels when the node's key is replaced. Returns the changed identity.
+pub fn inherit_node_id(directory: &Path, old_directory: &Path) -> Result<IdentityKey, SetupError> {
+    let load_node_keys = |directory| match KeyFile::load(directory)? {
+        keys if keys.name == Name::Node => Ok(keys),
+        keys => {
+            let reason = format!("expected the keys of node, got those of {}", keys.name);
+            Err(SetupError::from_invalid_file(&keys.path, reason))
+        }
+    };
+    let (old_keys, mut keys) = (load_node_keys(old_directory)?, load_node_keys(directory)?);
+    if let Some(fingerprint) = old_keys.fingerprint {
+        keys.check_roster(fingerprint)?;
+    }
+    if directory.join(DATA_DIRECTORY).exists() {
+        let reason = "this node has run, so peers may know its node id; expected a new node";
+        return Err(SetupError::from_invalid_file(directory, reason));
+    }
+    keys.inherit_node_id(&old_keys)?;
+    Ok(keys.identity)
+}
+
 impl KeyFile {
     pub(crate) fn new(
         path: PathBuf,
@@ -76,9 +98,15 @@ impl KeyFile {
                 (passphrase.decrypt(ciphertext)?, Some(passphrase))
             }
         };
-        let (name, seed, fingerprint, group_keys) = borsh::from_slice(&plaintext)
-            .map_err(|error| SetupError::from_invalid_file(&path, error))?;
-        let identity = IdentityKey::from_seed(&Zeroizing::new(seed));
+        let build_error = |error| SetupError::from_invalid_file(&path, error);
+        let mut remainder = &plaintext[..];
+        let (name, seed, fingerprint, group_keys) =
+            BorshDeserialize::deserialize(&mut remainder).map_err(build_error)?;
+        let mut identity = IdentityKey::from_seed(&Zeroizing::new(seed));
+        if !remainder.is_empty() {
+            let secret = borsh::from_slice(remainder).map_err(build_error)?;
+            identity.inherit_node_secret(Zeroizing::new(secret));
+        }
         Ok(Self {
             name,
             identity,
@@ -87,6 +115,12 @@ impl KeyFile {
             path,
             passphrase,
         })
+    }
+
+    /// Stores the secret of the node id of `old_keys` in this file.
+    pub fn inherit_node_id(&mut self, old_keys: &Self) -> Result<(), SetupError> {
+        (self.identity).inherit_node_secret(old_keys.identity.derive_node_secret());
+        self.save()
     }
 
     /// Whether the file is encrypted.
@@ -125,6 +159,12 @@ impl KeyFile {
         )
             .serialize(&mut *plaintext)
             .map_err(SetupError::from_io(&self.path))?;
+        plaintext.extend(
+            self.identity
+                .get_inherited_node_secret()
+                .into_iter()
+                .flatten(),
+        );
         let stored = match &self.passphrase {
             Some(passphrase) => StoredKeys::Encrypted(passphrase.encrypt(&plaintext)?),
             None => StoredKeys::Plaintext(plaintext.to_vec()),

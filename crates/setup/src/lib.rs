@@ -38,7 +38,7 @@ pub use directory::{
 };
 pub use error::SetupError;
 pub use file::{create_private_directory, read_toml, write_toml};
-pub use key_file::{KeyFile, change_passphrase};
+pub use key_file::{KeyFile, change_passphrase, inherit_node_id};
 pub use manifest_file::ManifestFile;
 pub use participant::{InitOptions, Name, Participant, initialize_participant};
 pub use passphrase::{PASSPHRASE_FILE_VARIABLE, Passphrase};

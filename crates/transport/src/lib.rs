@@ -5,6 +5,7 @@
 //! ([`Endpoint::connect`]) and listen ([`Endpoint::listen`]). The resulting [`Connection`] is
 //! the same on both sides, so which side dials says nothing about which side sends requests.
 
+mod admission;
 mod connection;
 mod endpoint;
 mod error;
@@ -12,6 +13,7 @@ mod frame;
 mod listener;
 mod tls;
 
+pub use admission::{Admission, ConnectionPool, serve_connections};
 pub use connection::{Connection, FrameReceiver, FrameSender};
 pub use endpoint::{Endpoint, Limits};
 pub use error::{ConnectError, ReceiveError, SendError};

@@ -1,24 +1,22 @@
 //! Accepting connections. Handshakes run on a thread of their own, so a flood of
 //! unauthenticated connections takes no time from the runtime that serves established ones.
 
-use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use crate::{ConnectError, Connection, Endpoint, Limits};
+use crate::{
+    Admission, ConnectError, Connection, ConnectionPool, Endpoint, Limits, serve_connections,
+};
 
 const AUTHENTICATED_QUEUE_LENGTH: usize = 16;
-const ACCEPT_ERROR_DELAY: Duration = Duration::from_millis(50);
 
 /// A listening socket that yields authenticated connections. Dropping it closes the socket.
 pub struct Listener {
@@ -104,72 +102,52 @@ struct Handshaker {
 impl Handshaker {
     async fn run(self: Arc<Self>, socket: std::net::TcpListener) -> io::Result<()> {
         let listener = TcpListener::from_std(socket)?;
-        let mut pending: Vec<(IpAddr, JoinHandle<()>)> = Vec::new();
-        loop {
-            let accepted = tokio::select! {
-                () = self.authenticated.closed() => return Ok(()),
-                accepted = listener.accept() => accepted,
-            };
-            let (socket, address) = match accepted {
-                Ok(accepted) => accepted,
-                Err(error) => {
-                    tracing::warn!(%error, "accept failed");
-                    tokio::time::sleep(ACCEPT_ERROR_DELAY).await;
-                    continue;
+        let pool = ConnectionPool::new(self.limits.max_pending_handshake_count);
+        let authenticate = |socket, admission| self.clone().authenticate(socket, admission);
+        tokio::select! {
+            () = self.authenticated.closed() => {}
+            () = serve_connections(listener, pool, authenticate) => {}
+        }
+        Ok(())
+    }
+
+    fn authenticate(
+        self: Arc<Self>,
+        socket: TcpStream,
+        admission: Admission,
+    ) -> impl Future<Output = ()> {
+        // An eviction drops the future, possibly before its first poll.
+        let mut refusal = RefusalGuard(Some(self.refused_count.clone()));
+        async move {
+            let handshake = self.acceptor.accept(socket);
+            let result = tokio::time::timeout(self.limits.handshake_timeout, handshake).await;
+            match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(stream) => {
+                    refusal.disarm();
+                    drop(self.authenticated.send(stream).await);
                 }
-            };
-            pending.retain(|(_, task)| !task.is_finished());
-            pending.push((
-                address.ip(),
-                tokio::spawn(self.clone().authenticate(socket, address)),
-            ));
-            if pending.len() > self.limits.max_pending_handshake_count {
-                let sources: Vec<IpAddr> = pending.iter().map(|(source, _)| *source).collect();
-                pending.remove(select_evicted_index(&sources)).1.abort();
-                self.refused_count.fetch_add(1, Ordering::Relaxed);
-            }
-            // Lets pending handshakes advance before more connections can evict them.
-            tokio::task::yield_now().await;
-        }
-    }
-
-    async fn authenticate(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
-        let handshake = async {
-            socket.set_nodelay(true)?;
-            self.acceptor.accept(socket).await
-        };
-        let result = tokio::time::timeout(self.limits.handshake_timeout, handshake).await;
-        match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(stream) => drop(self.authenticated.send(stream).await),
-            Err(error) => {
-                self.refused_count.fetch_add(1, Ordering::Relaxed);
-                tracing::debug!(%error, %address, "refused a connection");
+                Err(error) => {
+                    let source = admission.get_source();
+                    tracing::debug!(%error, %source, "refused a connection");
+                }
             }
         }
     }
 }
 
-/// Returns the first index of the address that occurs most often in `sources`.
-fn select_evicted_index(sources: &[IpAddr]) -> usize {
-    let mut counts: HashMap<IpAddr, usize> = HashMap::new();
-    for source in sources {
-        *counts.entry(*source).or_default() += 1;
+/// Counts a refused connection when it is dropped.
+struct RefusalGuard(Option<Arc<AtomicU64>>);
+
+impl RefusalGuard {
+    fn disarm(&mut self) {
+        self.0 = None;
     }
-    let max_count = counts.values().max();
-    sources
-        .iter()
-        .position(|source| counts.get(source) == max_count)
-        .unwrap_or(0)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn eviction_spares_an_older_connection_from_another_address() {
-        let (single, repeated) = (IpAddr::from([127, 0, 0, 1]), IpAddr::from([127, 0, 0, 2]));
-        assert_eq!(select_evicted_index(&[single, repeated, repeated]), 1);
-        assert_eq!(select_evicted_index(&[single, repeated]), 0);
+impl Drop for RefusalGuard {
+    fn drop(&mut self) {
+        if let Some(refused_count) = &self.0 {
+            refused_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 }

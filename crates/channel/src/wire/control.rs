@@ -5,11 +5,10 @@ use bitcoin::constants::ChainHash;
 use super::{
     ChannelId, Features, WireError,
     encoding::{Field, Remainder},
-    tlv::{TlvStream, write_optional, write_required},
+    tlv::{TlvStream, write_required},
 };
 
 const NETWORKS_TLV: u64 = 1;
-const NODE_ID_TLV: u64 = 65537;
 /// A `ping` that asks for this many bytes or more gets no `pong`.
 const UNANSWERED_PONG_SIZE: u16 = 65532;
 
@@ -20,8 +19,6 @@ pub struct Init {
     pub features: Features,
     /// Empty if the record is absent.
     pub networks: Vec<ChainHash>,
-    /// The sender's **unauthenticated** node id, in custom TLV 65537, for links without BOLT 8.
-    pub node_id: Option<[u8; 33]>,
 }
 
 /// `error`.
@@ -53,11 +50,10 @@ pub struct Pong {
 
 impl Init {
     /// Returns the `init` of a node on `network` with the supported features.
-    pub fn new(network: ChainHash, node_id: Option<[u8; 33]>) -> Self {
+    pub fn new(network: ChainHash) -> Self {
         Self {
             features: Features::build_init_features(),
             networks: vec![network],
-            node_id,
         }
     }
 }
@@ -77,7 +73,6 @@ impl Field for Init {
         if !self.networks.is_empty() {
             write_required(NETWORKS_TLV, &Remainder(self.networks.clone()), output);
         }
-        write_optional(NODE_ID_TLV, &self.node_id, output);
     }
 
     fn read(input: &mut &[u8]) -> Result<Self, WireError> {
@@ -89,7 +84,6 @@ impl Field for Init {
             networks: records
                 .take_optional(NETWORKS_TLV)?
                 .map_or_else(Vec::new, |Remainder(networks)| networks),
-            node_id: records.take_optional(NODE_ID_TLV)?,
         };
         records.finish().map(|()| message)
     }

@@ -15,6 +15,8 @@ mod control;
 mod encoding;
 mod establish;
 mod features;
+#[cfg(feature = "codec")]
+mod noise;
 mod nonce;
 mod onion;
 mod tlv;
@@ -25,11 +27,13 @@ use std::io;
 pub use channel_id::ChannelId;
 pub use close::{ClosingComplete, ClosingSig, Shutdown};
 #[cfg(feature = "codec")]
-pub use codec::{CodecError, MessageCodec};
+pub use codec::{CodecError, MessageDecoder, MessageEncoder};
 pub use control::{ErrorMessage, Init, Ping, Pong, Warning};
 pub use establish::{AcceptChannel, ChannelReady, FundingCreated, FundingSigned, OpenChannel};
 pub use features::Features;
 pub use message::{MAX_MESSAGE_SIZE, Message};
+#[cfg(feature = "codec")]
+pub use noise::{HandshakeError, NodeKey, Session};
 pub use nonce::{NextLocalNonces, PartialSignatureWithNonce, PublicNonceBytes};
 pub use onion::{NextHop, ONION_SIZE, OnionPacket};
 pub use update::{

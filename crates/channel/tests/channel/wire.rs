@@ -1,10 +1,8 @@
 //! Wire encoding: exact bytes, round trips, TLV rules and arbitrary input.
 
 use bitcoin::{OutPoint, ScriptBuf, Txid, constants::ChainHash, hashes::Hash};
-use bytes::BytesMut;
 use lnquorum_channel::{ClosingVariant, Side, wire::*};
 use proptest::prelude::*;
-use tokio_util::codec::{Decoder, Encoder};
 
 use crate::fixture::Parties;
 
@@ -38,8 +36,8 @@ fn list_examples() -> Vec<(Message, Vec<u8>)> {
 
     let examples: Vec<(Message, String)> = vec![
         (Warning { channel_id, data: vec![9] }.into(), format!("0001 {id} 000109")),
-        (Init { features: Features::from_bits([1, 9]), networks: vec![ChainHash::REGTEST], node_id: Some(point.0.serialize()) }.into(),
-            format!("0010 0000 00020202 0120{chain} fe0001000121{point_hex}")),
+        (Init { features: Features::from_bits([1, 9]), networks: vec![ChainHash::REGTEST] }.into(),
+            format!("0010 0000 00020202 0120{chain}")),
         (ErrorMessage { channel_id, data: vec![9] }.into(), format!("0011 {id} 000109")),
         (Ping { num_pong_bytes: 5, ignored: vec![0; 2] }.into(), "0012 0005 00020000".into()),
         (Pong { ignored: vec![0] }.into(), "0013 000100".into()),
@@ -290,28 +288,6 @@ fn debug_output_omits_secrets() {
             "{name}"
         );
     }
-}
-
-#[test]
-fn codec_reassembles_messages_from_single_bytes() {
-    let messages: Vec<Message> = list_examples()
-        .into_iter()
-        .map(|(message, _)| message)
-        .collect();
-    let mut stream = BytesMut::new();
-    for message in &messages {
-        MessageCodec.encode(message.clone(), &mut stream).unwrap();
-    }
-    let (mut buffer, mut decoded) = (BytesMut::new(), Vec::new());
-    for byte in stream {
-        buffer.extend([byte]);
-        decoded.extend(MessageCodec.decode(&mut buffer).unwrap());
-    }
-    assert_eq!(decoded, messages);
-    assert!(matches!(
-        MessageCodec.decode(&mut BytesMut::from(&[0, 0][..])),
-        Err(CodecError::Wire(WireError::Truncated))
-    ));
 }
 
 fn assert_decoding_is_stable(bytes: &[u8]) {

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network};
 use lnquorum_chain::RpcConfig;
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_crypto::Threshold;
 use lnquorum_protocol::{Limits, Quorums};
 use lnquorum_setup::{
@@ -99,6 +100,15 @@ enum Step {
         #[arg(long)]
         new_passphrase_file: Option<PathBuf>,
     },
+    /// Give a node with a new key the Lightning node id of the node that it replaces.
+    InheritNodeId {
+        /// The new node's directory, after `setup join` and before its first start.
+        #[arg(long)]
+        dir: PathBuf,
+        /// The old node's directory, or one restored from its backup.
+        #[arg(long)]
+        from: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -170,6 +180,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             manifest,
             fingerprint,
         } => print_manifest(&lnquorum_setup::join_cluster(&dir, &manifest, fingerprint)?),
+        Step::InheritNodeId { dir, from } => {
+            let key = NodeKey::derive(&lnquorum_setup::inherit_node_id(&dir, &from)?);
+            println!("The node id is {}. Make a new backup.", key.get_node_id().0);
+            Ok(())
+        }
         Step::Verify {
             dir,
             deposit_address,

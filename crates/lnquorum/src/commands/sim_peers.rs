@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use lnquorum_chain::RpcConfig;
+use lnquorum_crypto::Point;
 use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::peers::{PeerOptions, PeersConfig, serve_control_socket};
+use lnquorum_sim::peers::{Dialer, PeerOptions, PeersConfig, serve_control_socket};
 use tokio::net::TcpListener;
 
 /// Arguments of `lnquorum sim-peers`.
@@ -15,9 +16,12 @@ pub struct Args {
     /// Address of the unauthenticated control socket.
     #[arg(long, default_value = "127.0.0.1:0")]
     listen: SocketAddr,
-    /// Address on which the node accepts peers.
-    #[arg(long)]
-    node: SocketAddr,
+    /// Address on which the node accepts peers. The peers try repeated ones in turn.
+    #[arg(long, required = true)]
+    node: Vec<SocketAddr>,
+    /// The node's id, as `status` prints it.
+    #[arg(long, value_parser = parse_node_id)]
+    node_id: Point,
     /// URL of the simulated ledger.
     #[arg(long)]
     ledger_url: String,
@@ -46,7 +50,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             ..RpcConfig::new(args.ledger_url)
         };
         let config = PeersConfig {
-            node_address: args.node,
+            dialer: Dialer::for_addresses(args.node),
+            node_id: args.node_id,
             ledger: LedgerClient::new(&ledger)?,
             peer_count: args.peer_count,
             options: PeerOptions {
@@ -62,4 +67,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .await
             .context("the control connection failed")
     })
+}
+
+fn parse_node_id(text: &str) -> anyhow::Result<Point> {
+    Ok(Point::from_compressed(&hex::FromHex::from_hex(text)?)?)
 }

@@ -323,6 +323,9 @@ async fn compromised_node_is_replaced_by_one_with_a_new_key() {
         ))
         .await;
     operator
+        .run("setup inherit-node-id --dir new --from node")
+        .await;
+    operator
         .approve(
             "node-key public/node.identity",
             [0, 1, 2],

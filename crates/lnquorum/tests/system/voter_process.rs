@@ -5,10 +5,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
+use lnquorum_setup::Name;
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
+use lnquorum_transport::Endpoint;
 use tempfile::TempDir;
 
 use crate::command::{EXECUTABLE, assert_failure, build_command};
+use crate::node::connections::{assert_still_open, open_idle_connections};
 
 const DEVICE: Process = Process::Voter(0);
 
@@ -117,4 +120,27 @@ fn metrics_include_every_series_that_an_alert_rule_uses() {
             "{name} is not in {metrics}"
         );
     }
+}
+
+#[tokio::test]
+async fn idle_connections_block_neither_metrics_nor_coordinators() {
+    let (root, port) = (TempDir::new().unwrap(), ReservedPort::reserve().unwrap());
+    let mut cluster = launch_voters(&root);
+    cluster
+        .edit_voter_config(0, |config| config.metrics_listen = Some(port.address()))
+        .unwrap();
+    cluster.restart(DEVICE).unwrap();
+    let mut streams = open_idle_connections(port.address(), 300).await;
+    assert!(scrape_metrics(&port).contains("lnquorum_update_quorum 3"));
+    assert_still_open(streams.last_mut().unwrap()).await;
+
+    let mut streams = open_idle_connections(cluster.get_voter_address(0), 300).await;
+    let directory = cluster.load_coordinator(Name::Operator).unwrap();
+    let voter_key = directory.manifest.roster.voters[0].signing_key;
+    let endpoint = Endpoint::new(directory.identity.ed25519_seed(), [voter_key]);
+    endpoint
+        .connect(cluster.get_voter_address(0), voter_key)
+        .await
+        .unwrap();
+    assert_still_open(streams.last_mut().unwrap()).await;
 }

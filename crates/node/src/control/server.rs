@@ -8,18 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
+use lnquorum_transport::{Admission, ConnectionPool, serve_connections};
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, broadcast, mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
 
 use super::handlers::handle_request;
 use super::{ControlError, Event, Request, RequestLine, ResponseLine, TOKEN_FILE};
 use crate::node::Node;
-use crate::peer::ACCEPT_RETRY_DELAY;
 
-const MAX_REQUEST_SIZE: usize = 1 << 16;
+const MAX_TOKEN_SIZE: usize = 256;
+const MAX_REQUEST_SIZE: usize = 4 << 20;
 const MAX_CLIENT_COUNT: usize = 256;
 /// The most unanswered requests of one client; further ones stay in the socket.
 const MAX_PENDING_REQUEST_COUNT: usize = 1 << 17;
@@ -54,33 +55,28 @@ pub(crate) async fn serve_clients(
     token_hash: blake3::Hash,
     rebuilt: watch::Receiver<bool>,
 ) {
-    let permits = Arc::new(Semaphore::new(MAX_CLIENT_COUNT));
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        let Ok(permit) = permits.clone().try_acquire_owned() else {
-            continue;
-        };
-        let serve = serve_client(node.clone(), stream, token_hash, rebuilt.clone());
-        tokio::spawn(async move { drop((serve.await, permit)) });
-    }
+    let pool = ConnectionPool::new(MAX_CLIENT_COUNT);
+    serve_connections(listener, pool, |stream, admission| {
+        serve_client(node.clone(), stream, admission, token_hash, rebuilt.clone())
+    })
+    .await;
 }
 
 async fn serve_client(
     node: Arc<Node>,
     stream: TcpStream,
+    mut admission: Admission,
     token_hash: blake3::Hash,
     rebuilt: watch::Receiver<bool>,
 ) -> Option<()> {
-    stream.set_nodelay(true).ok()?;
     let (read_half, write_half) = stream.into_split();
-    let mut reader = FramedRead::new(read_half, LinesCodec::new_with_max_length(MAX_REQUEST_SIZE));
+    let mut reader = FramedRead::new(read_half, LinesCodec::new_with_max_length(MAX_TOKEN_SIZE));
     let mut writer = FramedWrite::new(write_half, LinesCodec::new());
     let token = timeout(TOKEN_TIMEOUT, reader.next()).await.ok()??.ok()?;
     // `blake3::Hash` compares in constant time.
     (blake3::hash(token.as_bytes()) == token_hash).then_some(())?;
+    admission.protect();
+    *reader.decoder_mut() = LinesCodec::new_with_max_length(MAX_REQUEST_SIZE);
 
     let (responses, mut response_queue) = mpsc::channel(RESPONSE_QUEUE_CAPACITY);
     let read_requests = async {

@@ -1,25 +1,30 @@
 //! The sending half of a peer's connection.
 
 use std::collections::HashMap;
-use std::io::ErrorKind;
-use std::sync::Arc;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, Waker, ready};
 
-use bytes::{Buf, BytesMut};
-use lnquorum_channel::wire::{ChannelId, ErrorMessage, Message, MessageCodec, Warning};
+use bytes::Buf;
+use lnquorum_channel::wire::{ChannelId, ErrorMessage, Message, MessageEncoder, Warning};
 use parking_lot::Mutex;
-use tokio::net::tcp::OwnedWriteHalf;
+use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::codec::Encoder;
 use tokio_util::sync::CancellationToken;
 
 use super::PeerId;
+use super::budget::{BufferBudget, CountedBuffer};
 
 /// A peer that leaves more than this unread is disconnected.
 const MAX_UNSENT_SIZE: usize = 16 << 20;
+/// The same for a peer without a funded channel.
+const MAX_UNPROTECTED_UNSENT_SIZE: usize = 256 << 10;
 
-/// A connection after `init`. Any task can send on it without waiting.
+/// A connection after its handshake. Any task can send on it without waiting.
 pub(crate) struct Connection {
     /// A later connection has a higher id.
     pub id: u64,
@@ -33,41 +38,71 @@ pub(crate) struct Connection {
 
 struct Output {
     /// `None` once closed, so that the socket does not live as long as the channels' references.
-    socket: Option<Arc<OwnedWriteHalf>>,
-    unsent: BytesMut,
+    socket: Option<Pin<Box<dyn AsyncWrite + Send>>>,
+    encoder: MessageEncoder,
+    unsent: CountedBuffer,
     closed_at: Option<Instant>,
 }
 
 impl Connection {
-    pub fn new(peer_id: PeerId, socket: OwnedWriteHalf) -> Self {
+    /// Cancelling `closed` makes the connection's task close it.
+    pub(super) fn new(
+        peer_id: PeerId,
+        socket: impl AsyncWrite + Send + 'static,
+        encoder: MessageEncoder,
+        budget: &BufferBudget,
+        closed: CancellationToken,
+    ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             peer_id,
             negotiations: Mutex::default(),
             output: Mutex::new(Output {
-                socket: Some(Arc::new(socket)),
-                unsent: BytesMut::new(),
+                socket: Some(Box::pin(socket)),
+                encoder,
+                unsent: budget.create_buffer(closed.clone()),
                 closed_at: None,
             }),
             has_unsent_bytes: Notify::new(),
-            closed: CancellationToken::new(),
+            closed,
         }
+    }
+
+    /// Gives the connection the buffer limits of a peer with a funded channel.
+    pub(super) fn protect(&self) {
+        self.output.lock().unsent.is_protected = true;
     }
 
     /// Writes `messages` with one system call, and queues what the socket does not take.
     pub fn send_messages(&self, messages: impl IntoIterator<Item = Message>) {
-        let mut output = self.output.lock();
+        let mut guard = self.output.lock();
+        let output = &mut *guard;
         if output.socket.is_none() {
             return;
         }
-        let is_encoded = messages
-            .into_iter()
-            .all(|message| MessageCodec.encode(message, &mut output.unsent).is_ok());
-        if !is_encoded || !output.write_unsent() || output.unsent.len() > MAX_UNSENT_SIZE {
-            drop(output);
+        // While bytes are queued, only `write_queued_bytes` polls, so that its waker stays in place.
+        let was_empty = output.unsent.bytes.is_empty();
+        let is_encoded = (messages.into_iter()).all(|message| {
+            output
+                .encoder
+                .encode(message, &mut output.unsent.bytes)
+                .is_ok()
+        });
+        output.unsent.count_growth();
+        let result = match was_empty {
+            true => output.poll_write_unsent(&mut Context::from_waker(Waker::noop())),
+            false => Poll::Pending,
+        };
+        let max_size = match output.unsent.is_protected {
+            true => MAX_UNSENT_SIZE,
+            false => MAX_UNPROTECTED_UNSENT_SIZE,
+        };
+        let has_failed = !is_encoded || matches!(result, Poll::Ready(Err(_)));
+        if has_failed || output.unsent.bytes.len() > max_size {
+            drop(guard);
             self.close();
-        } else if !output.unsent.is_empty() {
+        } else if was_empty && result.is_pending() {
             self.has_unsent_bytes.notify_one();
         }
     }
@@ -96,7 +131,7 @@ impl Connection {
     pub fn close(&self) {
         let mut output = self.output.lock();
         if output.socket.take().is_some() {
-            output.unsent = BytesMut::new();
+            output.unsent.release();
             output.closed_at = Some(Instant::now());
         }
         drop(output);
@@ -116,30 +151,24 @@ impl Connection {
     }
 
     /// Writes the queued bytes as the socket takes them. Returns when the socket fails or is closed.
-    pub async fn write_queued_bytes(&self) -> Option<()> {
+    pub(super) async fn write_queued_bytes(&self) -> io::Result<()> {
         loop {
             self.has_unsent_bytes.notified().await;
-            while !self.output.lock().unsent.is_empty() {
-                let socket = self.output.lock().socket.clone()?;
-                socket.writable().await.ok()?;
-                self.output.lock().write_unsent().then_some(())?;
-            }
+            poll_fn(|context| self.output.lock().poll_write_unsent(context)).await?;
         }
     }
 }
 
 impl Output {
-    /// Returns `false` if the socket has failed.
-    fn write_unsent(&mut self) -> bool {
-        let Some(socket) = &self.socket else {
-            return false;
-        };
-        match socket.try_write(&self.unsent) {
-            Ok(written_size) => {
-                self.unsent.advance(written_size);
-                true
+    fn poll_write_unsent(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let socket = self.socket.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        while !self.unsent.bytes.is_empty() {
+            match ready!(socket.as_mut().poll_write(context, &self.unsent.bytes))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written_size => self.unsent.bytes.advance(written_size),
             }
-            Err(error) => error.kind() == ErrorKind::WouldBlock,
         }
+        self.unsent.release();
+        Poll::Ready(Ok(()))
     }
 }

@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_protocol::Limits;
-use lnquorum_setup::{CoordinatorDirectory, OPERATOR_NAME};
+use lnquorum_setup::{CoordinatorDirectory, KeyFile, OPERATOR_NAME};
 use parking_lot::Mutex;
 
 use super::BenchError;
@@ -16,7 +17,7 @@ use super::session::IDLE_TIMEOUT;
 use super::testbed::Testbed;
 use crate::cluster::{ClusterError, ClusterOptions, Process};
 use crate::ledger::LedgerClient;
-use crate::peers::{PeerOptions, Peers, PeersConfig};
+use crate::peers::{Dialer, PeerOptions, Peers, PeersConfig};
 use crate::workload::{FaultKind, Workload};
 
 /// 300 BTC, which backs the forwards of the largest workload.
@@ -118,7 +119,8 @@ impl Target {
         let peers = match &testbed {
             Some(testbed) => connect_peers(testbed.get_peers_address()).await?,
             None => Peers::start(PeersConfig {
-                node_address: node.peer_listen,
+                dialer: Dialer::for_addresses(vec![node.peer_listen]),
+                node_id: NodeKey::derive(&KeyFile::load(&node_directory)?.identity).get_node_id(),
                 ledger: ledger.clone(),
                 peer_count: workload.get_peer_count(),
                 options: PeerOptions {

@@ -56,6 +56,10 @@ impl Testbed {
             "sim-peers".into(),
             format!("--listen={}", testbed.get_peers_address()),
             format!("--node={}", testbed.cluster.get_node_config().peer_listen),
+            format!(
+                "--node-id={}",
+                testbed.cluster.load_node_key()?.get_node_id().0
+            ),
             format!("--ledger-url={}", testbed.cluster.get_ledger_config().url),
             format!("--peer-count={}", workload.get_peer_count()),
             format!("--seed={}", workload.seed),

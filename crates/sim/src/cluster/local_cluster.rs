@@ -9,6 +9,7 @@ use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use lnquorum_chain::RpcConfig;
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_crypto::Threshold;
 use lnquorum_protocol::{Quorums, VoterIndex};
 use lnquorum_setup::{
@@ -282,6 +283,13 @@ impl LocalCluster {
         Ok(CoordinatorDirectory::load(
             &self.directory().join(name.to_string()),
         )?)
+    }
+
+    /// Returns the key of the node's Lightning node id.
+    pub fn load_node_key(&self) -> Result<NodeKey, ClusterError> {
+        Ok(NodeKey::derive(
+            &self.load_coordinator(Name::Node)?.identity,
+        ))
     }
 
     /// The cluster's directory.

@@ -1,19 +1,27 @@
-//! One peer's TCP connection to the node: dialing, framing, and scripted drops.
+//! One peer's BOLT 8 connection to the node: dialing, framing, and scripted drops.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use lnquorum_channel::wire::{Message, MessageCodec};
-use tokio::io::AsyncWriteExt;
+use lnquorum_channel::wire::{Message, MessageDecoder, MessageEncoder, NodeKey, Session};
+use lnquorum_crypto::Point;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{Encoder, FramedRead};
 
+use super::PeersConfig;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Shorter than the kernel's SYN retransmission, which would dominate a reconnection storm.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -21,6 +29,41 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
 /// A connection that lasts this long resets the backoff.
 const STABLE_CONNECTION_TIME: Duration = Duration::from_secs(2);
+
+/// A byte stream to the node.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Opens the peers' streams to the node.
+#[derive(Clone)]
+pub struct Dialer(Arc<dyn Fn(u32) -> DialFuture + Send + Sync>);
+
+type DialFuture = BoxFuture<'static, io::Result<Box<dyn Stream>>>;
+
+impl Dialer {
+    /// `dial` makes one attempt for the peer with the given index.
+    pub fn new<S: Stream + 'static, F: Future<Output = io::Result<S>> + Send + 'static>(
+        dial: impl Fn(u32) -> F + Send + Sync + 'static,
+    ) -> Self {
+        Self(Arc::new(move |peer_index| {
+            let attempt = dial(peer_index);
+            async { Ok(Box::new(attempt.await?) as Box<dyn Stream>) }.boxed()
+        }))
+    }
+
+    /// Dials over TCP. Each attempt of a peer takes the next of `addresses`.
+    pub fn for_addresses(addresses: Vec<SocketAddr>) -> Self {
+        let attempt_counts = Mutex::new(BTreeMap::<u32, usize>::new());
+        Self::new(move |peer_index| {
+            let mut attempt_counts = attempt_counts.lock();
+            let attempt_count = attempt_counts.entry(peer_index).or_default();
+            let address = addresses[*attempt_count % addresses.len()];
+            *attempt_count += 1;
+            dial_address(address)
+        })
+    }
+}
 
 /// What a [`Connection`] has to report.
 pub(super) enum ConnectionEvent {
@@ -31,34 +74,56 @@ pub(super) enum ConnectionEvent {
 }
 
 pub(super) struct Connection {
-    address: SocketAddr,
+    target: Arc<Target>,
+    rng: StdRng,
     state: State,
     backoff: Duration,
 }
 
+struct Target {
+    dialer: Dialer,
+    peer_index: u32,
+    peer_key: NodeKey,
+    node_id: Point,
+}
+
 enum State {
     Offline,
-    Dialing(BoxFuture<'static, TcpStream>),
+    Dialing(BoxFuture<'static, Box<Socket>>),
     Open(Box<Socket>),
 }
 
 struct Socket {
-    reader: FramedRead<OwnedReadHalf, MessageCodec>,
-    writer: OwnedWriteHalf,
+    reader: FramedRead<ReadHalf<Box<dyn Stream>>, MessageDecoder>,
+    writer: WriteHalf<Box<dyn Stream>>,
+    encoder: MessageEncoder,
     /// Bounded by the protocol: a channel has one unacknowledged commitment at most.
     unsent_bytes: BytesMut,
     opened_at: Instant,
 }
 
 impl Connection {
-    /// Starts dialing `address`.
-    pub fn new(address: SocketAddr) -> Self {
-        let state = State::Dialing(dial_until_connected(address, Duration::ZERO).boxed());
-        Self {
-            address,
-            state,
+    /// Starts dialing the node of `config`.
+    pub fn new(config: &PeersConfig, peer_index: u32) -> Self {
+        let seed = config.options.seed;
+        let mut connection = Self {
+            target: Arc::new(Target {
+                dialer: config.dialer.clone(),
+                peer_index,
+                peer_key: seed.derive_node_key(peer_index),
+                node_id: config.node_id,
+            }),
+            rng: StdRng::from_seed(seed.derive_bytes(b"dial", peer_index.into())),
+            state: State::Offline,
             backoff: Duration::ZERO,
-        }
+        };
+        connection.start_dialing(Duration::ZERO);
+        connection
+    }
+
+    fn start_dialing(&mut self, delay: Duration) {
+        let rng = StdRng::from_rng(&mut self.rng);
+        self.state = State::Dialing(self.target.clone().dial_until_connected(delay, rng).boxed());
     }
 
     /// Closes the connection, and dials again at once or after the current backoff.
@@ -68,9 +133,9 @@ impl Connection {
         if is_immediate || is_stable {
             self.backoff = Duration::ZERO;
         }
-        let delay = self.backoff.mul_f64(rand::random_range(0.5..=1.0));
+        let delay = self.backoff.mul_f64(self.rng.random_range(0.5..=1.0));
         self.backoff = (self.backoff * 2).clamp(DIAL_INTERVAL, MAX_BACKOFF);
-        self.state = State::Dialing(dial_until_connected(self.address, delay).boxed());
+        self.start_dialing(delay);
     }
 
     pub fn go_offline(&mut self) {
@@ -80,7 +145,7 @@ impl Connection {
     /// Queues `message`, or discards it if the connection is not open.
     pub fn queue_message(&mut self, message: Message) {
         if let State::Open(socket) = &mut self.state
-            && let Err(error) = MessageCodec.encode(message, &mut socket.unsent_bytes)
+            && let Err(error) = socket.encoder.encode(message, &mut socket.unsent_bytes)
         {
             tracing::error!(%error, "cannot encode a message");
         }
@@ -90,9 +155,12 @@ impl Connection {
     pub fn write_queued_bytes(&mut self) {
         if let State::Open(socket) = &mut self.state
             && !socket.unsent_bytes.is_empty()
-            && let Ok(length) = socket.writer.try_write(&socket.unsent_bytes)
         {
-            socket.unsent_bytes.advance(length);
+            // `wait_for_event` meets an error again.
+            let _ = socket
+                .writer
+                .write_buf(&mut socket.unsent_bytes)
+                .now_or_never();
         }
     }
 
@@ -101,13 +169,7 @@ impl Connection {
         match &mut self.state {
             State::Offline => std::future::pending().await,
             State::Dialing(dial) => {
-                let (reader, writer) = dial.await.into_split();
-                self.state = State::Open(Box::new(Socket {
-                    reader: FramedRead::new(reader, MessageCodec),
-                    writer,
-                    unsent_bytes: BytesMut::new(),
-                    opened_at: Instant::now(),
-                }));
+                self.state = State::Open(dial.await);
                 ConnectionEvent::Opened
             }
             State::Open(socket) => loop {
@@ -133,19 +195,40 @@ impl Connection {
     }
 }
 
-async fn dial_until_connected(address: SocketAddr, delay: Duration) -> TcpStream {
-    if !delay.is_zero() {
-        tokio::time::sleep(delay).await;
-    }
-    loop {
-        if let Ok(Ok(stream)) = tokio::time::timeout(DIAL_TIMEOUT, dial_once(address)).await {
-            return stream;
+impl Target {
+    async fn dial_until_connected(
+        self: Arc<Self>,
+        delay: Duration,
+        mut rng: StdRng,
+    ) -> Box<Socket> {
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
-        tokio::time::sleep(DIAL_INTERVAL.mul_f64(rand::random_range(1.0..2.0))).await;
+        loop {
+            match self.connect().await {
+                Ok(socket) => return socket,
+                Err(error) => tracing::trace!(%error, "cannot connect to the node"),
+            }
+            sleep(DIAL_INTERVAL.mul_f64(rng.random_range(1.0..2.0))).await;
+        }
+    }
+
+    async fn connect(&self) -> io::Result<Box<Socket>> {
+        let mut stream = timeout(DIAL_TIMEOUT, (self.dialer.0)(self.peer_index)).await??;
+        let handshake = Session::initiate(&mut stream, &self.peer_key, self.node_id);
+        let session = (timeout(HANDSHAKE_TIMEOUT, handshake).await?).map_err(io::Error::other)?;
+        let (reader, writer) = tokio::io::split(stream);
+        Ok(Box::new(Socket {
+            reader: FramedRead::new(reader, session.decoder),
+            writer,
+            encoder: session.encoder,
+            unsent_bytes: BytesMut::new(),
+            opened_at: Instant::now(),
+        }))
     }
 }
 
-async fn dial_once(address: SocketAddr) -> io::Result<TcpStream> {
+async fn dial_address(address: SocketAddr) -> io::Result<TcpStream> {
     let stream = TcpStream::connect(address).await?;
     // Dialing a local ephemeral port with no listener can connect the socket to itself.
     if stream.local_addr()? == address {

@@ -8,6 +8,7 @@ use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::{self as legacy_secp256k1, Secp256k1, SignOnly};
 use bitcoin::{ScriptBuf, WitnessProgram, WitnessVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_channel::{Basepoint, MAX_COMMITMENT_NUMBER, PartyKeys};
 use lnquorum_crypto::Point;
 use secp256k1::musig::{PublicNonce, SecretNonce, SessionSecretRand, new_nonce_pair};
@@ -30,12 +31,14 @@ impl PeerSeed {
         ))
     }
 
-    /// Returns the node id that peer `peer_index` sends in `init`.
+    /// Returns the node id of peer `peer_index`.
     pub fn derive_node_id(&self, peer_index: u32) -> Point {
-        Point(
-            self.derive_secret_key(b"node", peer_index.into())
-                .public_key(),
-        )
+        self.derive_node_key(peer_index).get_node_id()
+    }
+
+    /// Returns the BOLT 8 key of peer `peer_index`.
+    pub fn derive_node_key(&self, peer_index: u32) -> NodeKey {
+        NodeKey::from_hash(&self.derive_bytes(b"node", peer_index.into()))
     }
 
     /// Returns the preimage of payment `payment_id`.

@@ -15,15 +15,16 @@ pub(crate) mod musig;
 mod peer;
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_crypto::Point;
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 pub use api::*;
+pub use connection::{Dialer, Stream};
 pub use control::serve_control_socket;
 pub use keys::{CommitmentSecrets, PeerSeed};
 
@@ -67,8 +68,10 @@ impl PeerOptions {
 /// Everything that a set of peers needs.
 #[derive(Clone)]
 pub struct PeersConfig {
-    /// The node's listener for peers.
-    pub node_address: SocketAddr,
+    /// Opens the streams to the node.
+    pub dialer: Dialer,
+    /// The node id that the peers expect in the handshake.
+    pub node_id: Point,
     /// The simulated ledger, whose faucet funds the peers.
     pub ledger: LedgerClient,
     /// Peers to run, with one connection each.

@@ -1,6 +1,6 @@
 //! The task that drives one peer: its connection, its channels and its ledger calls.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::constants::ChainHash;
@@ -43,7 +43,7 @@ pub(super) struct Peer {
     is_initialized: bool,
     scripted_drop: Option<(u16, DropPoint)>,
     /// By temporary channel id.
-    negotiations: HashMap<ChannelId, Negotiation>,
+    negotiations: BTreeMap<ChannelId, Negotiation>,
     channels: BTreeMap<ChannelId, Box<PeerChannel>>,
     created_channel_count: u32,
     /// Channels that have had an input in the current batch.
@@ -58,11 +58,11 @@ impl Peer {
     pub fn new(index: u32, shared: Arc<Shared>) -> Self {
         Self {
             index,
-            connection: Connection::new(shared.config.node_address),
+            connection: Connection::new(&shared.config, index),
             shared,
             is_initialized: false,
             scripted_drop: None,
-            negotiations: HashMap::new(),
+            negotiations: BTreeMap::new(),
             channels: BTreeMap::new(),
             created_channel_count: 0,
             touched_ids: BTreeSet::new(),
@@ -109,9 +109,7 @@ impl Peer {
             Some(input) = inputs.recv() => self.handle_input(input),
             event = self.connection.wait_for_event() => match event {
                 ConnectionEvent::Opened => {
-                    let node_id = self.shared.config.options.seed.derive_node_id(self.index);
-                    let init = Init::new(ChainHash::REGTEST, Some(node_id.to_compressed()));
-                    self.outbox.messages.push(init.into());
+                    self.outbox.messages.push(Init::new(ChainHash::REGTEST).into());
                 }
                 ConnectionEvent::Received(message) => self.receive_message(*message),
                 ConnectionEvent::Closed => self.drop_connection(false),
@@ -356,10 +354,9 @@ impl Peer {
             return;
         }
         self.events.push(EventKind::Disconnected);
-        let mut request_ids: Vec<_> = self
-            .negotiations
-            .drain()
-            .filter_map(|(_, negotiation)| negotiation.get_request_id())
+        let mut request_ids: Vec<_> = std::mem::take(&mut self.negotiations)
+            .into_values()
+            .filter_map(|negotiation| negotiation.get_request_id())
             .collect();
         self.channels.retain(|_, channel| {
             channel.handle_disconnect(&mut self.outbox);

@@ -5,11 +5,12 @@ mod report;
 mod text;
 
 use std::io::{IsTerminal, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use lnquorum_channel::wire::NodeKey;
 use lnquorum_protocol::Cluster;
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name};
 
 use self::report::StatusReport;
 
@@ -33,13 +34,14 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let directory = CoordinatorDirectory::load(&args.dir)?;
     let cluster = Cluster::new(directory.manifest.clone())?;
+    let node_id = find_node_id(&args.dir, &directory);
     super::block_on(async {
         loop {
             let (answers, node) = tokio::join!(
                 query::query_voters(&directory),
                 query::query_node(&args.dir)
             );
-            let report = StatusReport::build(&cluster, answers, node);
+            let report = StatusReport::build(&cluster, answers, node, node_id.clone());
             let mut output = std::io::stdout().lock();
             match (args.json, args.watch && output.is_terminal()) {
                 (true, _) => writeln!(output, "{}", serde_json::to_string(&report)?),
@@ -53,4 +55,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             tokio::time::sleep(WATCH_INTERVAL).await;
         }
     })
+}
+
+/// Returns the node id, if `directory`, loaded from `path`, is the node's or a local cluster's.
+fn find_node_id(path: &Path, directory: &CoordinatorDirectory) -> Option<String> {
+    let identity = match directory.name {
+        Name::Node => directory.identity.clone(),
+        _ => {
+            KeyFile::load(&path.join(Name::Node.to_string()))
+                .ok()?
+                .identity
+        }
+    };
+    Some(NodeKey::derive(&identity).get_node_id().0.to_string())
 }

@@ -11,6 +11,8 @@ use super::query::VoterAnswer;
 /// The output of `status --json`. `docs/operations.md` describes its keys.
 #[derive(Serialize)]
 pub struct StatusReport {
+    /// The Lightning node id, if `--dir` leads to the node.
+    pub node_id: Option<String>,
     pub threshold: u8,
     pub device_count: u8,
     pub witness_count: usize,
@@ -55,6 +57,7 @@ impl StatusReport {
         cluster: &Cluster,
         results: Vec<Option<anyhow::Result<VoterAnswer>>>,
         node: Option<anyhow::Result<Health>>,
+        node_id: Option<String>,
     ) -> Self {
         let (threshold, quorums) = (cluster.threshold(), cluster.quorums());
         let node =
@@ -80,6 +83,7 @@ impl StatusReport {
             .collect();
         let healthy_voter_count = voters.iter().filter(|voter| voter.is_healthy()).count();
         Self {
+            node_id,
             threshold: threshold.k(),
             device_count: threshold.n(),
             witness_count: voters.len() - usize::from(threshold.n()),

@@ -46,6 +46,9 @@ impl Display for StatusReport {
                 format_optional(block_count)
             )?;
         }
+        if let Some(node_id) = &self.node_id {
+            writeln!(output, "Node id       {node_id}")?;
+        }
         if let Some(count) = self.free_slot_count {
             writeln!(output, "Key slots     {count} free")?;
         }

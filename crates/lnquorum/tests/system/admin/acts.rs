@@ -269,6 +269,10 @@ async fn a_new_node_key_locks_the_old_node_out_and_takes_over_its_channels() {
             "setup join --dir new-node --manifest device0/manifest.bin --fingerprint {fingerprint}"
         ),
     );
+    run_command(
+        &directory,
+        "setup inherit-node-id --dir new-node --from node",
+    );
     amend_settings(&directory, "node-key", "node-key public/node.identity");
 
     assert_command_fails(

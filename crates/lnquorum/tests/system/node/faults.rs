@@ -6,7 +6,7 @@ use std::time::Duration;
 use lnquorum_client::Client;
 use lnquorum_node::control::{ControlError, Event, Request};
 use lnquorum_protocol::{Act, Operation, Settings, Slot, Update};
-use lnquorum_setup::{KEY_FILE, Name, approve_locally};
+use lnquorum_setup::{KEY_FILE, KeyFile, Name, approve_locally};
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::faulty_voter::write_behavior_file;
 use lnquorum_sim::link::{LinkConditions, ShapedLink};
@@ -207,11 +207,14 @@ async fn scenario_14_node_key_is_replaced_while_a_step_has_three_votes() {
     fixture.cluster.kill(Process::Node);
     fixture.cluster.wipe(Process::Node).unwrap();
     let get_key_path = |process| fixture.cluster.get_directory(process).join(KEY_FILE);
+    let old_keys = KeyFile::load(&fixture.cluster.get_directory(Process::Node)).unwrap();
     std::fs::copy(
         get_key_path(Process::Watchtower),
         get_key_path(Process::Node),
     )
     .unwrap();
+    let mut keys = KeyFile::load(&fixture.cluster.get_directory(Process::Node)).unwrap();
+    keys.inherit_node_id(&old_keys).unwrap();
     fixture.set_voter_links(0..4, LinkConditions::default());
     fixture.start_node().await;
     check_fee_update(&fixture).await;

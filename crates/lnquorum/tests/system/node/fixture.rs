@@ -14,8 +14,8 @@ use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
 use lnquorum_sim::link::{LinkConditions, ShapedLink};
 use lnquorum_sim::peers::{
-    ChannelAction, ChannelEvent, ChannelSnapshot, Command, EventKind, Forward, HtlcChange, Payment,
-    PeerOptions, Peers, PeersConfig, Resolution, SavedChannel,
+    ChannelAction, ChannelEvent, ChannelSnapshot, Command, Dialer, EventKind, Forward, HtlcChange,
+    Payment, PeerOptions, Peers, PeersConfig, Resolution, SavedChannel,
 };
 use tempfile::TempDir;
 use tokio::sync::mpsc;
@@ -114,11 +114,16 @@ impl Fixture {
         cluster.start_all().unwrap();
 
         let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
-        let proxy = Proxy::start(cluster.get_node_config().peer_listen).await;
         let peer_options = PeerOptions {
             closes_on_error: false,
             ..PeerOptions::new(1)
         };
+        let proxy = Proxy::start(
+            cluster.get_node_config().peer_listen,
+            cluster.load_node_key().unwrap(),
+            peer_options.seed,
+        )
+        .await;
         let mut fixture = Self {
             control: connect_control(&cluster).await,
             wallet_script: Cluster::new(cluster.load_coordinator(Name::Node).unwrap().manifest)
@@ -143,8 +148,10 @@ impl Fixture {
 
     /// Starts two peers with [`Self::peer_options`]. Earlier peers must be offline.
     pub async fn start_peers(&mut self, saved_channels: &[(u32, SavedChannel)]) {
+        self.proxy.set_peer_seed(self.peer_options.seed);
         let config = PeersConfig {
-            node_address: self.proxy.address,
+            dialer: Dialer::for_addresses(vec![self.proxy.address]),
+            node_id: self.proxy.node_id,
             ledger: self.ledger.clone(),
             peer_count: 2,
             options: self.peer_options,

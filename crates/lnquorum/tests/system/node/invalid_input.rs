@@ -4,55 +4,18 @@ use std::os::unix::fs::PermissionsExt;
 
 use bitcoin::ScriptBuf;
 use bitcoin::constants::ChainHash;
-use futures::{SinkExt, StreamExt};
-use lnquorum_channel::wire::{
-    ChannelId, ErrorMessage, Features, Init, Message, MessageCodec, OpenChannel, Ping, UpdateFee,
-};
+use lnquorum_channel::wire::{ChannelId, ErrorMessage, Features, OpenChannel, Ping, UpdateFee};
 use lnquorum_channel::{PartyConfig, PartyKeys};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_node::control::{ControlClient, TOKEN_FILE};
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::peers::{ChannelAction, Misbehavior};
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
-use tokio_util::codec::Framed;
 
-use super::fixture::{FUNDING_SAT, Fixture, TIMEOUT};
+use super::fixture::{FUNDING_SAT, Fixture};
 use super::proxy::Sender;
+use super::raw_peer::RawPeer;
 
 type RequestEdit = fn(&mut OpenChannel);
-type Connection = Framed<TcpStream, MessageCodec>;
-
-async fn connect_peer(fixture: &Fixture) -> Connection {
-    let mut connection = Framed::new(
-        TcpStream::connect(fixture.cluster.get_node_config().peer_listen)
-            .await
-            .unwrap(),
-        MessageCodec,
-    );
-    connection
-        .send(Init::new(ChainHash::REGTEST, Some(fixture.get_peer_id(9))).into())
-        .await
-        .unwrap();
-    assert_eq!(receive_reply(&mut connection).await, "init");
-    connection
-}
-
-/// Returns the name of the next message, with the text of an `error` or a `warning`.
-async fn receive_reply(connection: &mut Connection) -> String {
-    match tokio::time::timeout(TIMEOUT, connection.next())
-        .await
-        .unwrap()
-        .and_then(Result::ok)
-    {
-        Some(Message::Error(error)) => format!("error: {}", String::from_utf8_lossy(&error.data)),
-        Some(Message::Warning(warning)) => {
-            format!("warning: {}", String::from_utf8_lossy(&warning.data))
-        }
-        Some(message) => message.get_name().into(),
-        None => "disconnected".into(),
-    }
-}
 
 fn build_open_channel(temporary_id: u8) -> OpenChannel {
     let [first, second] = [1, 2].map(|byte| Point::from_secret(&[byte; 32]).unwrap());
@@ -101,7 +64,7 @@ async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
             .unwrap();
     };
     let fixture = Fixture::start_with(|_| {}, limit_reservations).await;
-    let mut connection = connect_peer(&fixture).await;
+    let mut connection = RawPeer::connect(&fixture, 9).await;
     let cases: [(RequestEdit, &str); 9] = [
         (
             |open| open.channel_type = Some(Features::from_bits([12, 22])),
@@ -138,7 +101,7 @@ async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
         let mut request = build_open_channel(temporary_id);
         change_request(&mut request);
         connection.send(request.into()).await.unwrap();
-        let reply = receive_reply(&mut connection).await;
+        let reply = connection.receive_reply().await;
         assert!(reply.starts_with(expected_text), "{reply}");
     }
 
@@ -164,7 +127,7 @@ async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
         .await
         .unwrap();
     assert_eq!(
-        receive_reply(&mut connection).await,
+        connection.receive_reply().await,
         "error: update_fee for an unknown channel"
     );
     connection
@@ -177,15 +140,15 @@ async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
         )
         .await
         .unwrap();
-    assert_eq!(receive_reply(&mut connection).await, "pong");
+    assert_eq!(connection.receive_reply().await, "pong");
 
-    let oversized = [&[0xff, 0xff, 0, 134][..], &[0xff; 65_533]].concat();
-    for frame in [&[0, 3, 0, 128, 0][..], &[0, 2, 0x7f, 0xfe], &oversized] {
-        let mut connection = connect_peer(&fixture).await;
-        connection.get_mut().write_all(frame).await.unwrap();
-        let reply = receive_reply(&mut connection).await;
+    let oversized = [&[0, 134][..], &[0xff; 65_533]].concat();
+    for frame in [&[0, 128, 0][..], &[0x7f, 0xfe], &oversized] {
+        let mut connection = RawPeer::connect(&fixture, 9).await;
+        connection.send_bytes(frame).await.unwrap();
+        let reply = connection.receive_reply().await;
         assert!(reply.starts_with("warning: invalid message"), "{reply}");
-        assert_eq!(receive_reply(&mut connection).await, "disconnected");
+        assert_eq!(connection.receive_reply().await, "disconnected");
     }
     fixture.check_forwarding().await;
 }

@@ -1,6 +1,7 @@
 //! The reference node on a running cluster, with simulated peers.
 
 mod backups;
+pub mod connections;
 mod faults;
 mod fee_reserve;
 pub mod fixture;
@@ -9,4 +10,5 @@ mod invalid_input;
 mod mutual_close;
 mod payments;
 pub mod proxy;
+pub mod raw_peer;
 mod reestablish;

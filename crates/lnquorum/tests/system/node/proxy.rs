@@ -1,16 +1,23 @@
 //! A relay between the peers and the node that records messages and can hold one back.
+//! It has the keys of both sides, and ends a BOLT 8 session with each.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use futures::{SinkExt, StreamExt};
-use lnquorum_channel::wire::{ChannelId, Message, MessageCodec};
+use lnquorum_channel::wire::{
+    ChannelId, Message, MessageDecoder, MessageEncoder, NodeKey, Session,
+};
+use lnquorum_crypto::Point;
+use lnquorum_sim::peers::PeerSeed;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio_util::codec::{FramedRead, FramedWrite};
 
 use super::fixture::TIMEOUT;
+
+const MAX_PEER_COUNT: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sender {
@@ -24,11 +31,14 @@ type Pattern = (Sender, ChannelId, &'static str);
 #[derive(Clone)]
 pub struct Proxy {
     pub address: SocketAddr,
+    pub node_id: Point,
     state: Arc<Mutex<State>>,
 }
 
-#[derive(Default)]
 struct State {
+    node_address: SocketAddr,
+    node_key: NodeKey,
+    peer_seed: PeerSeed,
     interceptions: Vec<(Pattern, oneshot::Sender<HeldMessage>)>,
     messages: Vec<(Sender, Message)>,
 }
@@ -43,19 +53,31 @@ impl HeldMessage {
 }
 
 impl Proxy {
-    pub async fn start(node_address: SocketAddr) -> Self {
+    pub async fn start(node_address: SocketAddr, node_key: NodeKey, peer_seed: PeerSeed) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy = Self {
             address: listener.local_addr().unwrap(),
-            state: Arc::default(),
+            node_id: node_key.get_node_id(),
+            state: Arc::new(Mutex::new(State {
+                node_address,
+                node_key,
+                peer_seed,
+                interceptions: Vec::new(),
+                messages: Vec::new(),
+            })),
         };
         let shared = proxy.clone();
         tokio::spawn(async move {
             while let Ok((peer, _)) = listener.accept().await {
-                tokio::spawn(shared.clone().relay_connection(peer, node_address));
+                tokio::spawn(shared.clone().relay_connection(peer));
             }
         });
         proxy
+    }
+
+    /// Takes the keys of peers that replace the earlier ones.
+    pub fn set_peer_seed(&self, peer_seed: PeerSeed) {
+        self.state.lock().unwrap().peer_seed = peer_seed;
     }
 
     /// Holds back the next matching message. The returned future completes when it has arrived.
@@ -94,11 +116,29 @@ impl Proxy {
         matching.map(|(_, message)| message.clone()).collect()
     }
 
-    async fn relay_connection(self, peer: TcpStream, node_address: SocketAddr) -> Option<()> {
-        let node = TcpStream::connect(node_address).await.ok()?;
+    async fn relay_connection(self, mut peer: TcpStream) -> Option<()> {
+        let (node_address, node_key, seed) = {
+            let state = self.state.lock().unwrap();
+            (state.node_address, state.node_key.clone(), state.peer_seed)
+        };
+        let mut node = TcpStream::connect(node_address).await.ok()?;
         peer.set_nodelay(true).and(node.set_nodelay(true)).ok()?;
+        let with_peer = Session::respond(&mut peer, &node_key).await.ok()?;
+        let peer_key = (0..MAX_PEER_COUNT)
+            .map(|peer_index| seed.derive_node_key(peer_index))
+            .find(|key| key.get_node_id() == with_peer.remote_id)?;
+        let with_node = Session::initiate(&mut node, &peer_key, self.node_id)
+            .await
+            .ok()?;
+        let split_stream = |stream: TcpStream, session: Session| {
+            let (reader, writer) = stream.into_split();
+            (
+                FramedRead::new(reader, session.decoder),
+                FramedWrite::new(writer, session.encoder),
+            )
+        };
         let ((peer_reader, peer_writer), (node_reader, node_writer)) =
-            (peer.into_split(), node.into_split());
+            (split_stream(peer, with_peer), split_stream(node, with_node));
         tokio::select! {
             result = self.relay_messages(Sender::Peer, peer_reader, node_writer) => result,
             result = self.relay_messages(Sender::Node, node_reader, peer_writer) => result,
@@ -108,13 +148,9 @@ impl Proxy {
     async fn relay_messages(
         &self,
         sender: Sender,
-        reader: OwnedReadHalf,
-        writer: OwnedWriteHalf,
+        mut reader: FramedRead<OwnedReadHalf, MessageDecoder>,
+        mut writer: FramedWrite<OwnedWriteHalf, MessageEncoder>,
     ) -> Option<()> {
-        let (mut reader, mut writer) = (
-            FramedRead::new(reader, MessageCodec),
-            FramedWrite::new(writer, MessageCodec),
-        );
         loop {
             let message = reader.next().await?.ok()?;
             if let Some(reply) = self.record_message(sender, &message) {

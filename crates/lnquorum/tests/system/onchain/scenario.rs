@@ -8,7 +8,7 @@ use lnquorum_setup::Name;
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
 use lnquorum_sim::peers::{
-    ChannelAction, ChannelEvent, ChannelSnapshot, Command, EventKind, Forward, Payment,
+    ChannelAction, ChannelEvent, ChannelSnapshot, Command, Dialer, EventKind, Forward, Payment,
     PeerOptions, Peers, PeersConfig, Resolution,
 };
 use tempfile::TempDir;
@@ -132,7 +132,8 @@ impl Scenario {
         let control = connect_control(&cluster).await;
         let options = PeerOptions::new(PEER_SEED);
         let peers = Peers::start(PeersConfig {
-            node_address: cluster.get_node_config().peer_listen,
+            dialer: Dialer::for_addresses(vec![cluster.get_node_config().peer_listen]),
+            node_id: cluster.load_node_key().unwrap().get_node_id(),
             ledger: ledger.clone(),
             peer_count: 2,
             options,

@@ -1,0 +1,79 @@
+//! Checks a peer's `init`, and hands each later message to its channel.
+
+use std::sync::Arc;
+
+use lnquorum_channel::wire::{ChannelId, Init, Message};
+
+use super::Connection;
+use crate::node::Node;
+use crate::opening;
+
+/// The most bytes of a peer's `error` or `warning` that are kept.
+const MAX_REASON_SIZE: usize = 256;
+
+/// Returns the printable text of a peer's `error` or `warning`.
+pub(crate) fn format_peer_reason(data: &[u8]) -> String {
+    data[..data.len().min(MAX_REASON_SIZE)]
+        .escape_ascii()
+        .to_string()
+}
+
+pub(super) fn check_init(node: &Node, init: &Init) -> Result<(), String> {
+    if let Some(bit) = init.features.find_unsupported_init_bit() {
+        return Err(format!("init requires the unsupported feature bit {bit}"));
+    }
+    if !init.networks.is_empty() && !init.networks.contains(&node.get_chain_hash()) {
+        return Err(format!(
+            "init does not list chain_hash {}",
+            node.get_chain_hash()
+        ));
+    }
+    Ok(())
+}
+
+pub(super) fn dispatch_message(node: &Arc<Node>, connection: &Arc<Connection>, message: Message) {
+    let Some(channel_id) = message.get_channel_id() else {
+        if let Message::Ping(ping) = message {
+            connection.send_messages(ping.build_pong().map(Message::from));
+        }
+        return;
+    };
+    // Read before the look-up: a channel is registered before it stops opening.
+    let is_opening =
+        matches!(message, Message::ChannelReestablish(_)) && node.registry.is_opening(&channel_id);
+    let handle = node
+        .registry
+        .find_by_id(&channel_id)
+        .filter(|handle| handle.setup.peer_id == connection.peer_id);
+    match (message, handle) {
+        (Message::Warning(warning), _) => {
+            tracing::debug!(%channel_id, reason = format_peer_reason(&warning.data), "warning from the peer");
+        }
+        (Message::OpenChannel(request), _) => opening::start_accepting(node, connection, request),
+        (Message::Error(error), handle) if handle.is_some() || channel_id == ChannelId::ALL => {
+            let reason = format!("the peer sent error: {}", format_peer_reason(&error.data));
+            let handles = handle.map_or_else(
+                || node.registry.list_peer_channels(&connection.peer_id),
+                |handle| vec![handle],
+            );
+            handles
+                .iter()
+                .for_each(|handle| handle.fail_channel(node, &reason));
+        }
+        (message, Some(handle)) => handle.receive_message(node, connection, message),
+        (message, None) => {
+            let negotiation = connection.negotiations.lock().remove(&channel_id);
+            match negotiation {
+                Some(sender) => drop(sender.send(message)),
+                None if matches!(message, Message::Error(_)) => {}
+                None if is_opening => {
+                    connection.close_with_warning(channel_id, "the channel is still being opened")
+                }
+                None => connection.send_error(
+                    channel_id,
+                    &format!("{} for an unknown channel", message.get_name()),
+                ),
+            }
+        }
+    }
+}

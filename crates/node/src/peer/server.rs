@@ -1,0 +1,237 @@
+//! Accepts, authenticates and reads the peers' connections, within bounds that they all share.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use lnquorum_channel::wire::{
+    ChannelId, CodecError, Init, Message, MessageDecoder, NodeKey, Ping, Session,
+};
+use lnquorum_protocol::Phase;
+use lnquorum_transport::{Admission, ConnectionPool, serve_connections};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+use tokio_util::codec::Decoder;
+
+use super::budget::{BufferBudget, CountedBuffer, UNCOUNTED_BUFFER_SIZE};
+use super::dispatch::{check_init, dispatch_message};
+use super::{Connection, PeerId};
+use crate::monitor;
+use crate::node::Node;
+
+/// The most connections whose peer is not authenticated yet.
+pub(crate) const MAX_HANDSHAKE_COUNT: usize = 4096;
+/// The limit on the handshake, and again on the peer's `init`.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TOTAL_BUFFER_SIZE: usize = 128 << 20;
+/// The size of the next read after one that filled the buffer.
+const LARGE_READ_SIZE: usize = 16 << 10;
+
+pub(crate) struct PeerServer {
+    node: Arc<Node>,
+    node_key: NodeKey,
+    handshakes: ConnectionPool,
+    /// The authenticated connections. Those of peers with a funded channel are protected.
+    connections: ConnectionPool,
+    budget: BufferBudget,
+}
+
+struct Reader<R> {
+    stream: R,
+    decoder: MessageDecoder,
+    buffer: CountedBuffer,
+    was_filled: bool,
+}
+
+impl PeerServer {
+    pub fn new(node: Arc<Node>, node_key: NodeKey) -> Self {
+        let max_connection_count = node.limits.max_connection_count;
+        Self {
+            node,
+            node_key,
+            handshakes: ConnectionPool::new(MAX_HANDSHAKE_COUNT.min(max_connection_count)),
+            connections: ConnectionPool::new(max_connection_count),
+            budget: BufferBudget::new(MAX_TOTAL_BUFFER_SIZE),
+        }
+    }
+
+    pub async fn accept_peers(self: &Arc<Self>, listener: TcpListener) {
+        serve_connections(listener, self.handshakes.clone(), |stream, admission| {
+            self.clone().serve_admitted(stream, admission)
+        })
+        .await;
+    }
+
+    /// Serves a stream that has no source address.
+    pub async fn serve_stream(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) -> Option<()> {
+        let admission = self.handshakes.admit(IpAddr::V4(Ipv4Addr::UNSPECIFIED))?;
+        let evicted = admission.get_eviction_token();
+        let serve = self.clone().serve_admitted(stream, admission);
+        evicted.run_until_cancelled_owned(serve).await?
+    }
+
+    async fn serve_admitted(
+        self: Arc<Self>,
+        mut stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        admission: Admission,
+    ) -> Option<()> {
+        let source = admission.get_source();
+        monitor::wait_for_quorum(&self.node).await.then_some(())?;
+        let handshake = Session::respond(&mut stream, &self.node_key);
+        let session = (timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?)
+            .inspect_err(|error| tracing::debug!(%source, %error, "a peer's handshake failed"))
+            .ok()?;
+        admission.release().then_some(())?;
+        Box::pin(self.serve_session(stream, session, source)).await
+    }
+
+    async fn serve_session(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        session: Session,
+        source: IpAddr,
+    ) -> Option<()> {
+        let peer_id = session.remote_id.to_compressed();
+        let admission = self.connections.admit(source).or_else(|| {
+            // The peer's earlier connection may be dead, and hold the entry that it needs.
+            self.node.registry.find_connection(&peer_id)?.close();
+            None
+        })?;
+        let closed = admission.get_eviction_token();
+        let (read_half, write_half) = tokio::io::split(stream);
+        let reader = Reader {
+            stream: read_half,
+            decoder: session.decoder,
+            buffer: self.budget.create_buffer(closed.clone()),
+            was_filled: false,
+        };
+        let connection =
+            Connection::new(peer_id, write_half, session.encoder, &self.budget, closed);
+        let connection = Arc::new(connection);
+        connection.send_message(Init::new(self.node.get_chain_hash()));
+        let has_received = AtomicBool::new(false);
+        tokio::select! {
+            biased;
+            () = connection.wait_until_closed() => {}
+            _ = connection.write_queued_bytes() => {}
+            () = self.wait_until_idle(&connection, &has_received) => {}
+            reason = self.read_messages(&connection, reader, admission, &has_received) => {
+                if let Some(reason) = reason {
+                    connection.close_with_warning(ChannelId::ALL, &reason);
+                }
+            }
+        }
+        connection.close();
+        connection.negotiations.lock().clear();
+        self.node.registry.remove_connection(&connection);
+        Some(())
+    }
+
+    /// Reads until the connection ends. Returns the reason if the peer must get a `warning`.
+    async fn read_messages(
+        &self,
+        connection: &Arc<Connection>,
+        mut reader: Reader<impl AsyncRead + Unpin>,
+        mut admission: Admission,
+        has_received: &AtomicBool,
+    ) -> Option<String> {
+        let node = &self.node;
+        let mut update_protection = |buffer: &mut CountedBuffer| {
+            if !buffer.is_protected && self.has_funded_channel(&connection.peer_id) {
+                buffer.is_protected = true;
+                connection.protect();
+                admission.protect();
+            }
+        };
+        update_protection(&mut reader.buffer);
+        let first_message = timeout(HANDSHAKE_TIMEOUT, reader.read_message()).await;
+        let result = first_message.ok()??.and_then(|message| match message {
+            Message::Init(init) => check_init(node, &init),
+            other => Err(format!("expected init, got {}", other.get_name())),
+        });
+        if let Err(reason) = result {
+            return Some(reason);
+        }
+        node.registry
+            .insert_connection(connection.clone())
+            .then_some(())?;
+        for handle in node.registry.list_peer_channels(&connection.peer_id) {
+            handle.receive_connection(connection);
+        }
+        while !connection.is_closed() {
+            match reader.read_message().await? {
+                Ok(message) => {
+                    has_received.store(true, Ordering::Relaxed);
+                    update_protection(&mut reader.buffer);
+                    dispatch_message(node, connection, message);
+                }
+                Err(reason) => return Some(reason),
+            }
+        }
+        None
+    }
+
+    /// Sends a `ping` to a silent peer, and returns if the peer stays silent.
+    async fn wait_until_idle(&self, connection: &Connection, has_received: &AtomicBool) {
+        let idle_timeout =
+            Duration::from_millis(self.node.limits.peer_idle_timeout_ms.get().into());
+        let mut idle_quarter_count = 0;
+        while idle_quarter_count < 4 {
+            sleep(idle_timeout / 4).await;
+            idle_quarter_count = match has_received.swap(false, Ordering::Relaxed) {
+                true => 0,
+                false => idle_quarter_count + 1,
+            };
+            if idle_quarter_count == 2 {
+                connection.send_message(Ping {
+                    num_pong_bytes: 0,
+                    ignored: Vec::new(),
+                });
+            }
+        }
+    }
+
+    /// Opening a channel costs a peer nothing until its funding confirms, so it gives no priority.
+    fn has_funded_channel(&self, peer_id: &PeerId) -> bool {
+        let handles = self.node.registry.list_peer_channels(peer_id);
+        handles.iter().any(|handle| {
+            (handle.get_state().channel.as_ref())
+                .is_some_and(|channel| channel.phase != Phase::Opening)
+        })
+    }
+}
+
+impl<R: AsyncRead + Unpin> Reader<R> {
+    /// Returns `None` if the stream has ended or is corrupt, and why a message is invalid.
+    async fn read_message(&mut self) -> Option<Result<Message, String>> {
+        loop {
+            match self.decoder.decode(&mut self.buffer.bytes) {
+                Ok(Some(message)) => return Some(Ok(message)),
+                Ok(None) => {}
+                Err(CodecError::Wire(error)) => {
+                    return Some(Err(format!("invalid message: {error}")));
+                }
+                Err(CodecError::InvalidTag | CodecError::Io(_)) => return None,
+            }
+            let is_empty = self.buffer.bytes.is_empty();
+            if is_empty && !self.was_filled {
+                self.buffer.release();
+            }
+            let read_size = match self.was_filled {
+                true => LARGE_READ_SIZE,
+                false if is_empty => UNCOUNTED_BUFFER_SIZE,
+                false => 1,
+            };
+            self.buffer.bytes.reserve(read_size);
+            self.buffer.count_growth();
+            let bytes = &mut self.buffer.bytes;
+            (self.stream.read_buf(bytes).await.ok()? > 0).then_some(())?;
+            self.was_filled = bytes.len() == bytes.capacity();
+        }
+    }
+}

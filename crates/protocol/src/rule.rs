@@ -88,8 +88,10 @@ define_rules! {
     Withdrawal = "withdrawal",
     /// An administrative act has K unexpired console approvals.
     ConsoleApproval = "console_approval",
-    /// Sign check: the fee reserve backs the forwards in flight, and the node cannot spend it.
+    /// Sign check: the fee reserve backs the allowances, and the node cannot spend it.
     FeeReserve = "fee_reserve",
+    /// Sign check: the fees that the channels funded in one day can cost fit the daily fee limit.
+    DailyFeeLimit = "daily_fee_limit",
 }
 
 /// A broken rule, with its limit and the actual value.

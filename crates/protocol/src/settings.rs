@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::PublicIdentity;
 use serde::{Deserialize, Serialize};
 
+use crate::{PAYMENT_SLOT, Slot};
+
 /// One version of the coordinator keys and the policy limits.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Settings {
@@ -56,7 +58,7 @@ pub struct Limits {
     pub max_expiry_distance_blocks: u32,
     /// Confirmations after which a transaction counts as final.
     pub confirmation_depth: u32,
-    /// What each device lets the node pay in 24 hours without an approval.
+    /// What the node may pay in 24 hours without an approval.
     pub daily_spending_limit_sat: u64,
     /// Largest fee of a funding transaction, for each channel that it funds.
     pub max_funding_fee_sat: u64,
@@ -68,23 +70,40 @@ pub struct Limits {
     pub max_claim_fee_percent: u8,
     /// Highest feerate of a transaction whose fee the wallet pays, and of an uncontested sweep.
     pub max_bump_feerate_per_kw: u32,
-    /// What the fee reserve must hold for devices to sign a forward. It also bounds the forwards in
-    /// flight. With 0, forwards need no reserve, and a hostile node can steal them.
+    /// What the fee reserve must hold for devices to sign a forward. Forwards and received payments
+    /// of this total can be in flight. With 0, they need no reserve, and can be stolen.
     pub fee_reserve_sat: u64,
+    /// The most that the channels which we fund in 24 hours can cost in fees, up to their close.
+    pub daily_fee_limit_sat: u64,
+    /// The slot of the allowance book. Change it only if a faulty node has stalled that slot.
+    pub allowance_slot: Slot,
 }
 
 /// Starts encoding 2 of [`Limits`]. Encoding 1 starts with `max_slot_count`, which is never 0.
 const ENCODING_2_MARKER: u32 = 0;
 
+/// Takes the place of `fee_reserve_sat` in encoding 3.
+const ENCODING_3_MARKER: u64 = u64::MAX;
+
+/// The `daily_fee_limit_sat` and the `allowance_slot` of limits in encoding 1 or 2.
+const IMPLIED_LIMITS: (u64, Slot) = (10_000_000, PAYMENT_SLOT);
+
 /// Encoding 1 is `max_slot_count` and the listed fields. Encoding 2 puts its marker and
 /// `fee_reserve_sat` before them.
-/// Limits without a fee reserve keep encoding 1, because the cluster id and approvals sign its bytes.
+/// Encoding 3 has its marker, `daily_fee_limit_sat` and `allowance_slot` before `fee_reserve_sat`.
+/// Limits have the lowest encoding that holds them, because the cluster id and approvals sign the bytes.
 macro_rules! define_limits_encoding {
     ($($field:ident),*) => {
         impl BorshSerialize for Limits {
             fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-                if self.fee_reserve_sat != 0 || self.max_slot_count == ENCODING_2_MARKER {
-                    BorshSerialize::serialize(&(ENCODING_2_MARKER, self.fee_reserve_sat), writer)?;
+                let added = (self.daily_fee_limit_sat, self.allowance_slot);
+                match select_encoding(added, self.fee_reserve_sat, self.max_slot_count) {
+                    1 => {}
+                    2 => BorshSerialize::serialize(&(ENCODING_2_MARKER, self.fee_reserve_sat), writer)?,
+                    _ => {
+                        let header = (ENCODING_2_MARKER, ENCODING_3_MARKER, added, self.fee_reserve_sat);
+                        BorshSerialize::serialize(&header, writer)?;
+                    }
                 }
                 BorshSerialize::serialize(&self.max_slot_count, writer)?;
                 $(BorshSerialize::serialize(&self.$field, writer)?;)*
@@ -94,24 +113,51 @@ macro_rules! define_limits_encoding {
 
         impl BorshDeserialize for Limits {
             fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-                let (fee_reserve_sat, max_slot_count) = match u32::deserialize_reader(reader)? {
-                    ENCODING_2_MARKER => match <(u64, u32)>::deserialize_reader(reader)? {
-                        (0, 1..) => return Err(io::Error::new(
-                            io::ErrorKind::InvalidData,
-                            "limits with fee_reserve_sat 0 must have encoding 1",
-                        )),
-                        fields => fields,
-                    },
-                    max_slot_count => (0, max_slot_count),
-                };
+                let (added, fee_reserve_sat, max_slot_count) = read_limits_header(reader)?;
                 Ok(Self {
                     fee_reserve_sat,
+                    daily_fee_limit_sat: added.0,
+                    allowance_slot: added.1,
                     max_slot_count,
                     $($field: BorshDeserialize::deserialize_reader(reader)?,)*
                 })
             }
         }
     };
+}
+
+fn select_encoding(added: (u64, Slot), fee_reserve_sat: u64, max_slot_count: u32) -> u8 {
+    if added != IMPLIED_LIMITS || fee_reserve_sat == ENCODING_3_MARKER {
+        3
+    } else if fee_reserve_sat != 0 || max_slot_count == ENCODING_2_MARKER {
+        2
+    } else {
+        1
+    }
+}
+
+/// Reads the fields up to `max_slot_count`, in the order of the arguments of [`select_encoding`].
+fn read_limits_header(reader: &mut impl Read) -> io::Result<((u64, Slot), u64, u32)> {
+    let (encoding, header) = match u32::deserialize_reader(reader)? {
+        ENCODING_2_MARKER => match u64::deserialize_reader(reader)? {
+            ENCODING_3_MARKER => (3, BorshDeserialize::deserialize_reader(reader)?),
+            fee_reserve_sat => (
+                2,
+                (
+                    IMPLIED_LIMITS,
+                    fee_reserve_sat,
+                    u32::deserialize_reader(reader)?,
+                ),
+            ),
+        },
+        max_slot_count => (1, (IMPLIED_LIMITS, 0, max_slot_count)),
+    };
+    let expected = select_encoding(header.0, header.1, header.2);
+    if encoding != expected {
+        let message = format!("expected these limits in encoding {expected}, got {encoding}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    Ok(header)
 }
 
 define_limits_encoding!(
@@ -186,6 +232,8 @@ impl Limits {
         check_range!(max_funding_fee_sat, 1..=MAX_AMOUNT_SAT);
         check_range!(anchor_reserve_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(fee_reserve_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(daily_fee_limit_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(allowance_slot, 0..=u64::from(self.max_slot_count) - 1);
         check_range!(max_closing_fee_sat, 1..=MAX_AMOUNT_SAT);
         check_range!(max_claim_fee_percent, 1..=100);
         check_range!(
@@ -218,6 +266,8 @@ impl Default for Limits {
             max_claim_fee_percent: 50,
             max_bump_feerate_per_kw: 125_000,
             fee_reserve_sat: 10_000_000,
+            daily_fee_limit_sat: IMPLIED_LIMITS.0,
+            allowance_slot: IMPLIED_LIMITS.1,
         }
     }
 }
@@ -241,5 +291,18 @@ mod tests {
         assert_eq!(second[12..], first);
         second[4..12].fill(0);
         assert!(borsh::from_slice::<Limits>(&second).is_err());
+    }
+
+    #[test]
+    fn limits_have_encoding_3_only_if_they_need_it() {
+        let limits = Limits {
+            allowance_slot: 7,
+            ..Limits::default()
+        };
+        let mut bytes = borsh::to_vec(&limits).unwrap();
+        assert_eq!(borsh::from_slice::<Limits>(&bytes).unwrap(), limits);
+        assert_eq!(bytes[24..], borsh::to_vec(&Limits::default()).unwrap()[4..]);
+        bytes[20] = 0;
+        assert!(borsh::from_slice::<Limits>(&bytes).is_err());
     }
 }

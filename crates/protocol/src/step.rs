@@ -11,8 +11,8 @@ use lnquorum_crypto::{
 };
 
 use crate::{
-    Approval, Attested, Backing, Cluster, PeerSignatures, PointProposal, Refusal, Route, Slot,
-    Statement, Ticket, Vote,
+    AllowanceUpdate, Approval, Attested, Backing, Cluster, PeerSignatures, PointProposal, Refusal,
+    Route, Slot, Statement, Ticket, Vote,
 };
 
 /// What a vote is on.
@@ -214,6 +214,8 @@ pub enum Operation {
         /// The payment.
         payment_hash: [u8; 32],
     },
+    /// Changes the allowance book, on [`crate::Limits::allowance_slot`]. The client makes these steps.
+    UpdateAllowances(Box<AllowanceUpdate>),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

@@ -151,10 +151,12 @@ impl LiveHtlc {
         }
     }
 
-    /// Returns the amount of the forward that this HTLC is or backs, or 0.
+    /// Returns the amount that the fee reserve protects: that of the forward that this HTLC is or
+    /// backs, that of a received payment whose preimage is released, or 0.
     pub fn get_forward_msat(&self) -> u64 {
         match self.link {
             Link::Incoming(Some(route)) => route.amount_msat,
+            Link::Incoming(None) if self.is_fulfilled() => self.htlc.amount_msat,
             Link::Offered {
                 backing: Backing::Forward(_),
                 ..

@@ -1,15 +1,20 @@
 //! The state that a certificate commits to.
 
+mod allowance;
 mod channel;
+mod charge;
 mod encoding;
 mod htlc;
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, Point, SlotKeys, hash_tagged};
 
+pub use allowance::*;
 pub use channel::*;
+pub use charge::*;
 pub use htlc::*;
 
 use crate::{Certificate, Cluster, CommitmentPoint, Payment, Refusal};
@@ -17,7 +22,7 @@ use crate::{Certificate, Cluster, CommitmentPoint, Payment, Refusal};
 /// A key slot, which is a channel's identity inside the cluster.
 pub type Slot = u32;
 
-/// The slot that records approved payments. It is reserved like any other, and never opened.
+/// The slot that records approved payments and, by default, the allowances. It is reserved like any other, and never opened.
 pub const PAYMENT_SLOT: Slot = 0;
 
 /// Everything that is known about one slot after a step.
@@ -49,13 +54,48 @@ pub struct SlotState {
     pub payments: PaymentBook,
 }
 
-/// The approved payments.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+/// The approved payments, and the allowances.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct PaymentBook {
     /// Approvals that expire at or before this time cannot be added, so that a removed one stays used.
     pub expiry_floor_s: u64,
     /// The payments that were added and not removed.
     pub entries: Vec<PaymentEntry>,
+    /// The allowance book, from the slot's first `UpdateAllowances` on.
+    pub allowances: Option<Arc<AllowanceBook>>,
+}
+
+/// Takes the place of the number of entries if the allowance book precedes them. A state without
+/// that book so keeps the encoding that its certificate signs.
+const ALLOWANCE_BOOK_MARKER: u32 = u32::MAX;
+
+impl BorshSerialize for PaymentBook {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.expiry_floor_s.serialize(writer)?;
+        if let Some(book) = &self.allowances {
+            (ALLOWANCE_BOOK_MARKER, book).serialize(writer)?;
+        }
+        self.entries.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for PaymentBook {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (expiry_floor_s, length) = <(u64, u32)>::deserialize_reader(reader)?;
+        let (allowances, length) = match length {
+            ALLOWANCE_BOOK_MARKER => {
+                let (book, length) = BorshDeserialize::deserialize_reader(reader)?;
+                (Some(book), length)
+            }
+            length => (None, length),
+        };
+        let entries = (0..length).map(|_| PaymentEntry::deserialize_reader(reader));
+        Ok(Self {
+            expiry_floor_s,
+            entries: entries.collect::<io::Result<_>>()?,
+            allowances,
+        })
+    }
 }
 
 /// An approved payment and the HTLCs that it pays for.

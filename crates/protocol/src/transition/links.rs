@@ -7,7 +7,10 @@ use lnquorum_channel::{ChannelContext, ChannelError, Htlc, Side, extract_preimag
 use lnquorum_crypto::Point;
 
 use super::Transition;
-use crate::{Channel, Evidence, Facts, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot, Source};
+use super::allowances::check_allowance_release;
+use crate::{
+    Allowance, Channel, Evidence, Facts, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot, Source,
+};
 
 #[derive(Debug)]
 pub(super) enum LinkCheck {
@@ -30,6 +33,8 @@ pub(super) enum LinkCheck {
     },
     /// `source` needs its preimage no longer.
     Settlement { source: Source, evidence: Evidence },
+    /// No HTLC of the allowance can need a fee any more.
+    Allowance(Allowance),
 }
 
 impl Transition {
@@ -63,6 +68,7 @@ impl Transition {
                 LinkCheck::Settlement { source, evidence } => {
                     check_settlement(facts, source, evidence)
                 }
+                LinkCheck::Allowance(allowance) => check_allowance_release(facts, &allowance),
             })
     }
 }
@@ -255,7 +261,8 @@ fn has_anchors(
         }))
 }
 
-fn require_evidence(rule: Rule, is_present: bool, slot: Slot) -> Result<(), Refusal> {
+/// Answers "not yet" unless `is_present`, because a later state of `slot` may have the evidence.
+pub(crate) fn require_evidence(rule: Rule, is_present: bool, slot: Slot) -> Result<(), Refusal> {
     rule.require(is_present, "evidence", "none")
         .map_err(|_| Missing::Evidence(rule, slot).into())
 }

@@ -6,6 +6,7 @@
 //! [`Transition::check_own_evidence`] and [`Transition::check_peer_signatures`] have the curve
 //! operations that only devices do.
 
+mod allowances;
 mod commitments;
 mod cryptography;
 mod links;
@@ -25,6 +26,7 @@ use crate::{
     Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
+pub(crate) use self::links::require_evidence;
 pub use self::opening::{check_open_parameters, get_party_keys};
 pub(crate) use self::updates::check_dust_exposure;
 
@@ -183,6 +185,7 @@ impl Draft<'_> {
                 route,
             } => self.unroute_payment(payment_hash, *route)?,
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
+            Operation::UpdateAllowances(update) => self.update_allowances(update)?,
         }
         Ok(())
     }

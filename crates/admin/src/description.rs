@@ -2,7 +2,8 @@
 
 use bitcoin::{Address, Script};
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{Act, Cluster, Settings};
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Act, Cluster, Settings, Withdrawal, WithdrawalPart};
 use lnquorum_setup::{ApprovalError, Name, ProposalFile};
 
 /// Returns every field of the verified proposal in `file`, one a line.
@@ -86,8 +87,9 @@ fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str,
                 build_field("amount", format_msat(*amount_msat)),
             ],
         ),
-        Act::Withdraw(withdrawal) => (
-            "Withdraw from the wallet",
+        Act::Withdraw(withdrawal) => describe_withdrawal(cluster, withdrawal),
+        Act::ObsoleteWithdrawal(withdrawal) => (
+            "OBSOLETE: a withdrawal of an earlier release. Propose it again.",
             vec![
                 build_field(
                     "address",
@@ -131,6 +133,38 @@ fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str,
             )
         }
     }
+}
+
+fn describe_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> (&'static str, Vec<Field>) {
+    let parts = &withdrawal.parts;
+    let amounts_sat = (parts.iter()).map(|part| part.amount_sat.unwrap_or(part.sum_inputs_sat()));
+    let mut amount = format_sat(amounts_sat.fold(0, u64::saturating_add));
+    let mut title = "Withdraw from the wallet";
+    if parts.iter().any(|part| part.amount_sat.is_none()) {
+        title = "Withdraw EVERYTHING from these accounts. Open channels need them for the fees of a force close.";
+        amount += ", less the fees";
+    }
+    let mut fields = vec![
+        build_field(
+            "address",
+            format_address(cluster, &withdrawal.script_pubkey),
+        ),
+        build_field("amount", amount),
+        build_field("fee limit", format_sat(withdrawal.sum_max_fees_sat())),
+        build_field("transactions", parts.len()),
+    ];
+    for account in Account::ALL {
+        let owned = parts.iter().filter(|part| part.account == account);
+        let input_count: usize = owned.clone().map(|part| part.inputs.len()).sum();
+        let input_sat = (owned.map(WithdrawalPart::sum_inputs_sat)).fold(0, u64::saturating_add);
+        if input_count > 0 {
+            fields.push(build_field(
+                format_args!("from the {account}"),
+                format_args!("{input_count} outputs with {}", format_sat(input_sat)),
+            ));
+        }
+    }
+    (title, fields)
 }
 
 fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {

@@ -6,7 +6,7 @@ use lnquorum_protocol::{ManifestError, RecordError};
 use lnquorum_setup::{ApprovalError, SetupError};
 use lnquorum_storage::StorageError;
 
-/// Why a tool failed. Only [`AdminError::Unavailable`] can go away without the operator.
+/// Why a tool failed. Only `Unavailable` and `NoResponse` can go away without the operator.
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
     /// A voter or the ledger did not answer; retry later.
@@ -15,6 +15,25 @@ pub enum AdminError {
     /// The request is wrong, or a voter refuses it for good.
     #[error("{0}")]
     Refused(String),
+    /// Some voters have recorded an act, or may have, so it can still spread to the others.
+    #[error(
+        "accepted, pending: {recorded_count} voters confirmed the act, expected at least {required_count}; it can take effect without this command, so submit it again"
+    )]
+    PartlyRecorded {
+        /// The voters that confirmed it.
+        recorded_count: usize,
+        /// The voters that must.
+        required_count: usize,
+    },
+    /// No voter has an act, so it takes no effect.
+    #[error("no voter recorded the act")]
+    NotRecorded,
+    /// A voter may have served a request without answering it.
+    #[error("no response: {0}")]
+    NoResponse(String),
+    /// The wallet cannot pay a withdrawal.
+    #[error(transparent)]
+    Withdrawal(#[from] crate::WithdrawalPlanError),
     /// A proposal is invalid, expired or incomplete.
     #[error(transparent)]
     Approval(#[from] ApprovalError),

@@ -15,10 +15,12 @@ mod operator;
 mod own_records;
 pub mod recovery;
 mod wallet;
+mod withdrawal;
 
 pub use description::{describe_proposal, format_address, format_devices, parse_devices};
 pub use error::AdminError;
 pub use link::VoterLink;
 pub use operator::{Operator, Submission};
 pub use own_records::OwnRecordReader;
-pub use wallet::{follow_wallet, plan_withdrawal};
+pub use wallet::follow_wallet;
+pub use withdrawal::{WithdrawalOrder, WithdrawalPlanError, plan_withdrawal};

@@ -95,5 +95,5 @@ pub(crate) fn build_response_error(expected: &str) -> AdminError {
 }
 
 fn build_link_error(reason: impl Display) -> AdminError {
-    AdminError::Unavailable(format!("no response: {reason}"))
+    AdminError::NoResponse(reason.to_string())
 }

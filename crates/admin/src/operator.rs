@@ -50,17 +50,13 @@ impl Submission {
         if recorded_count >= self.required_count {
             return Ok(());
         }
-        let message = format!(
-            "{recorded_count} voters recorded the act, expected at least {}",
-            self.required_count
-        );
-        let is_refused = self
-            .results
-            .values()
-            .any(|result| matches!(result, Err(AdminError::Refused(_))));
-        Err(match is_refused {
-            true => AdminError::Refused(message),
-            false => AdminError::Unavailable(format!("{message}; submit it again")),
+        let is_uncertain = |result| matches!(result, &Err(AdminError::NoResponse(_)));
+        if recorded_count == 0 && !self.results.values().any(is_uncertain) {
+            return Err(AdminError::NotRecorded);
+        }
+        Err(AdminError::PartlyRecorded {
+            recorded_count,
+            required_count: self.required_count,
         })
     }
 }
@@ -198,7 +194,7 @@ impl Operator {
                 let devices = file.get_required_devices(&self.cluster);
                 (devices.iter().collect(), devices.len())
             }
-            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) => {
+            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) | Act::ObsoleteWithdrawal(_) => {
                 return Err(AdminError::Refused(
                     "this approval is not submitted to the voters; pass the file to the command that pays, opens the channel or withdraws".into(),
                 ));

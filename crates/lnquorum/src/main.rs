@@ -1,5 +1,9 @@
 //! The `lnquorum` command.
 
+// First, so that its macros replace those of the standard library in all other modules.
+#[macro_use]
+mod output;
+
 mod commands;
 mod logging;
 mod thread_pool;
@@ -7,6 +11,8 @@ mod thread_pool;
 use std::process::ExitCode;
 
 use clap::Parser;
+use lnquorum_admin::AdminError;
+use lnquorum_node::control::ControlError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// A K-of-N signing cluster for a Lightning node.
@@ -27,13 +33,15 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     logging::init_logging(cli.log_format);
     raise_open_file_limit();
-    match cli.command.run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let result = cli.command.run();
+    let is_pending = result.as_ref().is_err_and(|error| {
+        matches!(error.downcast_ref(), Some(ControlError::Pending(_)))
+            || matches!(
+                error.downcast_ref(),
+                Some(AdminError::PartlyRecorded { .. })
+            )
+    });
+    output::report_result(result, is_pending)
 }
 
 /// Raises the soft `RLIMIT_NOFILE` to the hard limit: a node holds one socket per peer.

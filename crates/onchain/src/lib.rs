@@ -20,6 +20,7 @@ mod resolver;
 mod scheduler;
 mod wallet;
 pub mod watchtower;
+mod withdrawal;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ pub use self::backend::{Backend, OnChainError};
 pub use self::record::ChannelRecord;
 use self::scheduler::Scheduler;
 pub use self::wallet::{FundingPlan, Wallet};
+pub use self::withdrawal::WithdrawalError;
 
 const EVENT_QUEUE_CAPACITY: usize = 4096;
 

@@ -1,4 +1,4 @@
-//! The threshold wallet: funding transactions, withdrawals and the drain of a recovery.
+//! The threshold wallet: funding transactions and the drain of a recovery.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,14 +8,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_chain::{Follower, LedgerView};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_protocol::spend::{
-    Account, ClaimTerms, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
-    WalletInput, build_funding_transaction, compute_wallet_spend_weight,
+    Account, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT, WalletInput,
+    build_funding_transaction, compute_wallet_spend_weight,
 };
-use lnquorum_protocol::{Act, Approval, Withdrawal};
 use parking_lot::Mutex;
 
 use crate::coins::{Coins, Lease, Unconfirmed};
-use crate::fees::{FeeTarget, compute_fee_sat};
+use crate::fees::compute_fee_sat;
 use crate::reserve::FeeReserve;
 use crate::{Backend, OnChainError};
 
@@ -128,109 +127,6 @@ impl Wallet {
     /// Releases the inputs of a plan that will not be broadcast.
     pub fn cancel_funding(&self, plan: &FundingPlan) {
         self.funding_leases.lock().remove(&plan.txid);
-    }
-
-    /// Signs and broadcasts the withdrawal that `approval` allows. If the mempool has it, it is
-    /// replaced once the estimate is above its feerate, within the approval's fee.
-    pub async fn withdraw(&self, approval: Approval) -> Result<Txid, OnChainError> {
-        let Act::Withdraw(withdrawal) = &approval.proposal.act else {
-            return Err(OnChainError::Refused(
-                "the approval is not that of a withdrawal".into(),
-            ));
-        };
-        let outpoint = withdrawal.required_input;
-        let required = self
-            .follower
-            .get_unspent_output(&outpoint)
-            .and_then(|confirmed| {
-                let is_owner = |account: &Account| {
-                    self.get_coins(*account).script == confirmed.output.script_pubkey
-                };
-                Some((Account::ALL.into_iter().find(is_owner)?, confirmed))
-            });
-        let (account, required) = required.ok_or_else(|| {
-            OnChainError::Refused(format!(
-                "required_input {outpoint} is not an unspent wallet output"
-            ))
-        })?;
-        let (rpc, coins) = (self.follower.get_rpc(), self.get_coins(account));
-        let replaced = rpc.get_mempool_spenders(&[outpoint]).await?.pop().flatten();
-        let mut lease = match replaced {
-            Some(txid) => coins.lease_inputs_of(txid).await?,
-            None => coins.lease_inputs([WalletInput {
-                outpoint,
-                value_sat: required.output.value.to_sat(),
-            }]),
-        };
-        if lease.inputs.is_empty() {
-            return Err(OnChainError::Unavailable(format!(
-                "another transaction has reserved required_input {outpoint}"
-            )));
-        }
-        let required_sat = withdrawal.amount_sat.saturating_add(DUST_LIMIT_SAT);
-        let mut fee_sat = self
-            .select_inputs(&mut lease, required_sat, 2, withdrawal.max_fee_sat)
-            .await?;
-        if let Some(txid) = replaced {
-            let spare_sat = lease.sum_values_sat() - required_sat;
-            match self
-                .compute_replacement_fee_sat(txid, withdrawal, lease.inputs.len(), spare_sat)
-                .await?
-            {
-                Some(replacement_fee_sat) => fee_sat = replacement_fee_sat,
-                None => return Ok(txid),
-            }
-        }
-        let request = SpendRequest {
-            purpose: Purpose::Withdrawal(Box::new(approval)),
-            wallet_inputs: lease.inputs.clone(),
-            fee_sat,
-            account,
-        };
-        let transaction = self.backend.sign_spend(request).await?;
-        self.follower
-            .get_rpc()
-            .send_transaction(&transaction)
-            .await?;
-        lease.record_broadcast(&transaction, false);
-        Ok(transaction.compute_txid())
-    }
-
-    /// Returns the fee, at most `spare_sat`, that replaces the mempool's `txid` of `withdrawal`, or
-    /// `None` if that pays enough or all that is allowed.
-    async fn compute_replacement_fee_sat(
-        &self,
-        txid: Txid,
-        withdrawal: &Withdrawal,
-        input_count: usize,
-        spare_sat: u64,
-    ) -> Result<Option<u64>, OnChainError> {
-        let rpc = self.follower.get_rpc();
-        let is_payment = |output: &TxOut| {
-            (&output.script_pubkey, output.value.to_sat())
-                == (&withdrawal.script_pubkey, withdrawal.amount_sat)
-        };
-        if !rpc
-            .get_transaction(txid)
-            .await?
-            .output
-            .first()
-            .is_some_and(is_payment)
-        {
-            return Err(OnChainError::Refused(format!(
-                "transaction {txid} spends required_input {}",
-                withdrawal.required_input
-            )));
-        }
-        let terms = ClaimTerms {
-            weight: compute_wallet_spend_weight(input_count, 2),
-            parent_weight: 0,
-            parent_fee_sat: 0,
-            max_fee_sat: withdrawal.max_fee_sat.min(spare_sat),
-        };
-        let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
-        let target = FeeTarget::new(estimate, Some(&rpc.get_mempool_entry(txid).await?), 0, None);
-        Ok(target.and_then(|target| target.compute_claim_fee_sat(&terms, 0)))
     }
 
     /// Pays every confirmed output that is worth its fee and has no spend in the mempool to the

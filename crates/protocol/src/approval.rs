@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity};
 
+use crate::spend::{Account, WalletInput, compute_wallet_spend_weight};
 use crate::{
     Attested, Cluster, Refusal, Report, Rule, Settings, Slot, Statement, Violation, Vote,
     VoterIndex,
@@ -40,12 +41,14 @@ pub enum Act {
         /// The amount given to the peer.
         amount_msat: u64,
     },
-    /// Allows one transaction that pays from the wallet.
-    Withdraw(Withdrawal),
+    /// A withdrawal in a proposal file of format 1 or 2. It can be read, and allows nothing.
+    ObsoleteWithdrawal(ObsoleteWithdrawal),
     /// Starts a recovery: the named devices stop voting on steps for good.
     Freeze(Freeze),
     /// Lets the frozen devices close without a close quorum, and sweep.
     Recover(RecoveryPlan),
+    /// Allows the listed transactions, which pay from the wallet or the fee reserve.
+    Withdraw(Withdrawal),
 }
 
 /// An approved payment.
@@ -59,9 +62,60 @@ pub struct Payment {
     pub fee_limit_msat: u64,
 }
 
-/// An approved withdrawal.
+/// The most inputs of all transactions of a withdrawal. Each takes 44 bytes of its approval.
+pub const MAX_WITHDRAWAL_INPUT_COUNT: usize = 32_768;
+
+/// An approved withdrawal. Each transaction has exactly the listed inputs, so it pays once.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Withdrawal {
+    /// The recipient.
+    #[borsh(
+        serialize_with = "borsh_adapter::serialize",
+        deserialize_with = "borsh_adapter::deserialize"
+    )]
+    pub script_pubkey: ScriptBuf,
+    /// One part for each transaction.
+    pub parts: Vec<WithdrawalPart>,
+}
+
+impl Withdrawal {
+    /// Returns the largest total of the fees.
+    pub fn sum_max_fees_sat(&self) -> u64 {
+        let fees_sat = self.parts.iter().map(|part| part.max_fee_sat);
+        fees_sat.fold(0, u64::saturating_add)
+    }
+}
+
+/// One transaction of a withdrawal. The node chooses only its fee.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct WithdrawalPart {
+    /// The owner of the inputs and of the change.
+    pub account: Account,
+    /// The inputs, in order.
+    pub inputs: Vec<WalletInput>,
+    /// The amount for the recipient; `None` for all inputs less the fee.
+    pub amount_sat: Option<u64>,
+    /// The largest fee.
+    pub max_fee_sat: u64,
+}
+
+impl WithdrawalPart {
+    /// Returns the total of the inputs.
+    pub fn sum_inputs_sat(&self) -> u64 {
+        let values_sat = self.inputs.iter().map(|input| input.value_sat);
+        values_sat.fold(0, u64::saturating_add)
+    }
+
+    /// Returns an upper bound on the transaction's weight.
+    pub fn compute_weight(&self) -> u64 {
+        let change_count = usize::from(self.amount_sat.is_some());
+        compute_wallet_spend_weight(self.inputs.len(), 1 + change_count)
+    }
+}
+
+/// The content of [`Act::ObsoleteWithdrawal`].
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ObsoleteWithdrawal {
     /// The recipient.
     #[borsh(
         serialize_with = "borsh_adapter::serialize",
@@ -72,7 +126,7 @@ pub struct Withdrawal {
     pub amount_sat: u64,
     /// The largest fee.
     pub max_fee_sat: u64,
-    /// A wallet output that the transaction must spend, so that the approval pays once.
+    /// A wallet output that the transaction had to spend.
     #[borsh(
         serialize_with = "borsh_adapter::serialize",
         deserialize_with = "borsh_adapter::deserialize"

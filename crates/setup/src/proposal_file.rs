@@ -7,8 +7,10 @@ use std::sync::Arc;
 use bitcoin::{Address, Amount, Network, Script};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{DeviceSet, Digest};
+use lnquorum_protocol::spend::MAX_SPEND_INPUT_COUNT;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, ManifestError, PAYMENT_SLOT, Proposal, Refusal, Settings,
+    Act, Approval, Cluster, MAX_WITHDRAWAL_INPUT_COUNT, ManifestError, PAYMENT_SLOT, Proposal,
+    Refusal, Settings, Withdrawal,
 };
 
 use crate::file::Record;
@@ -52,6 +54,9 @@ pub enum ApprovalError {
         /// The time since its expiry.
         age_s: u64,
     },
+    /// This release no longer carries out the act.
+    #[error("the proposal is from an earlier release; propose it again")]
+    Obsolete,
     /// The act makes no sense, or the file is inconsistent.
     #[error("invalid proposal: {0}")]
     Invalid(String),
@@ -154,6 +159,9 @@ impl ProposalFile {
 
     /// Requires an expiry after `now_s`, by at most [`MAX_PROPOSAL_LIFETIME_S`].
     pub fn check_expiry(&self, now_s: u64) -> Result<(), ApprovalError> {
+        if let Act::ObsoleteWithdrawal(_) = self.act() {
+            return Err(ApprovalError::Obsolete);
+        }
         let expires_at_s = self.approval.proposal.expires_at_s;
         if expires_at_s <= now_s {
             return Err(ApprovalError::Expired {
@@ -207,17 +215,8 @@ fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), Str
         Act::Push { amount_msat, .. } => {
             check_range("amount_msat", *amount_msat, 1, max_amount_sat * 1000)
         }
-        Act::Withdraw(withdrawal) => {
-            validate_destination(cluster, &withdrawal.script_pubkey)?;
-            let dust_limit_sat = withdrawal.script_pubkey.minimal_non_dust().to_sat();
-            check_range(
-                "amount_sat",
-                withdrawal.amount_sat,
-                dust_limit_sat,
-                max_amount_sat,
-            )?;
-            check_range("max_fee_sat", withdrawal.max_fee_sat, 1, max_amount_sat)
-        }
+        Act::Withdraw(withdrawal) => validate_withdrawal(cluster, withdrawal),
+        Act::ObsoleteWithdrawal(_) => Ok(()),
         Act::Freeze(freeze) => {
             validate_devices(cluster, freeze.devices)?;
             match cluster.find_voter(&freeze.coordinator_key) {
@@ -236,6 +235,36 @@ fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), Str
             validate_destination(cluster, &plan.destination)
         }
     }
+}
+
+fn validate_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> Result<(), String> {
+    validate_destination(cluster, &withdrawal.script_pubkey)?;
+    let dust_limit_sat = withdrawal.script_pubkey.minimal_non_dust().to_sat();
+    let max_amount_sat = Amount::MAX_MONEY.to_sat();
+    let mut outpoints = BTreeSet::new();
+    for part in &withdrawal.parts {
+        let (input_count, input_sat) = (part.inputs.len() as u64, part.sum_inputs_sat());
+        check_range(
+            "a transaction's input count",
+            input_count,
+            1,
+            MAX_SPEND_INPUT_COUNT as u64,
+        )?;
+        check_range("the total of the inputs", input_sat, 1, max_amount_sat)?;
+        check_range("max_fee_sat", part.max_fee_sat, 1, input_sat)?;
+        let available_sat = input_sat - part.max_fee_sat;
+        let amount_sat = part.amount_sat.unwrap_or(available_sat);
+        check_range("amount_sat", amount_sat, dust_limit_sat, available_sat)?;
+        if let Some(input) = (part.inputs.iter()).find(|input| !outpoints.insert(input.outpoint)) {
+            return Err(format!("input {} is listed twice", input.outpoint));
+        }
+    }
+    check_range(
+        "the input count",
+        outpoints.len() as u64,
+        1,
+        MAX_WITHDRAWAL_INPUT_COUNT as u64,
+    )
 }
 
 fn validate_amendment(

@@ -5,7 +5,7 @@ use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::{ClosingProposal, ClosingVariant, Side};
 use lnquorum_client::ClientError;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
-use lnquorum_protocol::{Act, Closing, Operation, Request, Response, Withdrawal};
+use lnquorum_protocol::{Act, Closing, Operation, Request, Response, Withdrawal, WithdrawalPart};
 
 use crate::channel::{derive_peer_nonce, start_with_channel};
 
@@ -187,6 +187,10 @@ async fn wallet_spend_needs_only_k_devices() {
         txid: Txid::all_zeros(),
         vout: 99,
     };
+    let wallet_inputs = vec![WalletInput {
+        outpoint,
+        value_sat: 1_000_000,
+    }];
     let withdrawal = Withdrawal {
         script_pubkey: channel
             .get_state()
@@ -196,19 +200,19 @@ async fn wallet_spend_needs_only_k_devices() {
             .context
             .build_funding_output()
             .script_pubkey,
-        amount_sat: 100_000,
-        max_fee_sat: 1000,
-        required_input: outpoint,
+        parts: vec![WithdrawalPart {
+            account: Account::Wallet,
+            inputs: wallet_inputs.clone(),
+            amount_sat: Some(100_000),
+            max_fee_sat: 1000,
+        }],
     };
     let request = SpendRequest {
         account: Account::Wallet,
         purpose: Purpose::Withdrawal(Box::new(
             (*cluster.approve_act(Act::Withdraw(withdrawal))).clone(),
         )),
-        wallet_inputs: vec![WalletInput {
-            outpoint,
-            value_sat: 1_000_000,
-        }],
+        wallet_inputs,
         fee_sat: 500,
     };
     let transaction = channel.client.sign_spend(request).await.unwrap();

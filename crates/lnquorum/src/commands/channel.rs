@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{
-    ChannelPhase, ChannelSummary, ControlClient, OpenRequest, OpenedChannel, Request,
+    ChannelPhase, ChannelSummary, ControlClient, ControlError, OpenRequest, OpenedChannel, Request,
 };
 
 use super::node_control::{NodeDirectory, parse_hex};
@@ -65,7 +65,7 @@ enum Action {
         /// Close every channel, in order of HTLC deadline.
         #[arg(long)]
         all: bool,
-        /// Broadcast our commitment instead of negotiating with the peer.
+        /// Broadcast our commitment instead of negotiating, unless a mutual close can confirm.
         #[arg(long)]
         force: bool,
         /// How long to wait. The node continues the close afterwards.
@@ -181,37 +181,46 @@ async fn close_channels(
         Some(channel_id) => vec![channel_id],
         None => {
             let mut channels = client.list_channels().await?;
-            channels.retain(|channel| {
-                !matches!(channel.phase, ChannelPhase::Closing | ChannelPhase::Closed)
+            channels.retain(|channel| match channel.phase {
+                ChannelPhase::Closed => false,
+                // Its closing transaction may not be broadcast yet.
+                ChannelPhase::Closing => force,
+                _ => true,
             });
             channels.sort_by_key(|channel| channel.nearest_htlc_expiry.unwrap_or(u32::MAX));
             channels.iter().map(|channel| channel.channel_id).collect()
         }
     };
     let close = |channel_id| async move {
+        let result = tokio::time::timeout(timeout, client.close_channel(channel_id, force)).await;
+        let reason = format!("not closed within {timeout:?}; the node keeps trying");
         (
             channel_id,
-            tokio::time::timeout(timeout, client.close_channel(channel_id, force)).await,
+            result.unwrap_or(Err(ControlError::Pending(reason))),
         )
     };
     let mut closes: FuturesUnordered<_> = channel_ids.iter().copied().map(close).collect();
-    let mut closed_count = 0;
+    let (mut closed_count, mut pending_count) = (0, 0);
     while let Some((channel_id, result)) = closes.next().await {
         match result {
-            Ok(Ok(txid)) => {
+            Ok(txid) => {
                 closed_count += 1;
                 println!("channel {channel_id} closed by {txid}");
             }
-            Ok(Err(error)) => eprintln!("channel {channel_id}: {error}"),
-            Err(_) => eprintln!(
-                "channel {channel_id}: not closed within {timeout:?}; the node keeps trying"
-            ),
+            Err(error) => {
+                pending_count += usize::from(matches!(error, ControlError::Pending(_)));
+                eprintln!("channel {channel_id}: {error}");
+            }
         }
     }
-    ensure!(
-        closed_count == channel_ids.len(),
+    let summary = format!(
         "{closed_count} of {} channels are closed",
         channel_ids.len()
     );
+    ensure!(
+        pending_count == 0,
+        ControlError::Pending(format!("{summary}, and {pending_count} are closing"))
+    );
+    ensure!(closed_count == channel_ids.len(), summary);
     Ok(())
 }

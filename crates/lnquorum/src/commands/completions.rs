@@ -1,7 +1,5 @@
 //! `lnquorum completions`.
 
-use std::io::Write;
-
 use clap::CommandFactory;
 
 #[derive(clap::Args)]
@@ -19,5 +17,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "lnquorum",
         &mut script,
     );
-    Ok(std::io::stdout().write_all(&script)?)
+    print!("{}", String::from_utf8(script)?);
+    Ok(())
 }

@@ -18,7 +18,8 @@ pub struct NodeDirectory {
 }
 
 impl NodeDirectory {
-    /// Connects to the node's control socket.
+    /// Connects to the node's control socket, and waits until the node serves requests. After that,
+    /// a request that gets no answer may have been carried out.
     pub async fn connect(&self) -> anyhow::Result<ControlClient> {
         let directory = self.resolve_path();
         let path = directory.join(CONFIG_FILE);
@@ -26,7 +27,9 @@ impl NodeDirectory {
         let node = config
             .node
             .with_context(|| format!("{} has no table [node]", path.display()))?;
-        Ok(ControlClient::connect(node.control_listen, &directory).await?)
+        let client = ControlClient::connect(node.control_listen, &directory).await?;
+        client.get_info().await?;
+        Ok(client)
     }
 
     /// Loads the proposal file at `path`, which must have K unexpired approvals.
@@ -39,7 +42,7 @@ impl NodeDirectory {
 
     fn resolve_path(&self) -> PathBuf {
         let nested = self.dir.join("node");
-        if nested.is_dir() {
+        if !self.dir.join(CONFIG_FILE).exists() && nested.is_dir() {
             nested
         } else {
             self.dir.clone()

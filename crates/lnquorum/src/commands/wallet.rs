@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 
 use bitcoin::Txid;
-use lnquorum_admin::{follow_wallet, format_address};
+use lnquorum_admin::{Operator, follow_wallet, format_address};
 use lnquorum_node::control::Request;
 use lnquorum_protocol::spend::Account;
 
-use super::approval::load_cluster;
 use super::node_control::NodeDirectory;
 
 #[derive(clap::Args)]
@@ -18,7 +17,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Print the deposit address, derived from this participant's signed manifest.
+    /// Print the deposit address, from the signed manifest that this participant's keys confirm.
     Address {
         /// Any participant's directory. Compare a device's answer with the node's.
         #[arg(long)]
@@ -34,7 +33,7 @@ enum Action {
         #[command(flatten)]
         account: AccountArgs,
     },
-    /// Have the running node sign and broadcast an approved withdrawal, and print its txid.
+    /// Have the running node sign and broadcast an approved withdrawal, and print its txids.
     Withdraw {
         #[command(flatten)]
         node: NodeDirectory,
@@ -65,14 +64,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     super::block_on(async {
         match args.action {
             Action::Address { dir, account } => {
-                let cluster = load_cluster(&dir)?;
+                let operator = Operator::load(&dir)?;
+                let cluster = operator.cluster();
                 println!(
                     "{}",
-                    format_address(&cluster, cluster.get_script(account.get_account()))
+                    format_address(cluster, cluster.get_script(account.get_account()))
                 );
             }
             Action::Balance { dir, account } => {
-                let operator = lnquorum_admin::Operator::load(&dir)?;
+                let operator = Operator::load(&dir)?;
                 let outputs = follow_wallet(operator.cluster(), operator.ledger())
                     .await?
                     .list_wallet_outputs(operator.cluster().get_script(account.get_account()));
@@ -83,12 +83,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Action::Withdraw { node, approval } => {
                 let approval = borsh::to_vec(&node.load_approval(&approval)?)?;
-                let txid: Txid = node
+                let txids: Vec<Option<Txid>> = node
                     .connect()
                     .await?
                     .call(Request::Withdraw { approval })
                     .await?;
-                println!("{txid}");
+                for (number, txid) in (1..).zip(txids) {
+                    match txid {
+                        Some(txid) => println!("{txid}"),
+                        None => eprintln!("transaction {number}: its inputs are already spent"),
+                    }
+                }
             }
         }
         Ok(())

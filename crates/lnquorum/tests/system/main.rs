@@ -4,6 +4,7 @@
 mod admin;
 mod bench;
 mod command;
+mod commands;
 mod gateway;
 mod history;
 mod hostile_node;

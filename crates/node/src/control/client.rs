@@ -123,6 +123,7 @@ impl ControlClient {
     ) -> Result<serde_json::Value, ControlError> {
         let build_error =
             || ControlError::Unavailable("the node closed the control connection".into());
+        let moves_funds = request.moves_funds();
         let (reply, receiver) = oneshot::channel();
         let call = Call {
             request,
@@ -130,7 +131,12 @@ impl ControlClient {
             events,
         };
         self.calls.send(call).await.map_err(|_| build_error())?;
-        receiver.await.map_err(|_| build_error())?
+        receiver.await.map_err(|_| match moves_funds {
+            true => ControlError::Pending(
+                "the control connection closed before the answer, and the node may still carry out the request".into(),
+            ),
+            false => build_error(),
+        })?
     }
 }
 

@@ -16,7 +16,7 @@ use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request};
 use crate::channel::{ChannelHandle, Input};
 use crate::node::Node;
 use crate::{opening, payments, reservations};
-use lnquorum_onchain::OnChainError;
+use lnquorum_onchain::{OnChainError, WithdrawalError};
 
 pub(crate) async fn handle_request(
     node: &Arc<Node>,
@@ -113,9 +113,14 @@ fn list_summaries(node: &Node) -> Vec<ChannelSummary> {
 }
 
 async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, ControlError> {
+    if handle.get_state().get_next_local_number() == 0 {
+        return Err(ControlError::Refused(
+            "the channel has no commitment".into(),
+        ));
+    }
     let reason = "the operator requested a force close";
     let is_first_request = handle.mark_closing(node, reason);
-    let txid = node.onchain.force_close(handle.slot).await?;
+    let txid = (node.onchain.force_close(handle.slot).await).map_err(build_pending_close)?;
     // Sent after the broadcast, so that the peer's commitment does not compete with ours.
     if let Some(connection) = node
         .registry
@@ -128,11 +133,21 @@ async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, Contro
 }
 
 async fn negotiate_close(handle: &ChannelHandle) -> Result<Txid, ControlError> {
+    if handle.is_closing() {
+        return Err(ControlError::Refused(
+            "the channel is already closing on the ledger".into(),
+        ));
+    }
     let (reply, receiver) = oneshot::channel();
     handle.send_input(Input::Shutdown(reply));
-    receiver
-        .await
-        .map_err(|_| ControlError::Unavailable("too many requests wait for this close".into()))?
+    let result = receiver.await;
+    (result.map_err(|_| build_pending_close("too many requests wait for this close"))?)
+        .map_err(build_pending_close)
+}
+
+/// A close that has begun cannot be withdrawn, whatever delays it.
+fn build_pending_close(cause: impl std::fmt::Display) -> ControlError {
+    ControlError::Pending(format!("the node keeps closing the channel: {cause}"))
 }
 
 fn find_channel(node: &Node, channel_id: ChannelId) -> Result<Arc<ChannelHandle>, ControlError> {
@@ -161,6 +176,19 @@ impl From<OnChainError> for ControlError {
         match error {
             OnChainError::Unavailable(reason) => Self::Unavailable(reason),
             other => Self::Refused(other.to_string()),
+        }
+    }
+}
+
+impl From<WithdrawalError> for ControlError {
+    fn from(error: WithdrawalError) -> Self {
+        match error {
+            WithdrawalError::Failed(error) => error.into(),
+            WithdrawalError::Incomplete { .. } => Self::Pending(error.to_string()),
+            WithdrawalError::Reserved => Self::Unavailable(error.to_string()),
+            WithdrawalError::WrongAct | WithdrawalError::Spent | WithdrawalError::Conflict(_) => {
+                Self::Refused(error.to_string())
+            }
         }
     }
 }

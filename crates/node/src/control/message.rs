@@ -38,7 +38,8 @@ pub enum Request {
     },
     /// Answered with a [`PaymentReceipt`] once the payment is fulfilled.
     Pay(PayRequest),
-    /// Answered with the [`Txid`] of an approved withdrawal.
+    /// Answered with the [`Txid`] of each transaction of an approved withdrawal, or `null` for one
+    /// whose inputs are already spent.
     Withdraw {
         /// The Borsh encoding of the approval.
         #[serde(with = "hex")]
@@ -46,6 +47,16 @@ pub enum Request {
     },
     /// Starts the stream of [`Event`] values on this connection. Answered with `null`.
     Subscribe,
+}
+
+impl Request {
+    /// Tells whether the request can move funds or close a channel.
+    pub fn moves_funds(&self) -> bool {
+        matches!(
+            self,
+            Self::OpenChannel(_) | Self::CloseChannel { .. } | Self::Pay(_) | Self::Withdraw { .. }
+        )
+    }
 }
 
 /// A channel that we fund.

@@ -49,6 +49,15 @@ impl Account {
     pub const ALL: [Self; 2] = [Self::Wallet, Self::FeeReserve];
 }
 
+impl std::fmt::Display for Account {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Wallet => "wallet",
+            Self::FeeReserve => "fee reserve",
+        })
+    }
+}
+
 /// What a transaction does.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Purpose {
@@ -146,17 +155,16 @@ impl SpendRequest {
         draft.prepare()
     }
 
-    /// A withdrawal has only its approved input, so that the node cannot merge the reserve's outputs.
+    /// A withdrawal has only its approved inputs, so that the node cannot merge the reserve's outputs.
     fn check_account(&self) -> Result<(), Violation> {
         let may_spend_reserve = match &self.purpose {
             Purpose::Funding(_) | Purpose::FundingBump(_) => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
-            Purpose::Withdrawal(_) => self.wallet_inputs.len() == 1,
-            Purpose::Drain => true,
+            Purpose::Withdrawal(_) | Purpose::Drain => true,
         };
         Rule::FeeReserve.require(
             self.account == Account::Wallet || may_spend_reserve,
-            "the fee of a claim, a withdrawal with one input, or a drain",
+            "the fee of a claim, a withdrawal, or a drain",
             "another spend of the fee reserve",
         )
     }

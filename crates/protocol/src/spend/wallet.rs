@@ -133,28 +133,31 @@ pub(super) fn draft_withdrawal(
             .into());
     };
     check_expiry(approval.proposal.expires_at_s, facts.now_s)?;
-    Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, withdrawal.max_fee_sat)?;
-    let has_required_input = request
-        .wallet_inputs
-        .iter()
-        .any(|input| input.outpoint == withdrawal.required_input);
-    Rule::Withdrawal.require(
-        has_required_input,
-        format_args!("input {}", withdrawal.required_input),
-        "only other inputs",
-    )?;
-    let output = TxOut {
-        value: Amount::from_sat(withdrawal.amount_sat),
-        script_pubkey: withdrawal.script_pubkey.clone(),
-    };
-    Ok(draft_payment(
+    let part = (withdrawal.parts.iter())
+        .find(|part| part.account == request.account && part.inputs == request.wallet_inputs)
+        .ok_or_else(|| {
+            Rule::Withdrawal
+                .build_violation("the inputs of an approved transaction", "other inputs")
+        })?;
+    Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, part.max_fee_sat)?;
+    let mut draft = Draft::new();
+    draft
+        .transaction
+        .output
+        .extend(part.amount_sat.map(|amount_sat| TxOut {
+            value: Amount::from_sat(amount_sat),
+            script_pubkey: withdrawal.script_pubkey.clone(),
+        }));
+    draft.complete(
         facts.cluster,
-        request.account,
-        vec![output],
-        &request.wallet_inputs,
+        part.account,
+        &part.inputs,
         request.fee_sat,
-    )?
-    .0)
+        part.amount_sat
+            .is_none()
+            .then_some(&withdrawal.script_pubkey),
+    )?;
+    Ok(draft)
 }
 
 pub(super) fn draft_drain(request: &SpendRequest, facts: &Facts) -> Result<Draft, Refusal> {

@@ -249,7 +249,7 @@ impl Voter {
                 administration.recovery_plan = Some(Arc::new(plan.clone()));
             }
             Act::Freeze(_) | Act::Recover(_) => return Ok(Response::Recorded),
-            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) => {
+            Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) | Act::ObsoleteWithdrawal(_) => {
                 return Err(Refusal::from_invalid(
                     "this approval belongs in the step or the transaction that it allows",
                 ));

@@ -2,7 +2,6 @@
 
 mod propose;
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -66,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Verifies the manifest in a participant's or a local cluster's `directory`, without its keys.
 pub fn load_cluster(directory: &Path) -> anyhow::Result<Cluster> {
     let operator_directory = directory.join(OPERATOR_NAME);
-    let directory = if operator_directory.is_dir() {
+    let directory = if !directory.join(MANIFEST_FILE).exists() && operator_directory.is_dir() {
         &operator_directory
     } else {
         directory
@@ -79,7 +78,10 @@ pub fn load_cluster(directory: &Path) -> anyhow::Result<Cluster> {
 /// Prints `question`, and fails unless the next line of standard input is `yes`.
 pub fn require_confirmation(question: &str) -> anyhow::Result<()> {
     print!("{question} Type yes to confirm: ");
-    std::io::stdout().flush()?;
+    ensure!(
+        crate::output::is_output_open(),
+        "cannot show the question; nothing was changed"
+    );
     let mut answer = String::new();
     std::io::stdin()
         .read_line(&mut answer)

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, ScriptBuf};
-use lnquorum_admin::{AdminError, Operator};
+use lnquorum_admin::{AdminError, Operator, WithdrawalOrder, follow_wallet, plan_withdrawal};
 use lnquorum_crypto::PublicIdentity;
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
 use lnquorum_setup::{MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, get_unix_time_s};
 
@@ -60,19 +61,23 @@ enum ActArgs {
         #[arg(long)]
         amount_msat: u64,
     },
-    /// Allow one payment from the on-chain wallet.
+    /// Allow one payment from the on-chain wallet or the fee reserve, from any number of outputs.
     Withdrawal {
         /// The recipient.
         #[arg(long)]
         address: Address<NetworkUnchecked>,
         /// The amount for the recipient.
+        #[arg(long, required_unless_present = "all", conflicts_with = "all")]
+        amount_sat: Option<u64>,
+        /// Pay everything less the fees, from the wallet and the fee reserve.
         #[arg(long)]
-        amount_sat: u64,
-        /// The largest fee.
-        #[arg(long, default_value_t = 10_000)]
-        max_fee_sat: u64,
-        #[command(flatten)]
-        account: crate::commands::wallet::AccountArgs,
+        all: bool,
+        /// The largest total of the fees [default: twice the estimate, and at least 10000].
+        #[arg(long)]
+        max_fee_sat: Option<u64>,
+        /// Spend only from the watchtower's fee reserve.
+        #[arg(long)]
+        fee_reserve: bool,
     },
 }
 
@@ -132,20 +137,22 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
         ActArgs::Withdrawal {
             address,
             amount_sat,
+            all,
             max_fee_sat,
-            account,
+            fee_reserve,
         } => {
-            let script_pubkey = parse_address(cluster, address)?;
-            let follower = lnquorum_admin::follow_wallet(cluster, operator.ledger()).await?;
-            let withdrawal = lnquorum_admin::plan_withdrawal(
-                cluster,
-                account.get_account(),
-                &follower,
-                script_pubkey,
+            let order = WithdrawalOrder {
+                script_pubkey: parse_address(cluster, address)?,
+                accounts: match (fee_reserve, all) {
+                    (true, _) => vec![Account::FeeReserve],
+                    (false, true) => Account::ALL.into(),
+                    (false, false) => vec![Account::Wallet],
+                },
                 amount_sat,
                 max_fee_sat,
-            )
-            .await?;
+            };
+            let follower = follow_wallet(cluster, operator.ledger()).await?;
+            let withdrawal = plan_withdrawal(cluster, &follower, &order).await?;
             (Act::Withdraw(withdrawal), Vec::new())
         }
     };

@@ -7,7 +7,9 @@ use lnquorum_channel::{ANCHOR_SAT, Claim};
 use lnquorum_protocol::spend::{
     Account, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
-use lnquorum_protocol::{Act, Operation, Request, Route, Rule, Slot, Update, Withdrawal};
+use lnquorum_protocol::{
+    Act, Operation, Request, Route, Rule, Slot, Update, Withdrawal, WithdrawalPart,
+};
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::ledger::Ledger;
 use lnquorum_sim::script::{ChannelTerms, ScriptError, build_add};
@@ -75,9 +77,12 @@ fn spend_reserve(testbed: &mut Testbed, purpose: Purpose, inputs: &[WalletInput]
 fn approve_reserve_withdrawal(testbed: &Testbed) -> Purpose {
     let withdrawal = Withdrawal {
         script_pubkey: build_foreign_script(),
-        amount_sat: RESERVE_SAT - FEE_SAT,
-        max_fee_sat: FEE_SAT,
-        required_input: testbed.reserve.outpoint,
+        parts: vec![WithdrawalPart {
+            account: Account::FeeReserve,
+            inputs: vec![testbed.reserve],
+            amount_sat: None,
+            max_fee_sat: FEE_SAT,
+        }],
     };
     let approval = testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES);
     Purpose::Withdrawal(Box::new(approval))
@@ -156,11 +161,12 @@ fn the_node_spends_the_reserve_only_with_an_approval_of_that_output() {
     for (purpose, input_count, expected_text) in [
         (anchor, 1, "got the node's key"),
         (Purpose::Funding(vec![1]), 1, "got another spend"),
-        (withdrawal, 2, "got another spend"),
     ] {
         let result = spend_reserve(testbed, purpose, &inputs[..input_count]);
         assert_refused(result, expected_text);
     }
+    let error = spend_reserve(testbed, withdrawal, &inputs).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::Withdrawal), "{error}");
 }
 
 #[test]

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, compute_payment_hash};
-use lnquorum_protocol::spend::{ChannelClaims, ClaimInput, CommitmentKey, Purpose, WalletInput};
+use lnquorum_protocol::spend::{
+    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, WalletInput,
+};
 use lnquorum_protocol::{
     Act, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, RecoveryPlan, Request, Route,
-    Rule, Slot, Update, VoterIndex, Withdrawal,
+    Rule, Slot, Update, VoterIndex, Withdrawal, WithdrawalPart,
 };
 use lnquorum_sim::script::{ChannelTerms, build_add, build_preimage};
 
@@ -167,9 +169,12 @@ pub fn spend_reserve_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
 fn approve_withdrawal(testbed: &Testbed, devices: &[VoterIndex]) -> Purpose {
     let withdrawal = Withdrawal {
         script_pubkey: build_foreign_script(),
-        amount_sat: AMOUNT_SAT,
-        max_fee_sat: FEE_SAT,
-        required_input: testbed.deposits[0].outpoint,
+        parts: vec![WithdrawalPart {
+            account: Account::Wallet,
+            inputs: vec![testbed.deposits[0]],
+            amount_sat: Some(AMOUNT_SAT),
+            max_fee_sat: FEE_SAT,
+        }],
     };
     let approval = testbed.approve_act(Act::Withdraw(withdrawal), devices);
     Purpose::Withdrawal(Box::new(approval))

@@ -12,7 +12,7 @@ use lnquorum_protocol::spend::{
 };
 use lnquorum_protocol::{
     Act, Approval, CertifiedState, Cluster, Facts, Proposal, Refusal, Rule, Slot, SlotState,
-    StateSource, Vote, Withdrawal,
+    StateSource, Vote, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::{CoordinatorDirectory, VoterDirectory};
 use lnquorum_sim::cluster::Process;
@@ -224,19 +224,19 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
         vout: 1,
         ..deposit[0].outpoint
     };
+    let inputs = [WalletInput {
+        outpoint: required_input,
+        value_sat: DEPOSITS_SAT[1],
+    }];
     let withdrawal = Withdrawal {
         script_pubkey: ScriptBuf::new().to_p2wsh(),
-        amount_sat: 150_000,
-        max_fee_sat: 1_000,
-        required_input,
+        parts: vec![WithdrawalPart {
+            account: Account::Wallet,
+            inputs: inputs.into(),
+            amount_sat: Some(50_000),
+            max_fee_sat: 1_000,
+        }],
     };
-    let inputs = [
-        deposit[0],
-        WalletInput {
-            outpoint: required_input,
-            value_sat: DEPOSITS_SAT[1],
-        },
-    ];
     let build_withdrawal = |device_count| {
         Purpose::Withdrawal(Box::new(approve_withdrawal(
             &scenario,
@@ -269,7 +269,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
     let withdraw = async || {
         scenario
             .control
-            .call::<bitcoin::Txid>(Request::Withdraw {
+            .call::<Vec<Option<bitcoin::Txid>>>(Request::Withdraw {
                 approval: approval.clone(),
             })
             .await
@@ -287,6 +287,6 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
             .await
             .unwrap()
             .to_sat(),
-        withdrawal.amount_sat
+        50_000
     );
 }

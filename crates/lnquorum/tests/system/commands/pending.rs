@@ -1,0 +1,68 @@
+//! A command that exits with 1 has no effect; one that can still take effect says so.
+
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::ledger::Behavior;
+
+use super::{PENDING_STATUS, run_command};
+use crate::admin::approve_act;
+use crate::node::fixture::{Fixture, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn force_close_without_a_ledger_is_pending_and_then_happens() {
+    let fixture = Fixture::start().await;
+    let behavior = [
+        "sendrawtransaction",
+        "submitpackage",
+        "gettxspendingprevout",
+    ]
+    .into_iter()
+    .fold(Behavior::default(), |behavior, method| {
+        behavior.with_error(method, -28, "Loading block index")
+    });
+    fixture.ledger.set_behavior(&behavior).await.unwrap();
+    // The repetition must not count the channels that are closing as closed.
+    for _ in 0..2 {
+        let close = "channel close --dir . --all --force";
+        let outcome = run_command(fixture.cluster.directory(), close).await;
+        outcome.assert_status(PENDING_STATUS, "accepted, pending");
+    }
+    (fixture.ledger.set_behavior(&Behavior::default()).await).unwrap();
+    fixture.wait_for_closing(fixture.outgoing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mutual_close_without_a_quorum_is_pending_and_then_happens() {
+    let mut fixture = Fixture::start().await;
+    (0..3).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
+    let directory = fixture.cluster.directory().to_owned();
+    let close = format!("channel close --dir . {} --timeout-s 2", fixture.outgoing);
+    (run_command(&directory, &close).await).assert_status(PENDING_STATUS, "accepted, pending");
+    let unknown = format!("channel close --dir . {}", "00".repeat(32));
+    (run_command(&directory, &unknown).await).assert_status(1, "unknown channel");
+    fixture.cluster.start_all().unwrap();
+    fixture.wait_for_closing(fixture.outgoing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn amendment_is_pending_once_one_voter_has_recorded_it() {
+    let mut fixture = Fixture::start().await;
+    let directory = fixture.cluster.directory().to_owned();
+    approve_act(&directory, "suspend", "suspend");
+    let submit = "approval submit --dir device0 suspend";
+    (0..7).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
+    (run_command(&directory, submit).await).assert_status(1, "no voter recorded");
+    fixture.cluster.start(Process::Voter(0)).unwrap();
+    fixture
+        .cluster
+        .wait_until_listening(Process::Voter(0))
+        .unwrap();
+    (run_command(&directory, submit).await).assert_status(PENDING_STATUS, "accepted, pending");
+    fixture.cluster.start_all().unwrap();
+    wait_until("the amendment spreads without the command", async || {
+        let status = run_command(&directory, "status --dir . --json").await;
+        let status: serde_json::Value = serde_json::from_str(&status.stdout).unwrap();
+        let voters = status["voters"].as_array().unwrap();
+        (voters.iter().all(|voter| voter["settings_version"] == 1)).then_some(())
+    })
+    .await;
+}

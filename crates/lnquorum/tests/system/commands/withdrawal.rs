@@ -1,0 +1,165 @@
+//! Withdrawals from more outputs than one transaction takes.
+
+use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
+use lnquorum_protocol::Cluster;
+use lnquorum_protocol::spend::Account;
+use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_sim::ledger::Behavior;
+
+use super::{Outcome, PENDING_STATUS, run_command};
+use crate::admin::approve_act;
+use crate::node::fixture::Fixture;
+
+const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
+const OUTPUT_SAT: u64 = 5_000;
+
+struct Wallet {
+    fixture: Fixture,
+    cluster: Cluster,
+}
+
+impl Wallet {
+    async fn start() -> Self {
+        let fixture = Fixture::start().await;
+        let directory = CoordinatorDirectory::load(fixture.cluster.directory()).unwrap();
+        let cluster = Cluster::new(directory.manifest).unwrap();
+        Self { fixture, cluster }
+    }
+
+    async fn deposit_outputs(&self, account: Account, output_count: usize, value_sat: u64) {
+        let output = TxOut {
+            value: Amount::from_sat(value_sat),
+            script_pubkey: self.cluster.get_script(account).clone(),
+        };
+        let ledger = &self.fixture.ledger;
+        ledger.fund(&vec![output; output_count]).await.unwrap();
+        ledger.mine_mempool().await.unwrap();
+    }
+
+    fn approve_withdrawal(&self, file: &str, arguments: &str) {
+        let act = format!("withdrawal --address {DESTINATION} {arguments}");
+        approve_act(self.fixture.cluster.directory(), file, &act);
+    }
+
+    async fn run_withdrawal(&self, file: &str) -> Outcome {
+        let arguments = format!("wallet withdraw --dir node --approval {file}");
+        run_command(self.fixture.cluster.directory(), &arguments).await
+    }
+
+    /// Confirms the transactions that `outcome` lists, and returns the total of their fees.
+    async fn confirm_transactions(&self, outcome: Outcome) -> u64 {
+        self.fixture.ledger.mine_mempool().await.unwrap();
+        let mut fee_sat = 0;
+        for line in outcome.assert_status(0, "").stdout.lines() {
+            let txid: Txid = line.parse().unwrap();
+            let report = self.fixture.ledger.get_transaction(txid).await.unwrap();
+            fee_sat += report.unwrap().fee.to_sat();
+        }
+        fee_sat
+    }
+
+    /// Returns the balances of the destination, the wallet and the fee reserve.
+    async fn read_balances_sat(&self) -> [u64; 3] {
+        let address: Address<_> = DESTINATION.parse().unwrap();
+        let read = async |script: &ScriptBuf| {
+            let balance = self.fixture.ledger.get_balance(script).await;
+            balance.unwrap().to_sat()
+        };
+        [
+            read(&address.assume_checked().script_pubkey()).await,
+            read(self.cluster.get_script(Account::Wallet)).await,
+            read(self.cluster.get_script(Account::FeeReserve)).await,
+        ]
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_approval_pays_an_amount_from_2106_outputs_once() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 2106, OUTPUT_SAT)).await;
+    let (balance_sat, amount_sat) = (2106 * OUTPUT_SAT, 2000 * OUTPUT_SAT + 1);
+    wallet.approve_withdrawal("amount", &format!("--amount-sat {amount_sat}"));
+    let first = wallet.run_withdrawal("amount").await.assert_status(0, "");
+    assert_eq!(wallet.run_withdrawal("amount").await.stdout, first.stdout);
+    let fee_sat = wallet.confirm_transactions(first).await;
+    let expected = [amount_sat, balance_sat - amount_sat - fee_sat, 0];
+    assert_eq!(wallet.read_balances_sat().await, expected);
+
+    (wallet.run_withdrawal("amount").await).assert_status(1, "already spent");
+    wallet.fixture.ledger.mine_mempool().await.unwrap();
+    assert_eq!(wallet.read_balances_sat().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_approval_pays_everything_with_the_fee_reserve_and_its_fee_can_rise() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 600, OUTPUT_SAT)).await;
+    (wallet.deposit_outputs(Account::FeeReserve, 300, OUTPUT_SAT)).await;
+    wallet.approve_withdrawal("all", "--all --max-fee-sat 150000");
+    let first = wallet.run_withdrawal("all").await.assert_status(0, "");
+    // The estimate exceeds the limit, so the replacements pay the limit.
+    let behavior = Behavior {
+        mining_sat_per_vb: 10,
+        ..Behavior::default()
+    };
+    let ledger = &wallet.fixture.ledger;
+    ledger.set_behavior(&behavior).await.unwrap();
+    let second = wallet.run_withdrawal("all").await;
+    assert_ne!(second.stdout, first.stdout);
+    ledger.set_behavior(&Behavior::default()).await.unwrap();
+    let fee_sat = wallet.confirm_transactions(second).await;
+    assert!((149_990..=150_000).contains(&fee_sat), "{fee_sat}");
+    let expected = [900 * OUTPUT_SAT - fee_sat, 0, 0];
+    assert_eq!(wallet.read_balances_sat().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_that_cannot_be_paid_is_refused_before_any_console_sees_it() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 300, OUTPUT_SAT)).await;
+    let feerate = FeeRate::from_sat_per_kwu(2_500);
+    (wallet.fixture.ledger.set_min_feerate(feerate).await).unwrap();
+    for (arguments, expected_text) in [
+        ("--amount-sat 1000000 --max-fee-sat 10000", "max_fee_sat"),
+        ("--amount-sat 1499000", "exceed"),
+        ("--all --fee-reserve", "no confirmed output"),
+    ] {
+        let propose = "approval propose --dir . --output file withdrawal --address";
+        let arguments = format!("{propose} {DESTINATION} {arguments}");
+        let outcome = run_command(wallet.fixture.cluster.directory(), &arguments).await;
+        outcome.assert_status(1, expected_text);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_pays_nothing_if_another_transaction_has_spent_one_of_its_inputs() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 300, OUTPUT_SAT)).await;
+    wallet.approve_withdrawal("all", "--all");
+    wallet.approve_withdrawal("small", "--amount-sat 1000");
+    let small = wallet.run_withdrawal("small").await;
+    (wallet.run_withdrawal("all").await).assert_status(1, "another transaction");
+    let fee_sat = wallet.confirm_transactions(small).await;
+    (wallet.run_withdrawal("all").await).assert_status(1, "another transaction");
+    wallet.fixture.ledger.mine_mempool().await.unwrap();
+    let expected = [1000, 300 * OUTPUT_SAT - 1000 - fee_sat, 0];
+    assert_eq!(wallet.read_balances_sat().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::FeeReserve, 2, 50_000)).await;
+    wallet.approve_withdrawal("reserve", "--fee-reserve --amount-sat 70000");
+    let ledger = &wallet.fixture.ledger;
+    for (code, status) in [(-26, 1), (-32603, PENDING_STATUS)] {
+        let behavior = Behavior::default().with_error("sendrawtransaction", code, "injected");
+        ledger.set_behavior(&behavior).await.unwrap();
+        (wallet.run_withdrawal("reserve").await).assert_status(status, "injected");
+    }
+    ledger.set_behavior(&Behavior::default()).await.unwrap();
+    let outcome = wallet.run_withdrawal("reserve").await;
+    let fee_sat = wallet.confirm_transactions(outcome).await;
+    let expected = [70_000, 0, 30_000 - fee_sat];
+    assert_eq!(wallet.read_balances_sat().await, expected);
+}

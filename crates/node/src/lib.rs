@@ -7,6 +7,7 @@ pub mod control;
 mod invoices;
 mod load;
 mod monitor;
+mod negotiation;
 mod node;
 mod opening;
 mod payments;

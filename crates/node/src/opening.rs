@@ -8,30 +8,29 @@ use lnquorum_channel::wire::{
     AcceptChannel, ChannelId, Features, FundingCreated, FundingSigned, Message, OpenChannel,
     PartialSignatureWithNonce, PublicNonceBytes,
 };
-use lnquorum_channel::{
-    ChannelParameters, FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
-};
+use lnquorum_channel::{FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side};
 use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{
-    Limits, Opening, Operation, Rule, SlotState, check_open_parameters, get_party_keys,
-};
-use tokio::sync::oneshot;
+use lnquorum_protocol::{Limits, Opening, OpeningTerms, Operation, SlotState, get_party_keys};
 use tokio::time::timeout;
 
-use crate::channel::{ChannelTask, Note, build_wire_signature, parse_nonce, parse_peer_signatures};
+use crate::channel::{
+    ChannelTask, Note, build_wire_signature, compute_affordable_feerate, parse_nonce,
+    parse_peer_signatures,
+};
 use crate::control::{ControlError, OpenRequest, OpenedChannel};
 use crate::monitor::estimate_commitment_feerate;
+use crate::negotiation::Negotiation;
 use crate::node::Node;
-use crate::peer::{Connection, format_peer_reason};
+use crate::peer::Connection;
 use crate::reservations::{SlotLease, find_push_slot, lease_slot};
 use lnquorum_onchain::FundingPlan;
 
 const DUST_LIMIT_SAT: u64 = 354;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
-/// The most channels being opened on one connection.
-const MAX_PEER_NEGOTIATION_COUNT: usize = 4096;
+/// How long a funder may take to build its transaction, as when a person signs a PSBT.
+const FUNDING_CREATED_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Answers `open_channel` in a task of its own.
 pub(crate) fn start_accepting(
@@ -44,14 +43,13 @@ pub(crate) fn start_accepting(
         connection.clone(),
         request.temporary_channel_id,
     );
-    let reply = match expect_message(&connection, temporary_id) {
-        Ok(reply) => reply,
+    let negotiation = match Negotiation::new(&node, &connection, temporary_id) {
+        Ok(negotiation) => negotiation,
         Err(error) => return connection.send_error(temporary_id, &error.to_string()),
     };
     tokio::spawn(async move {
-        if let Err(error) = accept_channel(&node, &connection, request, reply).await {
+        if let Err(error) = accept_channel(&node, &connection, request, negotiation).await {
             tracing::debug!(%temporary_id, %error, "refusing a channel");
-            connection.negotiations.lock().remove(&temporary_id);
             connection.send_error(temporary_id, &error.to_string());
         }
     });
@@ -61,7 +59,7 @@ async fn accept_channel(
     node: &Arc<Node>,
     connection: &Arc<Connection>,
     request: OpenChannel,
-    reply: oneshot::Receiver<Message>,
+    mut negotiation: Negotiation,
 ) -> Result<(), ControlError> {
     let _permit = node
         .reservations
@@ -79,18 +77,15 @@ async fn accept_channel(
     let limits = &node.client.get_settings().limits;
     let local_config =
         build_local_config(limits, request.funding_sat, request.config.dust_limit_sat);
-    check_terms(
-        limits,
-        request.funding_sat,
+    OpeningTerms {
+        funder: Side::Remote,
+        funding_sat: request.funding_sat,
+        push_msat: request.push_msat,
+        feerate_per_kw: request.feerate_per_kw,
         local_config,
-        request.config,
-        request.keys,
-    )?;
-    Rule::Feerate.require_within(
-        "feerate_per_kw",
-        request.feerate_per_kw,
-        limits.min_feerate_per_kw..=limits.max_feerate_per_kw,
-    )?;
+        remote_config: request.config,
+    }
+    .check(limits)?;
     let open_height = get_open_height(node).await?;
     let mut slot = lease_slot(node, true).await?;
     let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
@@ -105,7 +100,9 @@ async fn accept_channel(
         next_local_nonce: Some(nonce),
     });
 
-    let Message::FundingCreated(created) = receive_reply(reply).await? else {
+    let Message::FundingCreated(created) =
+        negotiation.receive_reply(FUNDING_CREATED_TIMEOUT).await?
+    else {
         return Err(ControlError::Refused("expected funding_created".into()));
     };
     let funding_outpoint = created.get_funding_outpoint();
@@ -114,6 +111,7 @@ async fn accept_channel(
         .registry
         .begin_opening(channel_id)
         .ok_or_else(|| ControlError::Refused(format!("channel {channel_id} exists")))?;
+    negotiation.add_channel_id(node, channel_id)?;
     let opening = Opening {
         peer_id: connection.peer_id,
         open_height,
@@ -140,6 +138,7 @@ async fn accept_channel(
             channel_id,
             signature,
         });
+        negotiation.finish(node, &handle);
         ChannelTask::spawn_opened(
             node.clone(),
             handle,
@@ -165,7 +164,7 @@ pub(crate) async fn open_channel(
     })?;
     let push_approval = crate::control::decode_approval(&request.push_approval)?;
     let limits = &node.client.get_settings().limits;
-    let feerate_per_kw = estimate_commitment_feerate(node)
+    let target_feerate_per_kw = estimate_commitment_feerate(node)
         .await
         .ok_or_else(|| ControlError::Unavailable("the ledger gives no feerate".into()))?;
     let open_height = get_open_height(node).await?;
@@ -176,7 +175,22 @@ pub(crate) async fn open_channel(
     let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
     let local_config = build_local_config(limits, request.funding_sat, limits.max_dust_limit_sat);
     let temporary_channel_id = ChannelId(rand::random());
-    let reply = expect_message(&connection, temporary_channel_id)?;
+    // The peer has not named its terms yet, and most likely asks for the same reserve.
+    let spare_sat = (request.funding_sat.saturating_sub(push_msat.div_ceil(1000)))
+        .saturating_sub(local_config.channel_reserve_sat);
+    let feerate_per_kw = target_feerate_per_kw
+        .min(compute_affordable_feerate(spare_sat, 0))
+        .max(limits.min_feerate_per_kw);
+    let terms = OpeningTerms {
+        funder: Side::Local,
+        funding_sat: request.funding_sat,
+        push_msat,
+        feerate_per_kw,
+        local_config,
+        remote_config: local_config,
+    };
+    terms.check(limits)?;
+    let mut negotiation = Negotiation::new(node, &connection, temporary_channel_id)?;
     connection.send_message(OpenChannel {
         chain_hash: node.get_chain_hash(),
         temporary_channel_id,
@@ -193,17 +207,16 @@ pub(crate) async fn open_channel(
     });
 
     let negotiate = async {
-        let Message::AcceptChannel(accepted) = receive_reply(reply).await? else {
+        let Message::AcceptChannel(accepted) = negotiation.receive_reply(REPLY_TIMEOUT).await?
+        else {
             return Err(ControlError::Refused("expected accept_channel".into()));
         };
         let peer_nonce = check_channel_type(&accepted.channel_type, &accepted.next_local_nonce)?;
-        check_terms(
-            limits,
-            request.funding_sat,
-            local_config,
-            accepted.config,
-            accepted.keys,
-        )?;
+        OpeningTerms {
+            remote_config: accepted.config,
+            ..terms
+        }
+        .check(limits)?;
         let funding_key = FundingKey::new(&keys.funding_key, &accepted.keys.funding_key)
             .map_err(|error| ControlError::Refused(error.to_string()))?;
         let output = TxOut {
@@ -229,7 +242,7 @@ pub(crate) async fn open_channel(
             node,
             &connection,
             &mut slot,
-            temporary_channel_id,
+            &mut negotiation,
             opening,
             peer_nonce,
             &plan,
@@ -237,9 +250,9 @@ pub(crate) async fn open_channel(
         .await;
         result.inspect_err(|_| node.onchain.get_wallet().cancel_funding(&plan))
     };
-    negotiate.await.inspect_err(|error| {
-        connection.negotiations.lock().remove(&temporary_channel_id);
-        connection.send_error(temporary_channel_id, &error.to_string());
+    let result = negotiate.await;
+    result.inspect_err(|error| {
+        connection.send_error(negotiation.get_channel_id(), &error.to_string())
     })
 }
 
@@ -249,7 +262,7 @@ async fn fund_channel(
     node: &Arc<Node>,
     connection: &Arc<Connection>,
     slot: &mut SlotLease<'_>,
-    temporary_channel_id: ChannelId,
+    negotiation: &mut Negotiation,
     opening: Opening,
     peer_nonce: PublicNonce,
     plan: &FundingPlan,
@@ -267,17 +280,16 @@ async fn fund_channel(
     )
     .await?;
     let signature = get_first_signature(step).await?;
-    let reply = expect_message(connection, channel_id)?;
+    // The peer refuses `funding_created` under the temporary id, and accepts it under the final one.
+    let temporary_channel_id = negotiation.get_channel_id();
+    negotiation.add_channel_id(node, channel_id)?;
     connection.send_message(FundingCreated {
         temporary_channel_id,
         funding_txid: plan.txid,
         funding_output_index: 0,
         signature,
     });
-    let reply = receive_reply(reply)
-        .await
-        .inspect_err(|_| drop(connection.negotiations.lock().remove(&channel_id)));
-    let Message::FundingSigned(signed) = reply? else {
+    let Message::FundingSigned(signed) = negotiation.receive_reply(REPLY_TIMEOUT).await? else {
         return Err(ControlError::Refused("expected funding_signed".into()));
     };
     let note = Note {
@@ -295,6 +307,7 @@ async fn fund_channel(
         })
         .await?;
     if let Some(handle) = node.registry.insert_channel(step.state) {
+        negotiation.finish(node, &handle);
         let is_broadcast = node
             .onchain
             .get_wallet()
@@ -405,32 +418,6 @@ fn check_channel_type(
     parse_nonce(nonce).map_err(|error| ControlError::Refused(error.to_string()))
 }
 
-/// Applies the voters' rules on both configurations, before a slot or a coin is spent on them.
-fn check_terms(
-    limits: &Limits,
-    funding_sat: u64,
-    local_config: PartyConfig,
-    remote_config: PartyConfig,
-    remote_keys: PartyKeys,
-) -> Result<(), ControlError> {
-    Rule::OpenParameters.require_within(
-        "funding_sat",
-        funding_sat,
-        1..=Amount::MAX_MONEY.to_sat(),
-    )?;
-    // These rules read neither the keys, nor the funder, nor the outpoint.
-    let parameters = ChannelParameters {
-        local_keys: remote_keys,
-        remote_keys,
-        local_config,
-        remote_config,
-        funder: Side::Remote,
-        funding_outpoint: OutPoint::null(),
-        funding_sat,
-    };
-    Ok(check_open_parameters(limits, &parameters)?)
-}
-
 async fn get_open_height(node: &Node) -> Result<u32, ControlError> {
     if node.follower.get_height().is_none() {
         let _ = timeout(
@@ -442,41 +429,4 @@ async fn get_open_height(node: &Node) -> Result<u32, ControlError> {
     node.follower
         .get_height()
         .ok_or_else(|| ControlError::Unavailable("the ledger view is stale".into()))
-}
-
-/// Routes the peer's next message about `channel_id` to the returned receiver.
-fn expect_message(
-    connection: &Connection,
-    channel_id: ChannelId,
-) -> Result<oneshot::Receiver<Message>, ControlError> {
-    let mut negotiations = connection.negotiations.lock();
-    if connection.is_closed() || negotiations.len() >= MAX_PEER_NEGOTIATION_COUNT {
-        return Err(ControlError::Unavailable(format!(
-            "the connection is closed, or has {MAX_PEER_NEGOTIATION_COUNT} channels being opened"
-        )));
-    }
-    if negotiations.contains_key(&channel_id) {
-        return Err(ControlError::Refused(format!(
-            "channel id {channel_id} is in use"
-        )));
-    }
-    let (sender, receiver) = oneshot::channel();
-    negotiations.insert(channel_id, sender);
-    Ok(receiver)
-}
-
-async fn receive_reply(reply: oneshot::Receiver<Message>) -> Result<Message, ControlError> {
-    match timeout(REPLY_TIMEOUT, reply).await {
-        Ok(Ok(Message::Error(error))) => Err(ControlError::Refused(format!(
-            "the peer sent error: {}",
-            format_peer_reason(&error.data)
-        ))),
-        Ok(Ok(message)) => Ok(message),
-        Ok(Err(_)) => Err(ControlError::Unavailable(
-            "the peer has disconnected".into(),
-        )),
-        Err(_) => Err(ControlError::Unavailable(format!(
-            "the peer did not answer within {REPLY_TIMEOUT:?}"
-        ))),
-    }
 }

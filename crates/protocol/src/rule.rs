@@ -36,7 +36,7 @@ define_rules! {
     OpenParameters = "open_parameters",
     /// Nothing is pushed to the peer without an approval.
     OpenPush = "open_push",
-    /// The commitment feerate is within bounds, and only the funder sets it.
+    /// Only the funder sets the feerate, within bounds, and each commitment can be broadcast.
     Feerate = "feerate",
     /// Operations follow the order of BOLT 2.
     CommitmentOrder = "commitment_order",
@@ -92,6 +92,8 @@ define_rules! {
     FeeReserve = "fee_reserve",
     /// Sign check: the fees that the channels funded in one day can cost fit the daily fee limit.
     DailyFeeLimit = "daily_fee_limit",
+    /// The peer keeps a balance that covers the fee and the trimmed HTLCs of its revoked commitments.
+    FeeExposure = "fee_exposure",
 }
 
 /// A broken rule, with its limit and the actual value.

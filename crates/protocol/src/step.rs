@@ -216,6 +216,8 @@ pub enum Operation {
     },
     /// Changes the allowance book, on [`crate::Limits::allowance_slot`]. The client makes these steps.
     UpdateAllowances(Box<AllowanceUpdate>),
+    /// Records that the node is about to send `shutdown`, so that any later node repeats it.
+    BeginShutdown,
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

@@ -2,22 +2,31 @@
 
 use super::{WireError, encoding::Field};
 
+const SHUTDOWN_ANYSEGWIT: usize = 26;
+const SIMPLE_CLOSE: usize = 60;
 const SIMPLE_TAPROOT: usize = 80;
 const INDEPENDENT_SECRETS: usize = 266;
 
-/// The even bits of the features that this crate's users implement: `option_data_loss_protect`,
-/// `option_static_remotekey`, `option_support_large_channel`, `option_anchors`,
-/// `option_shutdown_anysegwit`, `option_channel_type`, `option_simple_close` and the two above.
-const SUPPORTED_FEATURES: [usize; 9] = [
-    0,
-    12,
+/// The features that BOLT 9 marks as ASSUMED, and that other implementations require in `init`:
+/// `option_data_loss_protect`, `var_onion_optin`, `option_static_remotekey`, `payment_secret` and
+/// `option_channel_type`.
+const ASSUMED_FEATURES: [usize; 5] = [0, 8, 12, 14, 44];
+
+/// The even bits of the other features that this crate's users implement:
+/// `option_support_large_channel`, `option_anchors` and the four above.
+const OPTIONAL_FEATURES: [usize; 6] = [
     18,
     22,
-    26,
-    44,
-    60,
+    SHUTDOWN_ANYSEGWIT,
+    SIMPLE_CLOSE,
     SIMPLE_TAPROOT,
     INDEPENDENT_SECRETS,
+];
+
+/// Each supported feature that depends on one which is not assumed, with that dependency.
+const DEPENDENCIES: [(usize, usize); 2] = [
+    (SIMPLE_CLOSE, SHUTDOWN_ANYSEGWIT),
+    (SIMPLE_TAPROOT, SIMPLE_CLOSE),
 ];
 
 /// A set of feature bits, as in `init` or `channel_type`.
@@ -46,7 +55,7 @@ impl Features {
 
     /// Returns the features to send in `init`, all as optional bits.
     pub fn build_init_features() -> Self {
-        Self::from_bits(SUPPORTED_FEATURES.map(|even_bit| even_bit + 1))
+        Self::from_bits(iterate_supported_features().map(|even_bit| even_bit + 1))
     }
 
     /// Returns whether `bit` is set.
@@ -58,16 +67,28 @@ impl Features {
 
     /// Returns whether a peer with these `init` features can use the supported channel type.
     pub fn supports_channel_type(&self) -> bool {
-        (self.has_bit(SIMPLE_TAPROOT) || self.has_bit(SIMPLE_TAPROOT + 1))
-            && self.has_bit(INDEPENDENT_SECRETS + 1)
+        self.has_feature(SIMPLE_TAPROOT) && self.has_bit(INDEPENDENT_SECRETS + 1)
     }
 
     /// Returns a bit of a peer's `init` features for which the connection must be closed: an
     /// unknown even bit, or bit 266, which is valid only in `channel_type`.
     pub fn find_unsupported_init_bit(&self) -> Option<usize> {
         self.iterate_bits().find(|bit| {
-            bit % 2 == 0 && (*bit == INDEPENDENT_SECRETS || !SUPPORTED_FEATURES.contains(bit))
+            bit % 2 == 0
+                && (*bit == INDEPENDENT_SECRETS
+                    || iterate_supported_features().all(|supported| supported != *bit))
         })
+    }
+
+    /// Returns the even bits of a feature that is set and of its dependency that is not.
+    pub fn find_missing_dependency(&self) -> Option<(usize, usize)> {
+        DEPENDENCIES.into_iter().find(|&(feature, dependency)| {
+            self.has_feature(feature) && !self.has_feature(dependency)
+        })
+    }
+
+    fn has_feature(&self, even_bit: usize) -> bool {
+        self.has_bit(even_bit) || self.has_bit(even_bit + 1)
     }
 
     /// Parses a big-endian bit field, in which bit 0 is the lowest bit of the last byte.
@@ -89,6 +110,10 @@ impl Features {
     fn iterate_bits(&self) -> impl Iterator<Item = usize> {
         (0..self.bytes.len() * 8).filter(|&bit| self.has_bit(bit))
     }
+}
+
+fn iterate_supported_features() -> impl Iterator<Item = usize> {
+    ASSUMED_FEATURES.into_iter().chain(OPTIONAL_FEATURES)
 }
 
 /// The encoding as a whole TLV value.

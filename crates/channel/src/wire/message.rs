@@ -14,8 +14,13 @@ use super::{
 /// The largest message, including its 2-byte type.
 pub const MAX_MESSAGE_SIZE: usize = 65535;
 
+/// The even types of BOLT 7: `channel_announcement`, `channel_update`,
+/// `reply_short_channel_ids_end` and `reply_channel_range`. A peer may send gossip without asking.
+const EVEN_GOSSIP_TYPES: [u16; 4] = [256, 258, 262, 264];
+
 /// Implements `Field` for a message from its wire layout: fixed fields in order, each optionally
-/// followed by `+ ZeroSignature`, then `required` or `optional` TLV records in ascending order.
+/// followed by `+ ZeroSignature`, then `required`, `optional` or `defaulted` TLV records in
+/// ascending order.
 macro_rules! impl_message_field {
     ($name:ident { $($field:ident $(+ $padding:ident)?),* } $(, $tlv_type:literal => $presence:ident $tlv_field:ident)*) => {
         impl $crate::wire::encoding::Field for $name {
@@ -36,6 +41,8 @@ macro_rules! impl_message_field {
     };
     (@write required) => { $crate::wire::tlv::write_required };
     (@write optional) => { $crate::wire::tlv::write_optional };
+    (@write defaulted) => { $crate::wire::tlv::write_required };
+    (@read defaulted) => { $crate::wire::tlv::TlvStream::take_or_default };
     (@read required) => { $crate::wire::tlv::TlvStream::take_required };
     (@read optional) => { $crate::wire::tlv::TlvStream::take_optional };
 }
@@ -47,7 +54,7 @@ macro_rules! define_messages {
         #[allow(clippy::large_enum_variant, reason = "a message is moved a few times and rarely queued")]
         pub enum Message {
             $($variant($body),)*
-            /// A message of an unknown odd type, which the receiver ignores.
+            /// A message of an unknown odd type, or gossip, which the receiver ignores.
             Unknown { message_type: u16 },
         }
 
@@ -78,7 +85,9 @@ macro_rules! define_messages {
             fn read_body(message_type: u16, input: &mut &[u8]) -> Result<Self, WireError> {
                 match message_type {
                     $($message_type => Field::read(input).map(Self::$variant),)*
-                    _ if message_type % 2 == 1 => Ok(Self::Unknown { message_type }),
+                    _ if message_type % 2 == 1 || EVEN_GOSSIP_TYPES.contains(&message_type) => {
+                        Ok(Self::Unknown { message_type })
+                    }
                     _ => Err(WireError::UnknownEvenMessage { message_type }),
                 }
             }

@@ -18,8 +18,9 @@ pub struct PartialSignatureWithNonce {
     pub nonce: PublicNonceBytes,
 }
 
-/// The sender's next verification nonce for each funding txid. Without splicing there is one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The sender's next verification nonce for each funding txid. Without splicing there is one. An
+/// absent record decodes as the empty list, so that the receiver can fail the message's channel.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NextLocalNonces(pub Vec<(Txid, PublicNonceBytes)>);
 
 impl NextLocalNonces {

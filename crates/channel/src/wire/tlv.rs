@@ -44,6 +44,10 @@ impl<'a> TlvStream<'a> {
             .ok_or(WireError::MissingTlv { tlv_type })
     }
 
+    pub fn take_or_default<T: Field + Default>(&mut self, tlv_type: u64) -> Result<T, WireError> {
+        self.take_optional(tlv_type).map(Option::unwrap_or_default)
+    }
+
     /// Ignores the remaining odd records, and fails on an even one.
     pub fn finish(self) -> Result<(), WireError> {
         match self.0.into_iter().find(|(tlv_type, _)| tlv_type % 2 == 0) {

@@ -20,6 +20,8 @@ pub struct UpdateAddHtlc {
     pub payment_hash: [u8; 32],
     pub cltv_expiry: u32,
     pub onion: OnionPacket,
+    /// Set if the sender relays the HTLC inside a blinded route.
+    pub path_key: Option<Point>,
 }
 
 /// `update_fulfill_htlc`.
@@ -104,6 +106,8 @@ impl UpdateFailMalformedHtlc {
     pub const BADONION: u16 = 0x8000;
     /// BOLT 4's `invalid_onion_version`, for a packet that is not a next hop.
     pub const INVALID_ONION_VERSION: u16 = Self::BADONION | 0x4000 | 4;
+    /// BOLT 4's `invalid_onion_blinding`, for every failure of an HTLC with a `path_key`.
+    pub const INVALID_ONION_BLINDING: u16 = Self::BADONION | 0x4000 | 24;
 }
 
 impl_message_field!(UpdateAddHtlc {
@@ -113,7 +117,7 @@ impl_message_field!(UpdateAddHtlc {
     payment_hash,
     cltv_expiry,
     onion
-});
+}, 0 => optional path_key);
 impl_message_field!(UpdateFulfillHtlc {
     channel_id,
     id,
@@ -141,7 +145,7 @@ impl_message_field!(
 );
 impl_message_field!(
     RevokeAndAck { channel_id, per_commitment_secret, next_per_commitment_point },
-    22 => required next_local_nonces
+    22 => defaulted next_local_nonces
 );
 impl_message_field!(
     ChannelReestablish {
@@ -151,7 +155,7 @@ impl_message_field!(
         your_last_per_commitment_secret,
         my_current_per_commitment_point
     },
-    22 => required next_local_nonces
+    22 => defaulted next_local_nonces
 );
 
 /// Implements `Debug` with only the listed fields, which omit the message's secret.

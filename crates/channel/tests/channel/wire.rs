@@ -62,7 +62,7 @@ fn list_examples() -> Vec<(Message, Vec<u8>)> {
             channel_id, closer_script: script, closee_script: ScriptBuf::new(), fee_sat: 3, lock_time: 4,
             variant: ClosingVariant::CloseeOnly, partial_signature: [0x55; 32], next_closee_nonce: Some(NONCE),
         }.into(), format!("0029 {closing_fields} 0620{share} 1642{nonce}")),
-        (UpdateAddHtlc { channel_id, id: 1, amount_msat: 2, payment_hash: [0x77; 32], cltv_expiry: 3, onion: next_hop.into() }.into(),
+        (UpdateAddHtlc { channel_id, id: 1, amount_msat: 2, payment_hash: [0x77; 32], cltv_expiry: 3, onion: next_hop.into(), path_key: None }.into(),
             format!("0080 {id} 0000000000000001 0000000000000002 {hash} 00000003 80{id}000000000000000900000008{hash}{}", "00".repeat(1366 - 77))),
         (UpdateFulfillHtlc { channel_id, id: 1, payment_preimage: [0x77; 32] }.into(), format!("0082 {id} 0000000000000001 {hash}")),
         (UpdateFailHtlc { channel_id, id: 1, reason: vec![9] }.into(), format!("0083 {id} 0000000000000001 000109")),

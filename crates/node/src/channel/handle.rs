@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
 use crate::node::Node;
-use crate::peer::Connection;
+use crate::peer::{Connection, format_peer_reason};
 
 /// The most unread inputs at which a peer's message is still queued. A commitment has at most
 /// 966 updates of one sender. Other inputs are bounded by the HTLCs that they are about.
@@ -154,7 +154,16 @@ impl ChannelHandle {
     }
 
     /// Queues a peer's message. A valid preimage goes upstream at once, whatever this channel is doing.
-    pub fn receive_message(&self, node: &Node, connection: &Arc<Connection>, message: Message) {
+    pub fn receive_message(
+        &self,
+        node: &Arc<Node>,
+        connection: &Arc<Connection>,
+        message: Message,
+    ) {
+        if let Message::Error(error) = &message {
+            let reason = format!("the peer sent error: {}", format_peer_reason(&error.data));
+            return self.fail_channel(node, &reason);
+        }
         if let Message::UpdateFulfillHtlc(fulfill) = &message
             && let Some(channel) = &self.get_state().channel
             && let Some(live) = channel.find_htlc(Side::Local, fulfill.id)

@@ -89,6 +89,7 @@ impl ChannelTask {
                             payload: payload.copied().unwrap_or_default(),
                         }
                         .into(),
+                        path_key: None,
                     })
                 }),
         );
@@ -110,6 +111,14 @@ impl ChannelTask {
         let (outcome, _) = live
             .removal
             .filter(|&(_, stage)| stage == Stage::Proposed && live.htlc.offerer == Side::Remote)?;
+        let build_malformed = |sha256_of_onion, failure_code| {
+            Message::from(UpdateFailMalformedHtlc {
+                channel_id,
+                id,
+                sha256_of_onion,
+                failure_code,
+            })
+        };
         Some(match (outcome, self.note.instructions.get(&id)) {
             (Outcome::Fulfilled(payment_preimage), _) => UpdateFulfillHtlc {
                 channel_id,
@@ -118,13 +127,10 @@ impl ChannelTask {
             }
             .into(),
             (Outcome::Failed, Some(&Instruction::Malformed { onion_hash })) => {
-                UpdateFailMalformedHtlc {
-                    channel_id,
-                    id,
-                    sha256_of_onion: onion_hash,
-                    failure_code: UpdateFailMalformedHtlc::INVALID_ONION_VERSION,
-                }
-                .into()
+                build_malformed(onion_hash, UpdateFailMalformedHtlc::INVALID_ONION_VERSION)
+            }
+            (Outcome::Failed, Some(&Instruction::Blinded { onion_hash })) => {
+                build_malformed(onion_hash, UpdateFailMalformedHtlc::INVALID_ONION_BLINDING)
             }
             (Outcome::Failed, _) => UpdateFailHtlc {
                 channel_id,

@@ -6,6 +6,7 @@
 
 mod admission;
 mod closed;
+mod fees;
 mod forwarding;
 mod handle;
 mod messages;
@@ -28,6 +29,7 @@ use lnquorum_protocol::{Channel, Evidence, Phase, Refusal, SlotState};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub(crate) use self::fees::compute_affordable_feerate;
 pub(crate) use self::forwarding::check_offer_expiry;
 use self::forwarding::{QueuedOffer, Resolution, RouteEntry};
 pub(crate) use self::handle::{ChannelHandle, Input, Offer, Outcome};
@@ -248,7 +250,11 @@ impl ChannelTask {
         {
             self.node.onchain.get_wallet().restore_funding(plan);
         }
-        if self.note.is_shutting_down || self.get_channel().phase == Phase::Shutdown {
+        let channel = self.get_channel();
+        if self.note.is_shutting_down
+            || channel.extension.has_sent_shutdown
+            || channel.phase == Phase::Shutdown
+        {
             self.begin_shutdown();
         }
         if resumed.is_closing {

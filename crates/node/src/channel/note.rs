@@ -36,6 +36,10 @@ pub(crate) enum Instruction {
     Malformed {
         onion_hash: [u8; 32],
     },
+    /// The HTLC is inside a blinded route, which the node cannot follow.
+    Blinded {
+        onion_hash: [u8; 32],
+    },
 }
 
 impl Note {

@@ -1,16 +1,16 @@
 //! Chooses what the next step contains. `journal/step-merging.md` has the reasons for its rules.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_channel::Side;
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Evidence, LocalUpdate, Operation, PROBE_PAYMENT_HASH, Phase, Route, Stage, Update,
+    Backing, Evidence, LocalUpdate, Operation, PROBE_PAYMENT_HASH, Route, Stage, Update,
 };
 use tokio::time::Instant;
 
+use super::fees::FeeBudget;
 use super::forwarding::Resolution;
 use super::session::QueuedMessage;
 use super::{ChannelTask, Interruption, Offer, get_channel};
@@ -147,7 +147,7 @@ impl ChannelTask {
 
         // A signature next to a hold would not be answered before the revocation in the next step.
         let is_window_open = !channel.is_awaiting_revocation() || plan.stores_secret();
-        let can_sign = is_online && is_window_open && !is_holding && channel.phase == Phase::Ready;
+        let can_sign = is_online && is_window_open && !is_holding;
         let is_acknowledging = is_revoking
             && channel
                 .list_updates()
@@ -161,6 +161,11 @@ impl ChannelTask {
             self.schedule_wakeup(instant);
         }
         for (htlc, instruction) in self.list_unrouted_htlcs(plan.stores_secret()) {
+            if self.is_added_after_shutdown(htlc.id) {
+                self.resolutions
+                    .insert(htlc.id, Resolution::Fail(Evidence::Certified));
+                continue;
+            }
             plan.items.extend(
                 self.select_route(&htlc, instruction)
                     .map(|route| Item::Route {
@@ -169,11 +174,12 @@ impl ChannelTask {
                     }),
             );
         }
+        let feerate_per_kw = can_sign.then(|| self.select_feerate()).flatten();
         if can_sign {
             self.plan_resolutions(&mut plan);
-            plan.items.extend(self.select_feerate().map(Item::Fee));
+            plan.items.extend(feerate_per_kw.map(Item::Fee));
         }
-        self.plan_offers(&mut plan, can_sign, now);
+        self.plan_offers(&mut plan, can_sign, feerate_per_kw, now);
         if plan.required.is_empty() && plan.items.is_empty() && !plan.is_commitment_due {
             let is_idle = channel
                 .list_updates()
@@ -294,10 +300,23 @@ impl ChannelTask {
         }
     }
 
-    fn plan_offers(&mut self, plan: &mut Plan, can_sign: bool, now: Instant) {
+    fn plan_offers(
+        &mut self,
+        plan: &mut Plan,
+        can_sign: bool,
+        feerate_per_kw: Option<u32>,
+        now: Instant,
+    ) {
+        let mut budget = None;
         let mut earliest_deadline = None;
         for queued in &self.offers {
-            match self.check_queued_offer(queued, now) {
+            let mut result = self.check_queued_offer(queued, now);
+            if can_sign && result.is_ok() {
+                result = budget
+                    .get_or_insert_with(|| FeeBudget::new(self.get_channel(), feerate_per_kw))
+                    .add_offer(queued.offer.route.amount_msat);
+            }
+            match result {
                 Ok(()) if can_sign => plan.items.push(Item::Offer(queued.offer.clone())),
                 Ok(()) => earliest_deadline = earliest_deadline.or(Some(queued.deadline)),
                 Err(reason) => {
@@ -309,19 +328,6 @@ impl ChannelTask {
         if let Some(deadline) = earliest_deadline {
             self.schedule_wakeup(deadline);
         }
-    }
-
-    /// Returns the target feerate if we fund the channel and it has risen by a quarter or halved.
-    fn select_feerate(&self) -> Option<u32> {
-        let channel = self.get_channel();
-        let target = self.node.target_feerate_per_kw.load(Ordering::Relaxed);
-        let current = channel.feerate_per_kw;
-        let can_update = channel.parameters().funder == Side::Local
-            && channel.fee_updates.is_empty()
-            && !self.note.is_shutting_down;
-        let has_moved =
-            target > current.saturating_add(current / 4) || (1..current / 2).contains(&target);
-        (can_update && has_moved && self.rejected_feerate_per_kw != Some(target)).then_some(target)
     }
 
     fn has_live_probe(&self) -> bool {

@@ -166,9 +166,7 @@ impl ChannelTask {
             let Some(remote_point) = session.ready_point else {
                 return Ok(false);
             };
-            if let Some(plan) = self.note.funding_plan.take() {
-                self.node.onchain.get_wallet().cancel_funding(&plan);
-            }
+            self.release_funding_plan();
             self.submit_step(vec![Operation::Ready { remote_point }], None)
                 .await?;
         }
@@ -228,10 +226,15 @@ impl ChannelTask {
         // After a start, the view may not have looked up the outpoint yet.
         self.node.follower.wait_until_synced().await;
         if self.get_funding_depth() == 0 {
-            if let Some(plan) = self.note.funding_plan.take() {
-                self.node.onchain.get_wallet().cancel_funding(&plan);
-            }
+            self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
+        }
+    }
+
+    /// Stops broadcasting our funding transaction, and unlocks its inputs.
+    pub(super) fn release_funding_plan(&mut self) {
+        if let Some(plan) = self.note.funding_plan.take() {
+            self.node.onchain.get_wallet().cancel_funding(&plan);
         }
     }
 

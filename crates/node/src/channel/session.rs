@@ -92,12 +92,17 @@ impl Session {
         }
     }
 
+    /// Returns the id of the peer's next HTLC.
+    pub fn get_next_htlc_id(&self, certified_next_id: u64) -> u64 {
+        self.next_htlc_id.unwrap_or(certified_next_id)
+    }
+
     fn receive_addition(
         &mut self,
         add: UpdateAddHtlc,
         certified_next_id: u64,
     ) -> Result<RemoteUpdate, Interruption> {
-        let expected_id = self.next_htlc_id.unwrap_or(certified_next_id);
+        let expected_id = self.get_next_htlc_id(certified_next_id);
         if add.id != expected_id {
             return Err(Interruption::Violation(format!(
                 "update_add_htlc: expected id {expected_id}, got {}",
@@ -107,6 +112,9 @@ impl Session {
         self.next_htlc_id = Some(expected_id + 1);
         self.unsigned.add_times.push((add.id, Instant::now()));
         let instruction = match add.onion.parse_next_hop() {
+            _ if add.path_key.is_some() => Some(Instruction::Blinded {
+                onion_hash: add.onion.compute_hash(),
+            }),
             Some(NextHop::Forward {
                 channel_id,
                 amount_msat,
@@ -145,20 +153,27 @@ impl ChannelTask {
         let name = message.get_name();
         let has_claim = session.is_reestablished || session.claim.is_some();
         match message {
+            // A peer that has lost the channel asks for our commitment like this, without a nonce.
+            Message::ChannelReestablish(claim) if claim.next_commitment_number == 0 => {
+                return Err(Interruption::Violation(
+                    "channel_reestablish: next_commitment_number is 0".into(),
+                ));
+            }
             Message::ChannelReestablish(claim) if !has_claim => {
                 session.peer_nonce = Some(find_nonce(&self.handle, &claim.next_local_nonces)?);
                 session.claim = Some(claim);
             }
-            _ if !has_claim => {
-                return Err(Interruption::Disconnect(format!(
-                    "expected channel_reestablish, got {name}"
-                )));
-            }
+            // Accepted before `channel_reestablish` too, because lnd can send them in that order.
             Message::ChannelReady(ready) if channel.next_remote_number == 1 => {
                 session.peer_nonce = Some(parse_nonce(&ready.next_local_nonce)?);
                 session.ready_point = Some(ready.second_per_commitment_point);
             }
             Message::ChannelReady(_) => {}
+            _ if !has_claim => {
+                return Err(Interruption::Disconnect(format!(
+                    "expected channel_reestablish, got {name}"
+                )));
+            }
             Message::UpdateAddHtlc(add) => {
                 let update = session.receive_addition(add, channel.next_remote_htlc_id)?;
                 session.unsigned.updates.push(update);

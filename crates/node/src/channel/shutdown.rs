@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bitcoin::{ScriptBuf, Txid};
+use bitcoin::{ScriptBuf, Transaction, Txid};
 use lnquorum_channel::wire::{ClosingComplete, ClosingSig, Shutdown};
 use lnquorum_channel::{
     ClosingProposal, ClosingVariant, Side, attach_funding_signature, is_valid_shutdown_script,
@@ -28,16 +28,25 @@ const MAX_CLOSE_REQUEST_COUNT: usize = 16;
 pub(super) struct Negotiation {
     pub received_proposal: Option<Box<ClosingComplete>>,
     pub received_reply: Option<Box<ClosingSig>>,
-    has_sent_shutdown: bool,
+    /// Once we have sent `shutdown`, the id of the peer's next HTLC at that time.
+    first_late_htlc_id: Option<u64>,
     /// Our unused closee nonce.
     closee_nonce: Option<Box<ClosingNonce>>,
     /// The peer's script and closee nonce.
     remote: Option<Box<(ScriptBuf, PublicNonce)>>,
     /// When we propose the close if the peer has not.
     proposal_deadline: Option<Instant>,
-    /// Our signatures in `closing_complete`.
-    proposed: Option<Vec<(ClosingVariant, ClosingSignature)>>,
+    proposed: Option<Box<Proposal>>,
     closing_txid: Option<Txid>,
+}
+
+/// Our `closing_complete`.
+struct Proposal {
+    terms: ClosingProposal,
+    /// The peer's closee nonce.
+    peer_nonce: PublicNonce,
+    /// Empty if our balance cannot pay the fee.
+    signatures: Vec<(ClosingVariant, ClosingSignature)>,
 }
 
 impl Negotiation {
@@ -75,6 +84,13 @@ impl ChannelTask {
         }
     }
 
+    /// Tells whether the peer added its HTLC `htlc_id` after our `shutdown`, so that it gets no route.
+    pub(super) fn is_added_after_shutdown(&self, htlc_id: u64) -> bool {
+        (self.session.as_ref())
+            .and_then(|session| session.negotiation.first_late_htlc_id)
+            .is_some_and(|first_id| htlc_id >= first_id)
+    }
+
     pub(super) fn answer_close_requests(&mut self, result: Result<Txid, ControlError>) {
         self.close_replies
             .drain(..)
@@ -85,7 +101,12 @@ impl ChannelTask {
         if !self.note.is_shutting_down {
             return Ok(false);
         }
-        let Some(session) = self.session.as_mut().filter(|session| session.is_usable) else {
+        // BOLT 2 requires an answer from our `channel_ready` on, with or without the peer's.
+        let Some(session) = self
+            .session
+            .as_mut()
+            .filter(|session| session.has_sent_ready)
+        else {
             return Ok(false);
         };
         let mut negotiation = std::mem::take(&mut session.negotiation);
@@ -101,10 +122,15 @@ impl ChannelTask {
         negotiation: &mut Negotiation,
     ) -> Result<bool, Interruption> {
         let channel = self.get_channel();
-        if !negotiation.has_sent_shutdown {
+        if negotiation.first_late_htlc_id.is_none() {
             // Getting a replaced version revoked may take a probe, which cannot follow `shutdown`.
             if channel.replaced_numbers.is_some() {
                 return Ok(false);
+            }
+            if !channel.extension.has_sent_shutdown && channel.phase != Phase::Shutdown {
+                self.submit_step(vec![Operation::BeginShutdown], None)
+                    .await?;
+                return Ok(true);
             }
             let nonce = self
                 .node
@@ -116,46 +142,34 @@ impl ChannelTask {
                 script_pubkey: self.get_wallet_script(),
                 closee_nonce: nonce.nonce.to_bytes(),
             });
-            (negotiation.closee_nonce, negotiation.has_sent_shutdown) =
-                (Some(Box::new(nonce)), true);
+            negotiation.closee_nonce = Some(Box::new(nonce));
+            negotiation.first_late_htlc_id = (self.session.as_ref())
+                .map(|session| session.get_next_htlc_id(channel.next_remote_htlc_id));
             return Ok(true);
         }
         let Some((remote_script, remote_nonce)) = negotiation.remote.as_deref().cloned() else {
             return Ok(false);
         };
-        if channel.phase == Phase::Ready {
-            let has_peer_messages = self.session.as_ref().is_some_and(|session| {
-                !session.queue.is_empty() || !session.unsigned.updates.is_empty()
-            });
-            if has_peer_messages
-                || channel.list_updates().next().is_some()
-                || channel.is_awaiting_revocation()
-                || channel.local_versions.len() > 1
-            {
-                return Ok(false);
-            }
-            self.submit_step(vec![Operation::Shutdown], None).await?;
-            return Ok(true);
+        let has_peer_messages = self.session.as_ref().is_some_and(|session| {
+            !session.queue.is_empty() || !session.unsigned.updates.is_empty()
+        });
+        if has_peer_messages
+            || channel.list_updates().next().is_some()
+            || channel.is_awaiting_revocation()
+            || channel.local_versions.len() > 1
+        {
+            return Ok(false);
         }
-
-        if let Some(complete) = negotiation.received_proposal.take() {
+        if channel.phase != Phase::Shutdown {
+            self.release_funding_plan();
+            self.submit_step(vec![Operation::Shutdown], None).await?;
+        } else if let Some(complete) = negotiation.received_proposal.take() {
             self.accept_proposal(negotiation, *complete).await?;
         } else if let Some(reply) = negotiation.received_reply.take() {
-            let proposed = negotiation
-                .proposed
-                .iter()
-                .flatten()
-                .find(|(variant, _)| *variant == reply.variant);
-            let (_, signature) = proposed.ok_or_else(|| {
-                Interruption::Disconnect(format!(
-                    "closing_sig: {:?} was not proposed",
-                    reply.variant
-                ))
-            })?;
-            negotiation.closing_txid = Some(
-                self.broadcast_closing(signature, &remote_nonce, reply.partial_signature)
-                    .await?,
-            );
+            let txid = self
+                .finish_proposal(negotiation.proposed.as_deref(), *reply)
+                .await?;
+            negotiation.closing_txid = Some(txid);
         } else if let Some(txid) = negotiation.closing_txid {
             self.answer_close_requests(Ok(txid));
             return Ok(false);
@@ -170,7 +184,9 @@ impl ChannelTask {
                 self.schedule_wakeup(deadline);
                 return Ok(false);
             }
-            negotiation.proposed = Some(self.propose_close(remote_script, remote_nonce).await?);
+            negotiation.proposed = Some(Box::new(
+                self.propose_close(remote_script, remote_nonce).await?,
+            ));
         }
         Ok(true)
     }
@@ -180,7 +196,7 @@ impl ChannelTask {
         &mut self,
         closee_script: ScriptBuf,
         peer_nonce: PublicNonce,
-    ) -> Result<Vec<(ClosingVariant, ClosingSignature)>, Interruption> {
+    ) -> Result<Proposal, Interruption> {
         let feerate = self
             .node
             .follower
@@ -205,7 +221,7 @@ impl ChannelTask {
             closer_and_closee: None,
         };
         let proposal = self.build_proposal(Side::Local, &complete);
-        let mut proposed = Vec::new();
+        let mut signatures = Vec::new();
         match proposal.list_closer_variants() {
             Ok(variants) => {
                 for variant in variants {
@@ -220,7 +236,7 @@ impl ChannelTask {
                         variant,
                         build_wire_signature(&signature.partial_signature, &signature.nonce),
                     );
-                    proposed.push((variant, signature));
+                    signatures.push((variant, signature));
                 }
                 self.send_message(complete);
             }
@@ -228,7 +244,35 @@ impl ChannelTask {
                 "only the peer can propose this close: {error}"
             )))),
         }
-        Ok(proposed)
+        Ok(Proposal {
+            terms: proposal,
+            peer_nonce,
+            signatures,
+        })
+    }
+
+    /// Broadcasts the transaction that `closing_sig` completes.
+    async fn finish_proposal(
+        &self,
+        proposal: Option<&Proposal>,
+        reply: ClosingSig,
+    ) -> Result<Txid, Interruption> {
+        let build_error =
+            || Interruption::Disconnect("closing_sig does not match our closing_complete".into());
+        let Proposal {
+            terms,
+            peer_nonce,
+            signatures,
+        } = proposal.ok_or_else(build_error)?;
+        let has_same_terms = (reply.fee_sat, reply.lock_time) == (terms.fee_sat, terms.lock_time)
+            && (&reply.closer_script, &reply.closee_script)
+                == (&terms.closer_script, &terms.closee_script);
+        let (_, signature) = (signatures.iter())
+            .find(|(variant, _)| has_same_terms && *variant == reply.variant)
+            .ok_or_else(build_error)?;
+        let transaction = self.complete_closing(signature, peer_nonce, reply.partial_signature)?;
+        self.broadcast_closing(&transaction).await;
+        Ok(transaction.compute_txid())
     }
 
     /// Answers `closing_complete`. Any error uses up our closee nonce, so it drops the connection.
@@ -267,10 +311,15 @@ impl ChannelTask {
             .sign_closing(closing, Some(*nonce))
             .await
             .map_err(|error| build_error(&error))?;
-        negotiation.closing_txid = Some(
-            self.broadcast_closing(&signature, &peer_nonce, peer_signature.partial_signature)
-                .await?,
-        );
+        let transaction =
+            self.complete_closing(&signature, &peer_nonce, peer_signature.partial_signature)?;
+        // If the peer's fee is too low or its lock time lies ahead, we still propose our own close.
+        if self.broadcast_closing(&transaction).await {
+            negotiation.closing_txid = Some(transaction.compute_txid());
+        }
+        if let Some((remote_script, _)) = negotiation.remote.as_deref_mut() {
+            remote_script.clone_from(&complete.closer_script);
+        }
         negotiation.closee_nonce = self
             .node
             .client
@@ -294,12 +343,12 @@ impl ChannelTask {
         Ok(())
     }
 
-    async fn broadcast_closing(
+    fn complete_closing(
         &self,
         ours: &ClosingSignature,
         peer_nonce: &PublicNonce,
         peer_signature: [u8; 32],
-    ) -> Result<Txid, Interruption> {
+    ) -> Result<Transaction, Interruption> {
         let signature = (self.handle.setup.musig)
             .aggregate_signatures(
                 &ours.closing.funding_sighash,
@@ -313,18 +362,24 @@ impl ChannelTask {
                     "the signature on the closing transaction does not verify".into(),
                 )
             })?;
-        let transaction = attach_funding_signature(&ours.closing.transaction, &signature.0);
-        // The peer broadcasts too, and the mempool may already have its own version.
-        if let Err(error) = self
+        Ok(attach_funding_signature(
+            &ours.closing.transaction,
+            &signature.0,
+        ))
+    }
+
+    /// Returns whether the ledger accepts `transaction`. It may already have the other party's version.
+    async fn broadcast_closing(&self, transaction: &Transaction) -> bool {
+        let result = self
             .node
             .follower
             .get_rpc()
-            .send_transaction(&transaction)
-            .await
-        {
+            .send_transaction(transaction)
+            .await;
+        if let Err(error) = &result {
             tracing::warn!(channel_id = %self.handle.id, %error, "the ledger did not accept the closing transaction");
         }
-        Ok(transaction.compute_txid())
+        result.is_ok()
     }
 
     fn build_proposal(&self, closer: Side, terms: &ClosingComplete) -> ClosingProposal {

@@ -125,6 +125,14 @@ impl ChannelTask {
                     other => other.into(),
                 })?;
         }
+        // The peer's own updates can make its commitment impossible to broadcast.
+        if plan.is_commitment_due
+            && let Err(ClientError::Rejected(Refusal::Policy(violation))) =
+                client.dry_run(slot, &plan.build_operations(&[]).0)
+            && violation.rule == Rule::Feerate
+        {
+            return Err(Interruption::Violation(violation.to_string()));
+        }
         // Runs of valid items are tried together, and halved when they fail.
         let mut candidates = vec![mem::take(&mut plan.items)];
         while let Some(mut items) = candidates.pop().filter(|items| !items.is_empty()) {

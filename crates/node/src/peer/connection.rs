@@ -11,7 +11,7 @@ use bytes::Buf;
 use lnquorum_channel::wire::{ChannelId, ErrorMessage, Message, MessageEncoder, Warning};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tokio_util::codec::Encoder;
 use tokio_util::sync::CancellationToken;
@@ -30,7 +30,7 @@ pub(crate) struct Connection {
     pub id: u64,
     pub peer_id: PeerId,
     /// The opening tasks that wait for a message, by temporary or final channel id.
-    pub negotiations: Mutex<HashMap<ChannelId, oneshot::Sender<Message>>>,
+    pub negotiations: Mutex<HashMap<ChannelId, mpsc::Sender<Box<Message>>>>,
     output: Mutex<Output>,
     has_unsent_bytes: Notify,
     closed: CancellationToken,

@@ -6,7 +6,7 @@ use lnquorum_channel::wire::{ChannelId, Init, Message};
 
 use super::Connection;
 use crate::node::Node;
-use crate::opening;
+use crate::{negotiation, opening};
 
 /// The most bytes of a peer's `error` or `warning` that are kept.
 const MAX_REASON_SIZE: usize = 256;
@@ -21,6 +21,11 @@ pub(crate) fn format_peer_reason(data: &[u8]) -> String {
 pub(super) fn check_init(node: &Node, init: &Init) -> Result<(), String> {
     if let Some(bit) = init.features.find_unsupported_init_bit() {
         return Err(format!("init requires the unsupported feature bit {bit}"));
+    }
+    if let Some((feature, dependency)) = init.features.find_missing_dependency() {
+        return Err(format!(
+            "init has feature {feature} without its dependency {dependency}"
+        ));
     }
     if !init.networks.is_empty() && !init.networks.contains(&node.get_chain_hash()) {
         return Err(format!(
@@ -38,6 +43,31 @@ pub(super) fn dispatch_message(node: &Arc<Node>, connection: &Arc<Connection>, m
         }
         return;
     };
+    match message {
+        Message::Warning(warning) => {
+            tracing::debug!(%channel_id, reason = format_peer_reason(&warning.data), "warning from the peer");
+        }
+        Message::OpenChannel(request) => opening::start_accepting(node, connection, request),
+        Message::Error(_) if channel_id == ChannelId::ALL => {
+            connection.negotiations.lock().clear();
+            for handle in node.registry.list_peer_channels(&connection.peer_id) {
+                handle.receive_message(node, connection, message.clone());
+            }
+        }
+        _ => {
+            if let Some(message) = negotiation::queue_message(connection, channel_id, message) {
+                dispatch_to_channel(node, connection, channel_id, message);
+            }
+        }
+    }
+}
+
+fn dispatch_to_channel(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    channel_id: ChannelId,
+    message: Message,
+) {
     // Read before the look-up: a channel is registered before it stops opening.
     let is_opening =
         matches!(message, Message::ChannelReestablish(_)) && node.registry.is_opening(&channel_id);
@@ -45,35 +75,15 @@ pub(super) fn dispatch_message(node: &Arc<Node>, connection: &Arc<Connection>, m
         .registry
         .find_by_id(&channel_id)
         .filter(|handle| handle.setup.peer_id == connection.peer_id);
-    match (message, handle) {
-        (Message::Warning(warning), _) => {
-            tracing::debug!(%channel_id, reason = format_peer_reason(&warning.data), "warning from the peer");
+    match handle {
+        Some(handle) => handle.receive_message(node, connection, message),
+        None if matches!(message, Message::Error(_)) => {}
+        None if is_opening => {
+            connection.close_with_warning(channel_id, "the channel is still being opened")
         }
-        (Message::OpenChannel(request), _) => opening::start_accepting(node, connection, request),
-        (Message::Error(error), handle) if handle.is_some() || channel_id == ChannelId::ALL => {
-            let reason = format!("the peer sent error: {}", format_peer_reason(&error.data));
-            let handles = handle.map_or_else(
-                || node.registry.list_peer_channels(&connection.peer_id),
-                |handle| vec![handle],
-            );
-            handles
-                .iter()
-                .for_each(|handle| handle.fail_channel(node, &reason));
-        }
-        (message, Some(handle)) => handle.receive_message(node, connection, message),
-        (message, None) => {
-            let negotiation = connection.negotiations.lock().remove(&channel_id);
-            match negotiation {
-                Some(sender) => drop(sender.send(message)),
-                None if matches!(message, Message::Error(_)) => {}
-                None if is_opening => {
-                    connection.close_with_warning(channel_id, "the channel is still being opened")
-                }
-                None => connection.send_error(
-                    channel_id,
-                    &format!("{} for an unknown channel", message.get_name()),
-                ),
-            }
-        }
+        None => connection.send_error(
+            channel_id,
+            &format!("{} for an unknown channel", message.get_name()),
+        ),
     }
 }

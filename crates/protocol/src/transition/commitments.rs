@@ -6,11 +6,13 @@ use std::sync::Arc;
 use lnquorum_channel::{MAX_COMMITMENT_NUMBER, MAX_HTLC_COUNT, Side, is_htlc_trimmed};
 use lnquorum_crypto::Point;
 
+use super::fees::record_fee_exposure;
+use super::opening::require_initial_commitments;
 use super::{CryptographicCheck, Draft, Effects, get_channel, refuse_order, require_phase};
 use crate::history::{HistoryEntry, HtlcRecord};
 use crate::{
     Backing, Channel, Link, LiveHtlc, LocalUpdate, PeerSignatures, Phase, PointProposal,
-    RemoteSecret, RemoteUpdate, Rule, Stage, Violation,
+    RemoteSecret, RemoteUpdate, Rule, Stage, Update, Violation,
 };
 
 impl Draft<'_> {
@@ -23,6 +25,9 @@ impl Draft<'_> {
     ) -> Result<(), Violation> {
         let channel = get_channel(&mut self.state)?;
         check_number(channel, number, channel.history.count, updates.len())?;
+        if !updates.is_empty() {
+            require_phase(channel, Phase::Ready)?;
+        }
         if dropped_htlc_ids.is_empty() {
             Rule::CommitmentOrder.require_equal(
                 "peer commitment number",
@@ -44,12 +49,13 @@ impl Draft<'_> {
             ticket,
             backing,
         })?;
-        for live in &mut get_channel(&mut self.state)?.htlcs {
+        let channel = get_channel(&mut self.state)?;
+        for live in &mut channel.htlcs {
             if live.is_added(Side::Remote, crate::Generation::Newest) {
                 live.first_remote_number.get_or_insert(number);
             }
         }
-        Ok(())
+        record_fee_exposure(channel, self.limits)
     }
 
     /// `StoreRemoteSecret(m)`: the secret matches the certified point, and K devices signed m+1.
@@ -123,6 +129,12 @@ impl Draft<'_> {
         )?;
         let channel = get_channel(&mut self.state)?;
         check_number(channel, number, self.parent.revoked_count, updates.len())?;
+        if updates
+            .iter()
+            .any(|update| !matches!(update, Update::Fee { .. }))
+        {
+            require_phase(channel, Phase::Ready)?;
+        }
         Rule::PeerSignature.require_at_most(
             "HTLC signature count",
             signatures.htlc_signatures.len(),
@@ -182,7 +194,11 @@ impl Draft<'_> {
     /// `Shutdown`: both parties have one live commitment, and it has no HTLC.
     pub(super) fn shut_down(&mut self) -> Result<(), Violation> {
         let channel = get_channel(&mut self.state)?;
-        require_phase(channel, Phase::Ready)?;
+        if channel.phase == Phase::Opening {
+            require_initial_commitments(channel)?;
+        } else {
+            require_phase(channel, Phase::Ready)?;
+        }
         let unsettled_count = channel.list_updates().count() + channel.replaced_htlcs.len();
         Rule::MutualClose.require_equal("HTLCs and fee updates", unsettled_count, 0)?;
         channel.phase = Phase::Shutdown;
@@ -197,14 +213,12 @@ fn check_number(
     oldest_unrevoked: u64,
     update_count: usize,
 ) -> Result<(), Violation> {
-    require_phase(
-        channel,
-        if number == 0 {
-            Phase::Opening
-        } else {
-            Phase::Ready
-        },
-    )?;
+    // Only a channel that has been ready has the peer's point 1.
+    if number == 0 {
+        require_phase(channel, Phase::Opening)?;
+    } else if channel.remote_points.len() < 2 {
+        require_phase(channel, Phase::Ready)?;
+    }
     Rule::CommitmentOrder.require_at_most(
         "commitment number",
         number,

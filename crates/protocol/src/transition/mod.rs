@@ -9,6 +9,7 @@
 mod allowances;
 mod commitments;
 mod cryptography;
+mod fees;
 mod links;
 mod opening;
 mod routes;
@@ -26,8 +27,9 @@ use crate::{
     Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
+pub use self::fees::check_fee_exposure;
 pub(crate) use self::links::require_evidence;
-pub use self::opening::{check_open_parameters, get_party_keys};
+pub use self::opening::{OpeningTerms, get_party_keys};
 pub(crate) use self::updates::check_dust_exposure;
 
 /// The most operations in one step.
@@ -160,6 +162,9 @@ impl Draft<'_> {
             } => self.hold_local(*number, updates, signatures)?,
             Operation::RevokeLocal { number, next_point } => {
                 self.revoke_local(*number, next_point)?
+            }
+            Operation::BeginShutdown => {
+                get_channel(&mut self.state)?.extension.has_sent_shutdown = true
             }
             Operation::Shutdown => self.shut_down()?,
             Operation::RouteHtlc { htlc_id, route } => self.route_htlc(*htlc_id, *route)?,

@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use lnquorum_channel::{ChannelContext, ChannelParameters, MAX_HTLC_COUNT, PartyKeys, Side};
+use bitcoin::Amount;
+use lnquorum_channel::{
+    ChannelContext, ChannelParameters, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
+    compute_funder_cost_sat,
+};
 use lnquorum_crypto::{KeyKind, MusigContext, Point, SlotKeys};
 
-use super::updates::{check_feerate, check_funder_balance};
+use super::fees::check_feerate;
 use super::{CryptographicCheck, Draft, Effects, get_channel, require_phase};
 use crate::{
     Act, Channel, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase, Refusal,
@@ -100,18 +104,24 @@ impl Draft<'_> {
             funding_outpoint: opening.funding_outpoint,
             funding_sat: opening.funding_sat,
         };
-        check_open_parameters(self.limits, &parameters)?;
-        check_feerate(self.limits, opening.feerate_per_kw)?;
+        OpeningTerms {
+            funder: opening.funder,
+            funding_sat: opening.funding_sat,
+            push_msat: opening.push_msat,
+            feerate_per_kw: opening.feerate_per_kw,
+            local_config: opening.local_config,
+            remote_config: opening.remote_config,
+        }
+        .check(self.limits)?;
         let musig = MusigContext::new(
             parameters.local_keys.funding_key,
             parameters.remote_keys.funding_key,
         )?;
         let context = ChannelContext::new(parameters)?;
         let funding_msat = opening.funding_sat * 1000;
-        Rule::OpenParameters.require_at_most("push_msat", opening.push_msat, funding_msat)?;
         let push_expires_at_s = self.check_push(opening)?;
 
-        let channel = self.state.channel.insert(Channel {
+        self.state.channel = Some(Channel {
             setup: Arc::new(ChannelSetup {
                 peer_id: opening.peer_id,
                 open_height: opening.open_height,
@@ -139,7 +149,7 @@ impl Draft<'_> {
             revoked_after_signing: false,
             extension: Default::default(),
         });
-        Ok(check_funder_balance(channel, Side::Local, 0)?)
+        Ok(())
     }
 
     /// Returns the expiry of the approval that a push to the peer needs.
@@ -163,20 +173,73 @@ impl Draft<'_> {
     pub(super) fn mark_ready(&mut self, remote_point: Point) -> Result<(), Violation> {
         let channel = get_channel(&mut self.state)?;
         require_phase(channel, Phase::Opening)?;
-        let commitment_count = channel.local_versions.len() as u64 + channel.next_remote_number;
-        Rule::CommitmentOrder.require_equal("initial commitments", commitment_count, 2)?;
+        require_initial_commitments(channel)?;
         channel.remote_points.push(remote_point);
         channel.phase = Phase::Ready;
         Ok(())
     }
 }
 
-/// Checks the delays and limits that both parties sent.
-pub fn check_open_parameters(
-    limits: &Limits,
-    parameters: &ChannelParameters,
-) -> Result<(), Violation> {
-    for config in [&parameters.local_config, &parameters.remote_config] {
+/// Requires both commitments 0 of a channel in [`Phase::Opening`].
+pub(super) fn require_initial_commitments(channel: &Channel) -> Result<(), Violation> {
+    let commitment_count = channel.local_versions.len() as u64 + channel.next_remote_number;
+    Rule::CommitmentOrder.require_equal("initial commitments", commitment_count, 2)
+}
+
+/// The amounts and limits of `open_channel` and `accept_channel`.
+#[derive(Clone, Copy, Debug)]
+pub struct OpeningTerms {
+    /// Who funds the channel.
+    pub funder: Side,
+    /// The capacity.
+    pub funding_sat: u64,
+    /// What the funder gives to the other party.
+    pub push_msat: u64,
+    /// The feerate of both commitments 0.
+    pub feerate_per_kw: u32,
+    /// What we send.
+    pub local_config: PartyConfig,
+    /// What the peer sends.
+    pub remote_config: PartyConfig,
+}
+
+impl OpeningTerms {
+    /// Checks the terms against `limits` and BOLT 2.
+    pub fn check(&self, limits: &Limits) -> Result<(), Violation> {
+        let rule = Rule::OpenParameters;
+        rule.require_within(
+            "funding_sat",
+            self.funding_sat,
+            1..=Amount::MAX_MONEY.to_sat(),
+        )?;
+        self.check_config(limits, &self.local_config)?;
+        self.check_config(limits, &self.remote_config)?;
+        // An output of a party that keeps its reserve is then never trimmed.
+        let (local, remote) = (&self.local_config, &self.remote_config);
+        rule.require_at_least(
+            "channel_reserve_sat",
+            local.channel_reserve_sat.min(remote.channel_reserve_sat),
+            local.dust_limit_sat.max(remote.dust_limit_sat),
+        )?;
+        check_feerate(limits, self.funder, self.feerate_per_kw)?;
+
+        let funding_msat = self.funding_sat.saturating_mul(1000);
+        rule.require_at_most("push_msat", self.push_msat, funding_msat)?;
+        let funder_sat = funding_msat.saturating_sub(self.push_msat) / 1000;
+        let cost_sat = compute_funder_cost_sat(self.feerate_per_kw, 0);
+        rule.require_at_least("funder's sat", funder_sat, cost_sat)?;
+        // Each party's reserve is in the other party's configuration.
+        let (funder_config, fundee_config) = self.funder.select((local, remote), (remote, local));
+        let (funder_sat, fundee_sat) = (funder_sat.saturating_sub(cost_sat), self.push_msat / 1000);
+        rule.require(
+            funder_sat > fundee_config.channel_reserve_sat
+                || fundee_sat > funder_config.channel_reserve_sat,
+            "an initial balance above its channel_reserve_sat",
+            format_args!("{funder_sat} and {fundee_sat} sat"),
+        )
+    }
+
+    fn check_config(&self, limits: &Limits, config: &PartyConfig) -> Result<(), Violation> {
         let delays = limits.min_contest_delay_blocks..=limits.max_contest_delay_blocks;
         Rule::OpenContestDelay.require_within("to_self_delay", config.to_self_delay, delays)?;
         let rule = Rule::OpenParameters;
@@ -196,9 +259,8 @@ pub fn check_open_parameters(
             1..=MAX_HTLC_COUNT,
         )?;
         let max_reserve_sat =
-            (parameters.funding_sat / 100).saturating_mul(limits.max_reserve_percent.into());
+            (self.funding_sat / 100).saturating_mul(limits.max_reserve_percent.into());
         let reserves = MIN_DUST_LIMIT_SAT..=max_reserve_sat.max(limits.max_dust_limit_sat);
-        rule.require_within("channel_reserve_sat", config.channel_reserve_sat, reserves)?;
+        rule.require_within("channel_reserve_sat", config.channel_reserve_sat, reserves)
     }
-    Ok(())
 }

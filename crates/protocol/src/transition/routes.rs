@@ -7,6 +7,7 @@
 
 use lnquorum_channel::Side;
 
+use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
 use super::{Draft, LinkCheck, get_channel, refuse_order};
 use crate::{
@@ -49,7 +50,7 @@ impl Draft<'_> {
         {
             check_dust_exposure(channel, self.limits, |live| live.get_route().is_some())?;
         }
-        Ok(())
+        check_fee_exposure(channel, self.limits)
     }
 
     pub(super) fn unroute_htlc(

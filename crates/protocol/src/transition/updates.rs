@@ -1,10 +1,9 @@
 //! BOLT 2 updates, and the limits on the commitment that they produce.
 
 use bitcoin::absolute::LOCK_TIME_THRESHOLD;
-use lnquorum_channel::{
-    ANCHOR_SAT, Htlc, Side, compute_funder_cost_sat, compute_payment_hash, is_htlc_trimmed,
-};
+use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, compute_payment_hash};
 
+use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_funder_balance};
 use super::{Draft, LinkCheck, get_channel, refuse_order};
 use crate::{
     Backing, Channel, Fulfillment, Generation, Limits, Link, LiveHtlc, Outcome, PROBE_PAYMENT_HASH,
@@ -59,7 +58,7 @@ impl Draft<'_> {
                         "update_fee from the funder",
                         "one from the other party",
                     )?;
-                    check_feerate(self.limits, feerate_per_kw)?;
+                    check_feerate(self.limits, sender, feerate_per_kw)?;
                     channel.fee_updates.push((feerate_per_kw, Stage::Proposed));
                     Rule::Feerate.require_at_most(
                         "fee updates in flight",
@@ -90,9 +89,9 @@ impl Draft<'_> {
             .iter()
             .any(|update| matches!(update, Update::Fee { .. }))
         {
-            check_funder_balance(channel, sender.opposite(), 0)?;
+            check_fee_update(channel)?;
         }
-        Ok(())
+        check_broadcastable(channel, sender.opposite())
     }
 
     fn add_htlc(&mut self, htlc: Htlc, link: Link) -> Result<(), Violation> {
@@ -220,14 +219,6 @@ pub(super) fn take_ticket(channel: &mut Channel, ticket: Ticket) -> Result<(), V
     Rule::HtlcLimits.require_at_most("listed tickets", listed_count, MAX_LISTED_TICKET_COUNT)
 }
 
-pub(super) fn check_feerate(limits: &Limits, feerate_per_kw: u32) -> Result<(), Violation> {
-    Rule::Feerate.require_within(
-        "feerate_per_kw",
-        feerate_per_kw,
-        limits.min_feerate_per_kw..=limits.max_feerate_per_kw,
-    )
-}
-
 /// Bounds the total of the selected HTLCs that have no output on one of the two commitments.
 pub(crate) fn check_dust_exposure(
     channel: &Channel,
@@ -286,39 +277,12 @@ fn check_htlc_limits(channel: &Channel, sender: Side) -> Result<(), Violation> {
         required_sat * 1000,
     )?;
     if sender == Side::Local {
-        check_funder_balance(
-            channel,
-            receiver,
-            if is_funder {
-                config.channel_reserve_sat
-            } else {
-                0
-            },
-        )?;
+        let reserve_sat = if is_funder {
+            config.channel_reserve_sat
+        } else {
+            0
+        };
+        check_funder_balance(channel, Rule::HtlcLimits, reserve_sat)?;
     }
     Ok(())
-}
-
-/// Requires that the funder can pay for the newest commitment of `owner` and keep `reserve_sat`.
-pub(super) fn check_funder_balance(
-    channel: &Channel,
-    owner: Side,
-    reserve_sat: u64,
-) -> Result<(), Violation> {
-    let parameters = channel.parameters();
-    let dust_limit_sat = parameters.get_config(owner).dust_limit_sat;
-    let htlcs = channel.list_htlcs(owner, Generation::Newest);
-    let output_count = htlcs
-        .filter(|live| !is_htlc_trimmed(live.htlc.amount_msat, dust_limit_sat))
-        .count();
-    let cost_sat =
-        compute_funder_cost_sat(channel.get_feerate(owner, Generation::Newest), output_count);
-    let balance_msat = channel
-        .compute_balances(owner, Generation::Newest)
-        .get(parameters.funder);
-    Rule::HtlcLimits.require_at_least(
-        "funder's msat",
-        balance_msat,
-        (i128::from(cost_sat) + i128::from(reserve_sat)) * 1000,
-    )
 }

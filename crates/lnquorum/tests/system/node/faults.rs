@@ -180,10 +180,10 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
 }
 
 #[tokio::test]
-async fn scenario_14_limit_is_lowered_while_a_step_has_three_votes() {
+async fn scenario_14_limit_is_tightened_while_a_step_has_three_votes() {
     let fixture = Fixture::start().await;
     amend_during_fee_update(&fixture, |settings| {
-        settings.limits.max_feerate_per_kw = 1_000
+        settings.limits.min_feerate_per_kw = 3_000
     })
     .await;
     fixture.set_voter_links(0..4, LinkConditions::default());

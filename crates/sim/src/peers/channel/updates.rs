@@ -242,6 +242,7 @@ impl PeerChannel {
                 payment_hash: htlc.payment_hash,
                 cltv_expiry: htlc.cltv_expiry,
                 onion: onion.clone(),
+                path_key: None,
             }),
             Update::Remove {
                 htlc,

@@ -1,6 +1,7 @@
 """Starts a local cluster, and calls its command line, its gateway and its ledger."""
 
 import json
+import shutil
 import signal
 import subprocess
 import sys
@@ -70,6 +71,12 @@ class Cluster:
         self.start_process("node", "--dir", self.node_directory)
         command = [self.binary, "channel", "list", "--dir", str(self.node_directory)]
         wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the node's start")
+
+    def restart_node_without_data(self) -> None:
+        """Restarts the node with its keys and its configuration only."""
+        self.stop_last_process(signal.SIGKILL)
+        shutil.rmtree(self.node_directory / "data")
+        self.start_node()
 
     def build_request(self, method: str, **fields: object) -> Any:
         input_type = self.api.DESCRIPTOR.services_by_name["Signer"].methods_by_name[method].input_type

@@ -2,14 +2,12 @@
 
 import struct
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from checks import CheckError, require_true
 from cluster import Cluster, mine_until
 from peer import FEE_UPDATE, build_addition
 from registry import register_node_case
-from taproot import decode_taproot_address
 from wire_channel import (
     CHANNEL_REESTABLISH,
     COMMITMENT_SIGNED,
@@ -20,28 +18,7 @@ from wire_channel import (
     WireChannel,
     encode_tlv,
 )
-
-
-def open_wire_channel(cluster: Cluster, push_msat: int = 0) -> WireChannel:
-    channel = WireChannel(cluster)
-    channel.open_channel(push_msat)
-    return channel
-
-
-def accept_wire_channel(cluster: Cluster, funding_sat: int, **terms: int) -> WireChannel:
-    """Has the reference node fund a channel."""
-    channel, directory = WireChannel(cluster), ("--dir", cluster.node_directory)
-    wallet_script = decode_taproot_address(cluster.run_command("wallet", "address", *directory))
-    cluster.fund_script(wallet_script, funding_sat + 200_000)
-    cluster.call_ledger("simmine", 1)
-    time.sleep(1)
-    with ThreadPoolExecutor() as executor:
-        arguments = ("--peer-id", channel.node_id.hex(), "--amount-sat", funding_sat)
-        opening = executor.submit(cluster.run_command, "channel", "open", *directory, *arguments)
-        channel.accept_channel(**terms)
-        opening.result()
-    channel.receive_ready()
-    return channel
+from wire_setup import accept_wire_channel, expect_refusal, open_wire_channel
 
 
 @register_node_case
@@ -171,14 +148,6 @@ def wait_for_slow_funder(cluster: Cluster) -> None:
 def refuse_zero_feerate(cluster: Cluster) -> None:
     """https://github.com/lightningnetwork/lnd/issues/11201: open_channel with feerate_per_kw 0 is refused."""
     expect_refusal(cluster, "feerate", feerate_per_kw=0)
-
-
-def expect_refusal(cluster: Cluster, expected_text: str, **terms: int) -> None:
-    try:
-        WireChannel(cluster).request_channel(**terms)
-    except CheckError as error:
-        return require_true(expected_text in str(error), str(error))
-    raise CheckError(f"the node accepted open_channel with {terms}")
 
 
 @register_node_case

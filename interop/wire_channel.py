@@ -7,15 +7,17 @@ import struct
 
 from pyln.proto import wire
 
-from checks import CheckError, Fields, require_true
+from checks import CheckError, Fields
 from cluster import Cluster
-from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer
+from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer, build_addition, build_fulfillment
 from taproot import Nonce, generate_scalar, multiply_point, prefix_length
 
 WARNING, INIT, ERROR, PING, PONG = 1, 16, 17, 18, 19
 OPEN_CHANNEL, ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, CHANNEL_READY, SHUTDOWN = 32, 33, 34, 35, 36, 38
 CLOSING_COMPLETE, CLOSING_SIG, UPDATE_ADD, UPDATE_FAIL, COMMITMENT_SIGNED = 40, 41, 128, 131, 132
-REVOKE_AND_ACK, UPDATE_FEE, CHANNEL_REESTABLISH = 133, 134, 136
+REVOKE_AND_ACK, UPDATE_FEE, UPDATE_FAIL_MALFORMED, CHANNEL_REESTABLISH = 133, 134, 135, 136
+UPDATE_FULFILL = 130
+FINAL_HOP = b"\x81"
 CONFIG_FORMAT = ">QQQQIHH"
 
 
@@ -45,47 +47,33 @@ class WireChannel:
         self.features = encode_bits(1, 13, 27, 45, 61, 81, 267, *feature_bits)
         self.channel_id, self.last_node_secret = os.urandom(32), bytes(32)
         self.shutdown: bytes | None = None
+        self.closee_nonce, self.next_node_closee_nonce = Nonce(), b""
         self.connect_node()
 
     def connect_node(self) -> None:
         host, port = self.cluster.config["node"]["peer_listen"].split(":")
         self.socket = socket.create_connection((host, int(port)), 10)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.buffer = b""
-        # A node with BOLT 8 reports its `node_id`. One without reads the peer's id from a TLV of `init`.
         status = json.loads(self.cluster.run_command("status", "--json", "--dir", self.cluster.node_directory))
-        self.transport, id_tlv = None, encode_tlv(65537, self.node_id)
-        if "node_id" in status:
-            keys = wire.PublicKey(bytes.fromhex(status["node_id"])), wire.PrivateKey(self.node_key.to_bytes(32))
-            self.transport, id_tlv = wire.LightningConnection(self.socket, *keys, is_initiator=True), b""
-            self.transport.shake()
-        self.send_message(INIT, bytes(2), prefix_u16_length(self.features), id_tlv)
-        self.expect_message(INIT)
+        keys = wire.PublicKey(bytes.fromhex(status["node_id"])), wire.PrivateKey(self.node_key.to_bytes(32))
+        self.transport = wire.LightningConnection(self.socket, *keys, is_initiator=True)
+        self.transport.shake()
+        self.send_message(INIT, bytes(2), prefix_u16_length(self.features))
+        self.node_init = self.expect_message(INIT)
 
     def send_message(self, message_type: int, *parts: bytes) -> None:
-        message = message_type.to_bytes(2) + b"".join(parts)
-        if self.transport:
-            self.transport.send_message(message)
-        else:
-            self.socket.sendall(prefix_u16_length(message))
+        self.transport.send_message(message_type.to_bytes(2) + b"".join(parts))
 
     def read_frame(self) -> bytes:
-        if self.transport:
-            try:
-                return bytes(self.transport.read_message())
-            except ValueError:
-                raise CheckError("the node closed the connection") from None
-        while len(self.buffer) < (end := 2 + int.from_bytes(self.buffer[:2])):
-            chunk = self.socket.recv(65536)
-            require_true(chunk, "the node closed the connection")
-            self.buffer += chunk
-        frame, self.buffer = self.buffer[2:end], self.buffer[end:]
-        return frame
+        try:
+            return bytes(self.transport.read_message())
+        except ValueError:
+            raise CheckError("the node closed the connection") from None
 
-    def receive_message(self) -> tuple[int, bytes]:
+    def receive_message(self, expected_type: int | None = None) -> tuple[int, bytes]:
         frame = self.read_frame()
         message_type, body = int.from_bytes(frame[:2]), frame[2:]
-        if message_type in (WARNING, ERROR):
+        if message_type in (WARNING, ERROR) and message_type != expected_type:
             raise CheckError(f"the node sent {'error' if message_type == ERROR else 'warning'}: {body[34:].decode()}")
         return message_type, body
 
@@ -93,7 +81,7 @@ class WireChannel:
         """Applies the node's messages to the peer's state, up to the first one of `expected_type`."""
         while True:
             try:
-                message_type, body = self.receive_message()
+                message_type, body = self.receive_message(expected_type)
             except TimeoutError:
                 raise CheckError(f"no message of type {expected_type} within {self.socket.gettimeout()} s") from None
             self.apply_message(message_type, body)
@@ -101,7 +89,16 @@ class WireChannel:
                 return body
 
     def apply_message(self, message_type: int, body: bytes) -> None:
-        if message_type == UPDATE_FAIL:
+        if message_type == PING:
+            self.send_message(PONG, prefix_u16_length(bytes(int.from_bytes(body[:2]))))
+        elif message_type == UPDATE_ADD:
+            htlc = dict(
+                zip(("amount_msat", "payment_hash", "cltv_expiry"), struct.unpack_from(">Q32sI", body, 40), strict=True)
+            )
+            self.peer.parties[NODE].updates.append({"add": htlc})
+        elif message_type == UPDATE_FULFILL:
+            self.peer.parties[NODE].updates.append(build_fulfillment(int.from_bytes(body[32:40]), body[40:72]))
+        elif message_type in (UPDATE_FAIL, UPDATE_FAIL_MALFORMED):
             self.peer.parties[NODE].updates.append({"fail": int.from_bytes(body[32:40])})
         elif message_type == UPDATE_FEE:
             self.peer.parties[NODE].updates.append({"feerate_per_kw": int.from_bytes(body[32:36])})
@@ -112,7 +109,7 @@ class WireChannel:
             self.last_node_secret = body[32:64]
             self.peer.verify_revocation(body[32:64], body[64:97], decode_tlvs(body[97:])[22][32:])
         elif message_type == SHUTDOWN:
-            self.shutdown = body
+            self.shutdown, self.next_node_closee_nonce = body, b""
 
     def verify_commitment(self, tlvs: bytes, htlc_signatures: list[bytes]) -> None:
         record = decode_tlvs(tlvs)[2]
@@ -163,6 +160,11 @@ class WireChannel:
         self.verify_commitment(self.expect_message(FUNDING_SIGNED)[96:], [])
 
     def accept_channel(self, minimum_depth: int = 3, **config: int) -> None:
+        self.receive_funding(minimum_depth, config)
+        self.send_message(FUNDING_SIGNED, self.channel_id, self.encode_signatures(False))
+
+    def receive_funding(self, minimum_depth: int, config: Fields) -> bytes:
+        """Answers `open_channel`, verifies `funding_created`, and returns the temporary channel id."""
         request = self.expect_message(OPEN_CHANNEL)
         funding_sat, push_msat, feerate_per_kw = struct.unpack_from(">QQ32xI", request, 64)
         self.peer = Peer(NODE, funding_sat, push_msat, feerate_per_kw, config)
@@ -171,7 +173,7 @@ class WireChannel:
         created = self.expect_message(FUNDING_CREATED)
         self.set_funding(created[32:64], int.from_bytes(created[64:66]))
         self.verify_commitment(created[130:], [])
-        self.send_message(FUNDING_SIGNED, self.channel_id, self.encode_signatures(False))
+        return created[:32]
 
     def receive_ready(self) -> None:
         self.cluster.call_ledger("simmine", 3)
@@ -189,16 +191,23 @@ class WireChannel:
         self.receive_ready()
         self.send_ready()
 
-    def send_update(self, update: Fields, tlvs: bytes = b"") -> None:
-        """Sends `update_fee`, or `update_add_htlc` with the node itself as the payee."""
+    def send_update(self, update: Fields, tlvs: bytes = b"", next_hop: bytes = FINAL_HOP) -> None:
+        """Sends `update_fee` or `update_add_htlc`. The default `next_hop` makes the node itself the payee."""
         updates = self.peer.parties[PEER].updates
         if htlc := update.get("add"):
             htlc_id = sum("add" in earlier for earlier in updates)
             terms = struct.pack(">QQ32sI", htlc_id, htlc["amount_msat"], htlc["payment_hash"], htlc["cltv_expiry"])
-            self.send_message(UPDATE_ADD, self.channel_id, terms, b"\x81".ljust(1366, b"\0"), tlvs)
+            self.send_message(UPDATE_ADD, self.channel_id, terms, next_hop.ljust(1366, b"\0"), tlvs)
         else:
             self.send_message(UPDATE_FEE, self.channel_id, update["feerate_per_kw"].to_bytes(4), tlvs)
         updates.append(update)
+
+    def send_forward(self, outgoing: "WireChannel", amount_msat: int) -> None:
+        """Commits an HTLC that asks for a forward to `outgoing`."""
+        expiry = self.cluster.get_height() + 200
+        next_hop = b"\x80" + outgoing.channel_id + struct.pack(">QI", amount_msat, expiry)
+        self.send_update(build_addition(amount_msat, expiry + 100), next_hop=next_hop)
+        self.commit_updates()
 
     def send_commitment(self) -> None:
         self.send_message(COMMITMENT_SIGNED, self.channel_id, self.encode_signatures(True))
@@ -216,8 +225,18 @@ class WireChannel:
         self.expect_message(COMMITMENT_SIGNED)
         self.send_revocation()
 
+    def receive_update(self, expected_type: int) -> bytes:
+        """Returns the node's next update of `expected_type`, and completes the exchange that commits it."""
+        body = self.expect_message(expected_type)
+        self.expect_message(COMMITMENT_SIGNED)
+        self.send_revocation()
+        self.send_commitment()
+        self.expect_message(REVOKE_AND_ACK)
+        return body
+
     def send_shutdown(self) -> None:
-        nonce = encode_tlv(8, Nonce().encode_public())
+        self.closee_nonce = Nonce()
+        nonce = encode_tlv(8, self.closee_nonce.encode_public())
         self.send_message(SHUTDOWN, self.channel_id, prefix_u16_length(PEER_SCRIPT), nonce)
 
     def reestablish_channel(self) -> None:
@@ -236,12 +255,36 @@ class WireChannel:
 
     def propose_close(self, fee_sat: int) -> None:
         """Closes as the closer, after both `shutdown` messages. The ledger must know the transaction."""
+        self.cluster.call_ledger("getrawtransaction", self.obtain_closing(fee_sat)[::-1].hex())
+
+    def obtain_closing(self, fee_sat: int) -> bytes:
+        """Has the node sign a closing transaction whose fee the peer pays, and returns its txid."""
         shutdown = self.shutdown or self.expect_message(SHUTDOWN)
-        node_script, node_nonce, nonce = shutdown[34:68], decode_tlvs(shutdown[68:])[8], Nonce()
+        node_script, nonce = shutdown[34:68], Nonce()
+        node_nonce = self.next_node_closee_nonce or decode_tlvs(shutdown[68:])[8]
         spend = self.peer.build_closing(PEER, fee_sat, node_script)
         record = encode_tlv(7, self.peer.sign_spend(spend, nonce, node_nonce) + nonce.encode_public())
         terms = prefix_u16_length(PEER_SCRIPT) + prefix_u16_length(node_script) + struct.pack(">QI", fee_sat, 0)
         self.send_message(CLOSING_COMPLETE, self.channel_id, terms, record)
-        partial = decode_tlvs(self.expect_message(CLOSING_SIG)[32 + len(terms) :])[7]
-        self.peer.complete_spend(spend, nonce, partial, node_nonce)
-        self.cluster.call_ledger("getrawtransaction", spend.compute_txid()[::-1].hex())
+        records = decode_tlvs(self.expect_message(CLOSING_SIG)[32 + len(terms) :])
+        self.peer.complete_spend(spend, nonce, records[7], node_nonce)
+        self.next_node_closee_nonce = records[22]
+        return spend.compute_txid()
+
+    def accept_close(self, fee_offset_sat: int = 0) -> bytes:
+        """Signs the node's `closing_complete`, and returns the txid. `fee_offset_sat` falsifies the reply's fee."""
+        body = self.expect_message(CLOSING_COMPLETE)
+        end = 32 + 36 + 2 + len(PEER_SCRIPT)
+        fee_sat, record = int.from_bytes(body[end : end + 8]), decode_tlvs(body[end + 12 :])[7]
+        spend = self.peer.build_closing(NODE, fee_sat, body[34:68])
+        self.peer.complete_spend(spend, self.closee_nonce, record[:32], record[32:])
+        partial = self.peer.sign_spend(spend, self.closee_nonce, record[32:])
+        self.send_message(
+            CLOSING_SIG, body[:end], struct.pack(">QI", fee_sat + fee_offset_sat, 0), encode_tlv(7, partial)
+        )
+        return spend.compute_txid()
+
+    def is_funding_spent(self) -> bool:
+        return not self.cluster.call_ledger(
+            "gettxout", self.peer.funding_txid[::-1].hex(), self.peer.funding_index, False
+        )

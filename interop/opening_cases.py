@@ -1,0 +1,106 @@
+"""BOLT 1, BOLT 9 and channel establishment on the reference node."""
+
+from contextlib import suppress
+
+from checks import CheckError, Fields, require_true, wait_until
+from cluster import Cluster
+from peer import build_addition
+from registry import register_node_case
+from wire_channel import ERROR, UPDATE_FAIL_MALFORMED, WARNING, WireChannel, encode_bits, encode_tlv, prefix_u16_length
+from wire_setup import accept_wire_channel, expect_refusal, get_summary, open_wire_channel, start_opening
+
+# What each implementation sends by default for 1,000,000 sat: the even bits of `init`, and its terms.
+DEFAULTS: dict[str, tuple[tuple[int, ...], Fields]] = {
+    "lnd": ((0, 8, 12, 14, 44), {"max_htlc_value_in_flight_msat": 990_000_000}),
+    "lnd, large channel": ((0, 8, 12, 14, 44), {"to_self_delay": 2_016}),
+    "eclair": (
+        (0, 8, 12, 14, 44),
+        {
+            "dust_limit_sat": 546,
+            "to_self_delay": 720,
+            "max_accepted_htlcs": 30,
+            "max_htlc_value_in_flight_msat": 450_000_000,
+        },
+    ),
+    "LDK": ((0, 8, 12, 14, 44), {"max_accepted_htlcs": 50, "max_htlc_value_in_flight_msat": 1_000_000_000}),
+}
+
+
+@register_node_case
+def accept_default_terms(cluster: Cluster) -> None:
+    """In both roles; our `init` must offer each feature that the other implementation requires."""
+    for name, (required_bits, terms) in DEFAULTS.items():
+        channel = WireChannel(cluster, required_bits)
+        features = int.from_bytes(channel.node_init[4 : 4 + int.from_bytes(channel.node_init[2:4])])
+        require_true(all(features >> bit & 3 for bit in required_bits), f"init lacks a feature that {name} requires")
+        channel.request_channel(**terms)
+        channel.fund_channel()
+        accept_wire_channel(cluster, 1_000_000, **terms)
+
+
+@register_node_case
+def ignore_gossip(cluster: Cluster) -> None:
+    """BOLT 7's messages, some of which have even types, arrive without a request."""
+    channel = WireChannel(cluster)
+    for message_type in (256, 257, 258, 259, 261, 262, 263, 264, 265):
+        channel.send_message(message_type, bytes(430))
+    channel.check_connection()
+
+
+@register_node_case
+def refuse_missing_feature_dependency(cluster: Cluster) -> None:
+    """BOLT 1: option_simple_taproot without option_simple_close closes the connection."""
+    channel = WireChannel(cluster)
+    channel.features = encode_bits(27, 81, 267)
+    channel.connect_node()
+    require_true(b"dependency 60" in channel.expect_message(WARNING), "the warning does not name the dependency")
+
+
+@register_node_case
+def refuse_invalid_open_channel(cluster: Cluster) -> None:
+    """BOLT 2's conditions on the amounts are checked before accept_channel."""
+    expect_refusal(cluster, "channel_reserve_sat", dust_limit_sat=546, channel_reserve_sat=545)
+    expect_refusal(cluster, "push_msat", push_msat=1_000_000_001)
+    expect_refusal(cluster, "funder's sat", push_msat=999_000_000)
+    expect_refusal(cluster, "initial balance", feerate_per_kw=1_025_000)
+
+
+@register_node_case
+def refuse_invalid_accept_channel(cluster: Cluster) -> None:
+    """BOLT 2: the reserve of accept_channel is at least both dust limits."""
+    channel = WireChannel(cluster)
+    with start_opening(channel, 1_000_000) as opening:
+        with suppress(CheckError):
+            channel.accept_channel(dust_limit_sat=546, channel_reserve_sat=545)
+        require_true("channel_reserve_sat" in str(opening.exception()), f"channel open gave {opening.exception()}")
+
+
+@register_node_case
+def receive_refusal_of_funding_created(cluster: Cluster) -> None:
+    """BOLT 1: the fundee's error before funding_signed has the temporary channel id."""
+    channel = WireChannel(cluster)
+    with start_opening(channel, 1_000_000) as opening:
+        channel.send_message(ERROR, channel.receive_funding(3, {}), prefix_u16_length(b"declined"))
+        require_true("declined" in str(opening.exception()), f"channel open gave {opening.exception()}")
+
+
+@register_node_case
+def receive_ready_with_funding_signed(cluster: Cluster) -> None:
+    """A fundee that trusts us sends channel_ready while our first commitment is still being certified."""
+    channel = WireChannel(cluster)
+    with start_opening(channel, 1_000_000) as opening:
+        channel.accept_channel(minimum_depth=0)
+        channel.send_ready(encode_tlv(1, bytes(8)))
+        opening.result()
+    channel.receive_ready()
+    wait_until(lambda: get_summary(channel)["is_usable"], "a usable channel")
+
+
+@register_node_case
+def fail_blinded_htlc(cluster: Cluster) -> None:
+    """BOLT 2: an HTLC with a path_key is failed as malformed with invalid_onion_blinding."""
+    channel = open_wire_channel(cluster)
+    channel.send_update(build_addition(5_000_000, cluster.get_height() + 200), encode_tlv(0, channel.node_id))
+    channel.commit_updates()
+    failure_code = int.from_bytes(channel.receive_update(UPDATE_FAIL_MALFORMED)[72:74])
+    require_true(failure_code == 0xC018, f"expected failure_code 0xc018, got {failure_code:#x}")

@@ -1,0 +1,65 @@
+"""Opens channels with the reference node, in both roles."""
+
+import json
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+
+from checks import CheckError, Fields, require_true, wait_until
+from cluster import Cluster
+from taproot import decode_taproot_address
+from wire_channel import (
+    WireChannel,
+)
+
+
+def open_wire_channel(cluster: Cluster, push_msat: int = 0) -> WireChannel:
+    channel = WireChannel(cluster)
+    channel.open_channel(push_msat)
+    return channel
+
+
+def get_summary(channel: WireChannel) -> Fields:
+    summaries = json.loads(
+        channel.cluster.run_command("channel", "list", "--json", "--dir", channel.cluster.node_directory)
+    )
+    return dict(next(summary for summary in summaries if summary["channel_id"] == channel.channel_id.hex()))
+
+
+def open_ready_channel(cluster: Cluster, push_msat: int = 0) -> WireChannel:
+    """Opens a channel, and waits until the node can forward to it."""
+    channel = open_wire_channel(cluster, push_msat)
+    wait_until(lambda: get_summary(channel)["is_usable"], "a usable channel")
+    return channel
+
+
+@contextmanager
+def start_opening(channel: WireChannel, funding_sat: int) -> Iterator[Future[str]]:
+    """Runs `channel open` in the background."""
+    cluster, directory = channel.cluster, ("--dir", channel.cluster.node_directory)
+    wallet_script = decode_taproot_address(cluster.run_command("wallet", "address", *directory))
+    cluster.fund_script(wallet_script, funding_sat + 200_000)
+    cluster.call_ledger("simmine", 1)
+    time.sleep(1)
+    with ThreadPoolExecutor() as executor:
+        arguments = ("--peer-id", channel.node_id.hex(), "--amount-sat", funding_sat)
+        yield executor.submit(cluster.run_command, "channel", "open", *directory, *arguments)
+
+
+def accept_wire_channel(cluster: Cluster, funding_sat: int, **terms: int) -> WireChannel:
+    """Has the reference node fund a channel."""
+    channel = WireChannel(cluster)
+    with start_opening(channel, funding_sat) as opening:
+        channel.accept_channel(**terms)
+        opening.result()
+    channel.receive_ready()
+    return channel
+
+
+def expect_refusal(cluster: Cluster, expected_text: str, **terms: int) -> None:
+    try:
+        WireChannel(cluster).request_channel(**terms)
+    except CheckError as error:
+        return require_true(expected_text in str(error), str(error))
+    raise CheckError(f"the node accepted open_channel with {terms}")

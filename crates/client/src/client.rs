@@ -4,6 +4,7 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
+use futures::future::join;
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{Cluster, Facts, Settings};
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::ClientOptions;
+use crate::allowances::Allowances;
 use crate::approvals::Approvals;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::error::{ClientError, Result};
@@ -48,6 +50,7 @@ pub(crate) struct Shared {
     pub slots: SlotTable,
     pub slot_pool: SlotPool,
     pub point_fetcher: PointFetcher,
+    pub allowances: Allowances,
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
     pub claims: mpsc::Sender<QueuedClaim>,
@@ -82,6 +85,7 @@ impl Client {
                 slots: SlotTable::default(),
                 slot_pool: SlotPool::default(),
                 point_fetcher: PointFetcher::default(),
+                allowances: Allowances::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),
                 claims,
@@ -101,7 +105,7 @@ impl Client {
             client.spawn(|client| client.run_log_writer(log, log_receiver));
             client.spawn(async |client| {
                 client.recover_records().await;
-                client.run_slot_pool().await;
+                join(client.run_slot_pool(), client.run_allowance_upkeep()).await;
             });
         } else {
             client.shared.recovered.cancel();
@@ -158,7 +162,8 @@ impl Client {
         Instant::now() + self.shared.options.request_timeout
     }
 
-    pub(crate) fn generate_randomness(&self) -> [u8; 32] {
+    /// Returns bytes from the generator that `ClientOptions::rng_seed` seeds.
+    pub fn generate_randomness(&self) -> [u8; 32] {
         let mut bytes = [0; 32];
         self.shared.rng.lock().fill_bytes(&mut bytes);
         bytes
@@ -179,7 +184,7 @@ impl Client {
     }
 
     /// Returns the Unix time.
-    pub(crate) fn get_time_s(&self) -> u64 {
+    pub fn get_time_s(&self) -> u64 {
         self.shared.options.start_time_s + self.shared.started_at.elapsed().as_secs()
     }
 

@@ -11,6 +11,7 @@
 //! | close and sweep | [`Client::sign_closing`], [`Client::force_close`], [`Client::sign_spend`] |
 //! | watch and operate | [`Client::list_records`], [`Client::get_health`] |
 
+mod allowances;
 mod approvals;
 mod catch_up;
 mod certification;

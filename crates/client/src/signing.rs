@@ -146,6 +146,7 @@ impl Client {
         statement: Option<OfferStatement>,
         mut first: Option<RunningSession<'_>>,
     ) -> Result<Vec<JobSignature>> {
+        self.obtain_book_entries(&subject).await?;
         let subject = Arc::new(subject);
         let deadline = self.compute_deadline();
         let mut sessions: FuturesUnordered<BoxFuture<SessionResult>> = FuturesUnordered::new();

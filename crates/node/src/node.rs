@@ -9,7 +9,6 @@ use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError};
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::{Backing, Slot, Ticket};
-use lnquorum_protocol::{ForwardCheck, ForwardExposure};
 use lnquorum_setup::NodeLimits;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -34,7 +33,6 @@ pub(crate) struct Node {
     pub limits: NodeLimits,
     pub registry: Registry,
     pub reservations: Reservations,
-    exposure: ForwardExposure,
     pub invoices: Invoices,
     pub payments: Payments,
     pub events: broadcast::Sender<Event>,
@@ -87,7 +85,6 @@ impl NodeHandle {
             registry: Registry::default(),
             reservations: Reservations::new(&parts.limits),
             invoices: parts.invoices,
-            exposure: ForwardExposure::default(),
             payments: Payments::default(),
             step_load: Arc::new(StepLoad::new(&parts.limits)),
             limits: parts.limits,
@@ -142,19 +139,6 @@ impl NodeHandle {
 impl Node {
     pub fn get_chain_hash(&self) -> ChainHash {
         self.client.cluster().manifest().roster.chain_hash.into()
-    }
-
-    /// Checks, with a margin, that the fee reserve backs one more forward of `amount_msat`.
-    pub fn charge_forward(&self, amount_msat: u64) -> Result<(), &'static str> {
-        let result = self.exposure.charge_forward(
-            amount_msat,
-            ForwardCheck::BeforeRouting,
-            self.client.cluster(),
-            &self.client.get_settings().limits,
-            &self.follower,
-            || self.client.list_states(),
-        );
-        result.map_err(|_| "rule fee_reserve: the reserve is short, or backs no more forwards")
     }
 
     /// Tells whether new work must be refused for now.

@@ -109,13 +109,13 @@ impl ChannelRecord {
         }))
     }
 
-    /// Returns the total of the forwards that depend on a timely close: those that the incoming
-    /// HTLCs back, and the offered ones, also in pending steps.
+    /// Returns the total of what the fee reserve protects by a timely close: received payments, the
+    /// forwards that the incoming HTLCs back, and the offered ones, also in pending steps.
     pub(super) fn sum_forwards_sat(&self) -> u64 {
-        let routes = self.list_live_htlcs().filter_map(LiveHtlc::get_route);
+        let incoming = (self.list_live_htlcs()).filter(|live| live.get_backing().is_none());
         let offered = (self.list_offered_htlcs())
             .filter(|offered| matches!(offered.backing, Backing::Forward(_)));
-        (routes.map(|route| route.amount_msat))
+        (incoming.map(LiveHtlc::get_forward_msat))
             .chain(offered.map(|offered| offered.amount_msat))
             .fold(0, u64::saturating_add)
             / 1000

@@ -1,24 +1,22 @@
-//! The fee reserve: funds that only a watchtower can spend, and that back the forwards in flight.
+//! The fee reserve: funds that only a watchtower can spend, and that back the HTLCs in flight.
 //!
-//! With R = `fee_reserve_sat`, a device signs a forward only while the reserve holds R, and while
-//! the forwards that it knows total at most R / (N-K+1). Every forward has an honest signer, so at
-//! most R is in flight however the node divides the devices. A forward needs at most two anchor
-//! spends and one HTLC transaction, and the reserve pays a fifth of its amount for each.
+//! With R = `fee_reserve_sat`, a device signs a forward only while the reserve holds R, an allowance
+//! covers the incoming HTLC, and all allowances total at most 1.25 R. A forward needs at most two
+//! anchor spends and one HTLC transaction, and the reserve pays a fifth of its amount for each.
 
-use std::sync::Arc;
+use lnquorum_channel::{Htlc, is_htlc_trimmed};
 
-use parking_lot::Mutex;
-
-use crate::ledger::LedgerView;
 use crate::spend::Account;
-use crate::{Cluster, Limits, LiveHtlc, Missing, Refusal, Rule, SlotState};
+use crate::transition::require_evidence;
+use crate::{Channel, Facts, Limits, Missing, Refusal, Rule, Slot, Violation};
 
-/// What the reserve pays for one transaction, relative to the forwards that it protects.
+/// What the reserve pays for one transaction, relative to the HTLCs that it protects.
 const RESERVE_FEE_PERCENT: u64 = 20;
-/// The part of the reserve that anchor spends leave for HTLC transactions.
-const HTLC_RESERVE_PERCENT: u64 = 100 - 3 * RESERVE_FEE_PERCENT;
-/// The part of the devices' limit that the node fills. The rest is for routes that are not certified.
-const NODE_LIMIT_PERCENT: u64 = 90;
+/// The total of all allowances, relative to the reserve.
+const MAX_ALLOWANCE_PERCENT: u64 = 125;
+/// The part of the reserve that anchor spends leave, which pays one HTLC transaction for every allowance.
+const HTLC_RESERVE_PERCENT: u64 = MAX_ALLOWANCE_PERCENT * RESERVE_FEE_PERCENT / 100;
+const _: () = assert!(4 * HTLC_RESERVE_PERCENT <= 100);
 
 /// Returns the largest fee that the reserve pays for a transaction that protects `forward_sat`.
 pub fn compute_reserve_fee_sat(forward_sat: u64) -> u64 {
@@ -31,79 +29,57 @@ impl Limits {
         self.fee_reserve_sat / 100 * HTLC_RESERVE_PERCENT
     }
 
-    /// Returns the largest total of the forwards in flight that one device of `cluster` accepts.
-    pub fn get_max_forward_sat(&self, cluster: &Cluster) -> u64 {
-        let threshold = cluster.threshold();
-        self.fee_reserve_sat / u64::from(threshold.n() - threshold.k() + 1)
+    /// Returns the largest total of all allowances.
+    pub fn get_max_allowance_sat(&self) -> u64 {
+        self.fee_reserve_sat.saturating_mul(MAX_ALLOWANCE_PERCENT) / 100
+    }
+
+    /// Requires that the fee reserve backs allowances of `total_msat`.
+    pub fn check_allowance_total(&self, total_msat: u64) -> Result<(), Violation> {
+        let (total_sat, max_sat) = (total_msat.div_ceil(1000), self.get_max_allowance_sat());
+        Rule::FeeReserve.require_at_most("sat of allowances", total_sat, max_sat)
+    }
+
+    /// Tells whether the incoming `htlc` of `channel` needs an allowance. No fee can claim one
+    /// that has no output on our commitment.
+    pub fn needs_allowance(&self, channel: &Channel, htlc: &Htlc) -> bool {
+        let dust_limit_sat = channel.parameters().local_config.dust_limit_sat;
+        self.fee_reserve_sat > 0 && !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
     }
 }
 
-/// Who checks a forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ForwardCheck {
-    /// The node, before it routes the forward, with a margin.
-    BeforeRouting,
-    /// A device that has the certified route, before it signs the forward.
-    BeforeSigning,
+/// Requires that the fee reserve holds `fee_reserve_sat`.
+pub fn check_reserve_balance(facts: &Facts) -> Result<(), Refusal> {
+    facts.ledger.get_height().ok_or(Missing::Ledger)?;
+    let script = facts.cluster.get_script(Account::FeeReserve);
+    Ok(Rule::FeeReserve.require_at_least(
+        "sat in the fee reserve",
+        facts.ledger.get_balance_sat(script),
+        facts.settings.limits.fee_reserve_sat,
+    )?)
 }
 
-/// An upper bound on the forwards in flight that one process has accepted. It only grows, and is
-/// counted again from the states when it reaches the limit, so an update does not maintain it.
+/// The sign check of a forward of the incoming `htlc` of `channel`, whose slot is `slot`.
+pub(crate) fn check_allowance(
+    slot: Slot,
+    channel: &Channel,
+    htlc: &Htlc,
+    facts: &Facts,
+) -> Result<(), Refusal> {
+    let limits = &facts.settings.limits;
+    if !limits.needs_allowance(channel, htlc) {
+        return Ok(());
+    }
+    check_reserve_balance(facts)?;
+    limits.check_allowance_total(htlc.amount_msat)?;
+    let book = facts.get_allowance_book();
+    let is_covered = book.covers_htlc(slot, channel, htlc);
+    require_evidence(Rule::FeeReserve, is_covered, limits.allowance_slot)?;
+    limits.check_allowance_total(book.total_msat)?;
+    let height = facts.ledger.get_height().ok_or(Missing::Ledger)?;
+    Ok(Rule::FeeReserve.require_at_least("height for the allowances", height, book.min_height)?)
+}
+
+/// Unused.
 #[derive(Debug, Default)]
-pub struct ForwardExposure {
-    /// `None` before the first count.
-    bound_msat: Mutex<Option<u64>>,
-}
-
-impl ForwardExposure {
-    /// Applies rule `fee_reserve` to a forward of `amount_msat`. `list_states` returns the latest
-    /// certified state of every slot.
-    pub fn charge_forward(
-        &self,
-        amount_msat: u64,
-        check: ForwardCheck,
-        cluster: &Cluster,
-        limits: &Limits,
-        ledger: &dyn LedgerView,
-        list_states: impl FnOnce() -> Vec<Arc<SlotState>>,
-    ) -> Result<(), Refusal> {
-        if limits.fee_reserve_sat == 0 {
-            return Ok(());
-        }
-        let height = ledger.get_height().ok_or(Missing::Ledger)?;
-        Rule::FeeReserve.require_at_least(
-            "sat in the fee reserve",
-            ledger.get_balance_sat(cluster.get_script(Account::FeeReserve)),
-            limits.fee_reserve_sat,
-        )?;
-        let max_sat = limits.get_max_forward_sat(cluster);
-        let (max_sat, unrouted_msat) = match check {
-            ForwardCheck::BeforeRouting => (max_sat / 100 * NODE_LIMIT_PERCENT, amount_msat),
-            ForwardCheck::BeforeSigning => (max_sat, 0),
-        };
-        let check_total = |total_msat: u64| {
-            let total_sat = total_msat.div_ceil(1000);
-            Rule::FeeReserve.require_at_most("sat of forwards in flight", total_sat, max_sat)
-        };
-        check_total(amount_msat)?;
-        let mut bound_msat = self.bound_msat.lock();
-        let total_msat = match bound_msat.map(|bound| bound.saturating_add(amount_msat)) {
-            Some(total_msat) if total_msat.div_ceil(1000) <= max_sat => total_msat,
-            _ => sum_routes_msat(&list_states(), height).saturating_add(unrouted_msat),
-        };
-        check_total(total_msat)?;
-        *bound_msat = Some(total_msat);
-        Ok(())
-    }
-}
-
-/// A route stays from before its forward is signed until the incoming HTLC is settled or can be
-/// failed. On a closed channel it stays for good, but no fee protects it after the expiry.
-fn sum_routes_msat(states: &[Arc<SlotState>], height: u32) -> u64 {
-    let channels = states.iter().filter_map(|state| state.channel.as_ref());
-    channels
-        .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
-        .filter(|live| live.htlc.cltv_expiry >= height)
-        .filter_map(LiveHtlc::get_route)
-        .fold(0, |total, route| total.saturating_add(route.amount_msat))
-}
+pub struct ForwardExposure {}

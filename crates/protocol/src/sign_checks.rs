@@ -3,18 +3,19 @@
 
 use lnquorum_channel::Side;
 
+use crate::fee_reserve::check_allowance;
 use crate::transition::check_dust_exposure;
 use crate::{
     Backing, Channel, Facts, LiveHtlc, Missing, PAYMENT_SLOT, Refusal, Rule, SlotState, Source,
     check_expiry,
 };
 
-/// Checks the newly offered HTLCs in the peer's newest commitment. `charge_htlc` applies the fee
-/// reserve to a forward, and the daily limit to an HTLC without another backing.
+/// Checks the newly offered HTLCs in the peer's newest commitment. `check_daily_limit` is called
+/// for an HTLC without another backing.
 pub fn run_sign_checks(
     state: &SlotState,
     facts: &Facts,
-    mut charge_htlc: impl FnMut(&LiveHtlc) -> Result<(), Refusal>,
+    check_daily_limit: impl Fn(&LiveHtlc) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     let channel = state.get_channel()?;
     if let Some(expires_at_s) = channel
@@ -26,14 +27,14 @@ pub fn run_sign_checks(
     }
     for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
         let result = match live.get_backing().map(|(_, backing)| backing) {
-            Some(Backing::Forward(source)) => check_offer(channel, live, facts)
-                .and_then(|()| check_source(source, live, facts))
-                .and_then(|()| charge_htlc(live)),
+            Some(Backing::Forward(source)) => {
+                check_offer(channel, live, facts).and_then(|()| check_source(source, live, facts))
+            }
             Some(Backing::Payment) => {
                 check_offer(channel, live, facts).and_then(|()| check_payment(live, facts))
             }
             Some(Backing::Allowance) => {
-                check_offer(channel, live, facts).and_then(|()| charge_htlc(live))
+                check_offer(channel, live, facts).and_then(|()| check_daily_limit(live))
             }
             // Nobody can claim a probe, and it must get through when all else is refused.
             Some(Backing::Probe) | None => Ok(()),
@@ -81,20 +82,14 @@ fn check_source(source: Source, live: &LiveHtlc, facts: &Facts) -> Result<(), Re
         )?;
         return Err(Missing::State(source.slot).into());
     };
-    // The fee reserve counts routes, so the device must have this one.
-    let ticket = live.get_backing().map(|(ticket, _)| ticket);
-    if facts.settings.limits.fee_reserve_sat > 0
-        && incoming.get_route().map(|route| route.ticket) != ticket
-    {
-        return Err(Missing::State(source.slot).into());
-    }
     let gap_blocks = i64::from(incoming.htlc.cltv_expiry) - i64::from(live.htlc.cltv_expiry);
     Rule::ForwardExpiryGap.require_at_least(
         "expiry gap in blocks",
         gap_blocks,
         facts.settings.limits.min_expiry_gap_blocks.into(),
     )?;
-    check_funding(channel, facts)
+    check_funding(channel, facts)?;
+    check_allowance(source.slot, channel, &incoming.htlc, facts)
 }
 
 fn check_payment(live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {

@@ -129,7 +129,8 @@ impl ChannelTask {
             .registry
             .find_by_id(&channel_id)
             .ok_or("the outgoing channel is unknown")?;
-        self.node.charge_forward(amount_msat)?;
+        (self.node.client.request_allowance(&self.state, htlc))
+            .map_err(|_| "rule fee_reserve: the reserve is short, or backs no more forwards")?;
         Ok(Route {
             slot: outgoing.slot,
             ticket: outgoing.allocate_ticket()?,

@@ -1,84 +1,116 @@
-//! The daily spending limit, which each device keeps for itself.
+//! The daily spending limit. The allowance book has the charges; each device keeps the credits that
+//! it has seen. Whether a credit is real depends on an unspent funding output, which no vote may
+//! depend on. A device that misses a credit only refuses more.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::RecordKey;
 use super::{Context, Voter};
 use crate::{
-    Backing, Facts, Link, LiveHtlc, Refusal, Rule, Slot, Ticket, Transition, check_funding,
+    Charge, ChargeSubject, DAY_S, Facts, Link, LiveHtlc, Refusal, Slot, Ticket, Transition,
+    check_funding,
 };
 
-const DAY_S: u64 = 24 * 60 * 60;
-const MAX_CHARGE_COUNT: usize = 10_000;
-
-/// The HTLCs that a device signed under the daily limit in the last 24 hours.
+/// The payments that a device has credited, and those that it signed before the book existed.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Allowance {
-    charges: Vec<Charge>,
+    payments: Vec<PaymentRecord>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct Charge {
+struct PaymentRecord {
     slot: Slot,
     ticket: Ticket,
     payment_hash: [u8; 32],
     amount_msat: u64,
-    /// The part that came back in incoming HTLCs with the same hash.
-    returned_msat: u64,
+    /// The part that failed, or that came back in incoming HTLCs with the same hash.
+    credit_msat: u64,
+    /// An upper bound on the time of the signature.
     signed_at_s: u64,
 }
 
-impl Charge {
-    fn is_for(&self, slot: Slot, live: &LiveHtlc) -> bool {
-        (self.slot, self.payment_hash, self.amount_msat)
-            == (slot, live.htlc.payment_hash, live.htlc.amount_msat)
-            && live.get_backing() == Some((self.ticket, Backing::Allowance))
+impl PaymentRecord {
+    fn is_for(&self, charge: &Charge) -> bool {
+        let subject = ChargeSubject::Payment {
+            slot: self.slot,
+            ticket: self.ticket,
+            payment_hash: self.payment_hash,
+        };
+        (subject, self.amount_msat) == (charge.subject, charge.amount_msat)
+    }
+}
+
+impl Allowance {
+    /// Drops the records that no longer count, and adds one for each of `charges` on `payment_hash`.
+    fn track_charges(&mut self, charges: &[Charge], payment_hash: &[u8; 32], now_s: u64) {
+        self.payments.retain(|record| {
+            now_s < record.signed_at_s.saturating_add(DAY_S)
+                || charges.iter().any(|charge| record.is_for(charge))
+        });
+        for charge in charges {
+            if let ChargeSubject::Payment {
+                slot,
+                ticket,
+                payment_hash: charged_hash,
+            } = charge.subject
+                && charged_hash == *payment_hash
+                && !self.payments.iter().any(|record| record.is_for(charge))
+            {
+                self.payments.push(PaymentRecord {
+                    slot,
+                    ticket,
+                    payment_hash: charged_hash,
+                    amount_msat: charge.amount_msat,
+                    credit_msat: 0,
+                    signed_at_s: charge.valid_until_s.min(now_s),
+                });
+            }
+        }
+    }
+
+    /// Credits `amount_msat` to the records that `is_selected`, and tells whether any changed.
+    fn add_credit(
+        &mut self,
+        amount_msat: u64,
+        is_selected: impl Fn(&PaymentRecord) -> bool,
+    ) -> bool {
+        let mut remaining_msat = amount_msat;
+        for record in self
+            .payments
+            .iter_mut()
+            .filter(|record| is_selected(record))
+        {
+            let credit_msat = remaining_msat.min(record.amount_msat - record.credit_msat);
+            record.credit_msat += credit_msat;
+            remaining_msat -= credit_msat;
+        }
+        remaining_msat < amount_msat
     }
 }
 
 impl Voter {
-    /// Charges an offered HTLC once, however often its commitment is signed.
-    pub(super) fn charge_allowance(
+    /// Applies rule `daily_limit` to the offered HTLC `live` of `slot`.
+    pub(super) fn check_daily_limit(
         &self,
         slot: Slot,
         live: &LiveHtlc,
         facts: &Facts,
     ) -> Result<(), Refusal> {
-        let Some((ticket, _)) = live.get_backing() else {
+        let Some(charge) = Charge::from_htlc(slot, live, facts.now_s) else {
             return Ok(());
         };
-        let mut records = self.records.lock();
-        let charges = &mut records.allowance.charges;
-        charges.retain(|charge| facts.now_s < charge.signed_at_s + DAY_S);
-        if let Some(charge) = charges.iter_mut().find(|charge| charge.is_for(slot, live)) {
-            charge.signed_at_s = charge.signed_at_s.max(facts.now_s);
-        } else {
-            let (payment_hash, amount_msat) = (live.htlc.payment_hash, live.htlc.amount_msat);
-            let spent_msat = charges
-                .iter()
-                .map(|charge| charge.amount_msat - charge.returned_msat)
-                .fold(amount_msat, u64::saturating_add);
-            Rule::DailyLimit.require_at_most(
-                "sat in 24 hours",
-                spent_msat.div_ceil(1000),
-                facts.settings.limits.daily_spending_limit_sat,
-            )?;
-            Rule::DailyLimit.require_at_most(
-                "HTLCs in 24 hours",
-                charges.len() + 1,
-                MAX_CHARGE_COUNT,
-            )?;
-            charges.push(Charge {
-                slot,
-                ticket,
-                payment_hash,
-                amount_msat,
-                returned_msat: 0,
-                signed_at_s: facts.now_s,
-            });
-        }
-        records.dirty_keys.insert(RecordKey::Allowance);
-        Ok(())
+        let payments = self.records.lock().allowance.payments.clone();
+        let book = facts.get_allowance_book();
+        let unlisted_msat = (payments.iter())
+            .filter(|record| facts.now_s < record.signed_at_s.saturating_add(DAY_S))
+            .filter(|record| record.credit_msat < record.amount_msat)
+            .filter(|record| !book.charges.iter().any(|listed| record.is_for(listed)))
+            .map(|record| record.amount_msat - record.credit_msat)
+            .fold(0, u64::saturating_add);
+        charge.check_in_book(facts, unlisted_msat, |earlier| {
+            (payments.iter().find(|record| record.is_for(earlier)))
+                .map_or(0, |record| record.credit_msat)
+        })
     }
 
     /// Credits the HTLCs of a certified step that failed, or that returned a charged payment.
@@ -86,38 +118,27 @@ impl Voter {
         let Some(channel) = &transition.state.channel else {
             return;
         };
-        if self.records.lock().allowance.charges.is_empty() {
-            return;
-        }
-        let is_funded = self.with_facts(context, |facts| check_funding(channel, facts).is_ok());
-        let mut records = self.records.lock();
         for live in &transition.effects.finished_htlcs {
-            let charges = &mut records.allowance.charges;
-            let is_credited = match (live.link, live.is_fulfilled()) {
-                // Once a commitment has confirmed, the peer may have claimed the HTLC on it.
-                (Link::Offered { .. }, false) if is_funded => {
-                    charges
-                        .extract_if(.., |charge| charge.is_for(transition.header.slot, live))
-                        .count()
-                        > 0
-                }
-                // A routed HTLC has already paid for its forward.
-                (Link::Incoming(None), true) if is_funded => {
-                    let mut remaining_msat = live.htlc.amount_msat;
-                    for charge in charges
-                        .iter_mut()
-                        .filter(|charge| charge.payment_hash == live.htlc.payment_hash)
-                    {
-                        let credit_msat =
-                            remaining_msat.min(charge.amount_msat - charge.returned_msat);
-                        charge.returned_msat += credit_msat;
-                        remaining_msat -= credit_msat;
-                    }
-                    remaining_msat < live.htlc.amount_msat
-                }
-                _ => false,
+            let failed = Charge::from_htlc(transition.header.slot, live, context.now_s)
+                .filter(|_| !live.is_fulfilled());
+            // A routed HTLC has already paid for its forward.
+            let is_return = live.link == Link::Incoming(None) && live.is_fulfilled();
+            if failed.is_none() && !is_return {
+                continue;
+            }
+            // Once a commitment has confirmed, a later step proves nothing about its HTLCs.
+            let Ok(book) = self.with_facts(context, |facts| {
+                check_funding(channel, facts).map(|()| facts.get_allowance_book())
+            }) else {
+                return;
             };
-            if is_credited {
+            let (payment_hash, mut records) = (live.htlc.payment_hash, self.records.lock());
+            let allowance = &mut records.allowance;
+            allowance.track_charges(&book.charges, &payment_hash, context.now_s);
+            if allowance.add_credit(live.htlc.amount_msat, |record| match &failed {
+                Some(charge) => record.is_for(charge),
+                None => record.payment_hash == payment_hash,
+            }) {
                 records.dirty_keys.insert(RecordKey::Allowance);
             }
         }

@@ -6,8 +6,8 @@ use rayon::prelude::*;
 
 use super::{Context, Reply, Voter};
 use crate::{
-    Backing, Facts, ForwardCheck, LiveHtlc, Missing, Refusal, Response, SigningPlan, Slot,
-    SlotState, StateSource, Subject, run_sign_checks,
+    Charge, Missing, Refusal, Response, SigningPlan, SlotState, StateSource, Subject,
+    run_sign_checks,
 };
 
 /// Jobs that are worth a task of their own.
@@ -64,7 +64,11 @@ impl Voter {
                     if context.sender == facts.settings.node_key {
                         request.check_watchtower_reserve(&facts.settings.limits)?;
                     }
-                    request.prepare(facts)
+                    let prepared = request.prepare(facts)?;
+                    if let Some(charge) = Charge::from_spend(request, facts, facts.now_s)? {
+                        charge.check_in_book(facts, 0, |_| 0)?;
+                    }
+                    Ok::<_, Refusal>(prepared)
                 })?;
                 let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
                 self.sign_jobs(&prepared.jobs, plan, nonces)
@@ -88,9 +92,10 @@ impl Voter {
         context: &Context,
     ) -> Result<AdmittedSigning, Refusal> {
         drop(self.lock_for_update()?);
+        let _ = &self.exposure;
         self.with_facts(context, |facts| {
             run_sign_checks(state, facts, |live| {
-                self.charge_htlc(state.slot, live, facts)
+                self.check_daily_limit(state.slot, live, facts)
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
@@ -110,26 +115,6 @@ impl Voter {
     ) -> Result<Vec<SignatureShare>, Refusal> {
         let jobs = state.build_remote_commitment_jobs(signing.number, signing.peer_nonce)?;
         self.sign_jobs(&jobs, &signing.plan, signing.nonces)
-    }
-
-    fn charge_htlc(&self, slot: Slot, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
-        if !matches!(live.get_backing(), Some((_, Backing::Forward(_)))) {
-            return self.charge_allowance(slot, live, facts);
-        }
-        self.exposure.charge_forward(
-            live.htlc.amount_msat,
-            ForwardCheck::BeforeSigning,
-            facts.cluster,
-            &facts.settings.limits,
-            facts.ledger,
-            || {
-                Vec::from_iter(
-                    self.list_certified()
-                        .iter()
-                        .map(|certified| certified.state.clone()),
-                )
-            },
-        )
     }
 
     fn sign_jobs(

@@ -202,7 +202,7 @@ impl Setup<'_> {
             return Ok(());
         }
         let held_sat = plan_held_forwards(self.plans).len() as u64 * self.workload.traffic.htlc_sat;
-        if held_sat > limits.get_max_forward_sat(self.cluster) / 2 {
+        if held_sat > limits.fee_reserve_sat / 2 {
             return Err(BenchError::Setup(format!(
                 "fee_reserve_sat {} is too low for held forwards of {held_sat} sat; set up the cluster with {FEE_RESERVE_SAT}",
                 limits.fee_reserve_sat

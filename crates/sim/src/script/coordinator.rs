@@ -38,6 +38,8 @@ pub struct Coordinator {
     pub links: Box<dyn VoterLinks>,
     /// Whether points have a Shamir sharing if 2K-1 devices answer. Initially not.
     pub uses_share_points: bool,
+    /// Whether a request for a signature first adds its entries to the allowance book. Initially so.
+    pub maintains_allowances: bool,
     /// The devices' signatures on each offer statement, by its digest.
     pub(super) statements: BTreeMap<Digest, BTreeMap<VoterIndex, Vote>>,
     pub(super) rng: StdRng,
@@ -77,6 +79,7 @@ impl Coordinator {
             targets: (0..cluster.voters().len() as u8).collect(),
             recovery_plan: None,
             uses_share_points: false,
+            maintains_allowances: true,
             colluders: Vec::new(),
             certified: BTreeMap::new(),
             statements: BTreeMap::new(),

@@ -5,6 +5,7 @@
 //! [`VoterLinks`]: in process with [`InProcessCluster`], or running daemons with [`TlsLinks`].
 //! [`ScriptedChannel`] has the honest sequences, which a script uses to reach the state it needs.
 
+mod allowances;
 mod channel;
 mod colluder;
 mod coordinator;

@@ -91,6 +91,7 @@ impl Coordinator {
         peer_nonce: PublicNonce,
     ) -> Result<CommitmentSignatures, ScriptError> {
         let state = self.get_state(slot)?;
+        self.request_allowances(&state);
         let number = state.get_channel()?.next_remote_number.saturating_sub(1);
         let jobs = state.build_remote_commitment_jobs(number, peer_nonce)?;
         let subject = Subject::RemoteCommitment {
@@ -109,6 +110,7 @@ impl Coordinator {
         ledger: &dyn LedgerView,
         now_s: u64,
     ) -> Result<Transaction, ScriptError> {
+        self.request_charge(&request);
         let prepared = self.with_facts(ledger, now_s, |facts| request.prepare(facts));
         let subject = Subject::Spend(request.into());
         let jobs = prepared.as_ref().map_or(&[][..], |prepared| &prepared.jobs);
@@ -183,6 +185,9 @@ impl Coordinator {
         peer_nonce: Option<PublicNonce>,
     ) -> Result<LockedStepResult, ScriptError> {
         let state = step.state.clone()?;
+        if peer_nonce.is_some() {
+            self.request_allowances(&state);
+        }
         let number = state.get_channel()?.next_remote_number.saturating_sub(1);
         let jobs = peer_nonce
             .map(|nonce| state.build_remote_commitment_jobs(number, nonce))

@@ -1,0 +1,68 @@
+//! The entries of the allowance book that a script's requests need.
+
+use lnquorum_channel::Side;
+use lnquorum_protocol::spend::SpendRequest;
+use lnquorum_protocol::{Allowance, AllowanceUpdate, Backing, Charge, Facts, Operation, SlotState};
+
+use super::{Coordinator, ScriptError};
+use crate::ledger::Ledger;
+
+impl Coordinator {
+    /// Certifies `update`, after reserving the book's slot if necessary.
+    pub fn update_allowances(&mut self, update: AllowanceUpdate) -> Result<(), ScriptError> {
+        let slot = self.settings.limits.allowance_slot;
+        if !self.certified.contains_key(&slot) {
+            self.reserve_slot(slot)?;
+        }
+        let operation = Operation::UpdateAllowances(Box::new(update));
+        self.submit(slot, vec![operation]).map(drop)
+    }
+
+    /// Adds the entries for the newly offered HTLCs of `state`, whatever the totals, and releases
+    /// the finished allowances. The devices' refusal to sign shows a failure.
+    pub(super) fn request_allowances(&mut self, state: &SlotState) {
+        self.request_update(|facts, update| {
+            let (book, limits) = (facts.get_allowance_book(), &facts.settings.limits);
+            let htlcs = state.channel.iter().flat_map(|channel| &channel.htlcs);
+            for live in htlcs.filter(|live| live.is_newly_offered()) {
+                let charge = Charge::from_htlc(state.slot, live, u64::MAX);
+                update
+                    .charged
+                    .extend(charge.filter(|_| limits.daily_spending_limit_sat > 0));
+                if let Some((_, Backing::Forward(source))) = live.get_backing()
+                    && let Ok(incoming) = facts.get_state(source.slot)
+                    && let Some(channel) = &incoming.channel
+                    && let Some(live) = channel.find_htlc(Side::Remote, source.htlc_id)
+                    && limits.needs_allowance(channel, &live.htlc)
+                    && !book.covers_htlc(source.slot, channel, &live.htlc)
+                {
+                    (update.granted).insert(Allowance::from_htlc(source.slot, &live.htlc));
+                    update
+                        .released
+                        .extend(book.allowances.iter().filter(|allowance| {
+                            (facts.get_state(allowance.slot)).is_ok_and(|state| {
+                                (state.channel.iter()).any(|channel| allowance.is_finished(channel))
+                            })
+                        }));
+                }
+            }
+        });
+    }
+
+    /// Adds the charge that `request` needs, whatever the total.
+    pub(super) fn request_charge(&mut self, request: &SpendRequest) {
+        self.request_update(|facts, update| {
+            (update.charged).extend(Charge::from_spend(request, facts, u64::MAX).ok().flatten());
+        });
+    }
+
+    fn request_update(&mut self, fill_update: impl FnOnce(&Facts, &mut AllowanceUpdate)) {
+        let mut update = AllowanceUpdate::default();
+        self.with_facts(&Ledger::new_deterministic(), 0, |facts| {
+            fill_update(facts, &mut update)
+        });
+        if self.maintains_allowances && update != AllowanceUpdate::default() {
+            self.update_allowances(update).ok();
+        }
+    }
+}

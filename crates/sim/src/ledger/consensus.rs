@@ -8,54 +8,11 @@ use bitcoin::{
 use rayon::prelude::*;
 
 use super::{
-    Mode,
+    Mode, Rejection,
     blocks::{Chain, Coin},
 };
 
 pub(super) const COINBASE_MATURITY: u32 = 100;
-const MAX_STANDARD_WEIGHT: Weight = Weight::from_wu(400_000);
-
-/// Why a transaction was not accepted. Messages start with bitcoind's reason.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Rejection {
-    /// The transaction or package violates a rule that depends on nothing else.
-    #[error("{0}")]
-    Malformed(&'static str),
-    /// An input does not exist, or a confirmed transaction spends it.
-    #[error("bad-txns-inputs-missingorspent, {0}")]
-    MissingInput(OutPoint),
-    /// The outputs are worth more than the inputs.
-    #[error("bad-txns-in-belowout")]
-    NegativeFee,
-    /// A coinbase output is spent too early.
-    #[error("bad-txns-premature-spend-of-coinbase")]
-    ImmatureCoinbase,
-    /// The absolute timelock has not expired.
-    #[error("non-final")]
-    AbsoluteTimelock,
-    /// A relative timelock has not expired.
-    #[error("non-BIP68-final")]
-    RelativeTimelock,
-    /// The script of the input with this index failed.
-    #[error("mandatory-script-verify-flag-failed, input {0}")]
-    Script(usize),
-    /// The fee is below the minimum feerate.
-    #[error("mempool min fee not met, {} < {}", fee.to_sat(), required.to_sat())]
-    FeeTooLow {
-        /// The package's fee.
-        fee: Amount,
-        /// The lowest acceptable fee.
-        required: Amount,
-    },
-    /// The transaction conflicts with mempool transactions and does not pay enough to replace them.
-    #[error("insufficient fee, rejecting replacement, {} < {}", fee.to_sat(), required.to_sat())]
-    ReplacementFeeTooLow {
-        /// The package's fee.
-        fee: Amount,
-        /// The lowest acceptable fee.
-        required: Amount,
-    },
-}
 
 /// A transaction with its spent outputs, whose structure and amounts are valid.
 #[derive(Clone, Debug)]
@@ -67,6 +24,8 @@ pub(super) struct Candidate {
     pub weight: Weight,
     /// The height of the tip when the transaction entered the mempool.
     pub entry_height: u32,
+    /// Whether the faucet made it. Such a transaction is mined first, and is nobody's ancestor.
+    pub is_from_faucet: bool,
 }
 
 impl Candidate {
@@ -91,6 +50,7 @@ impl Candidate {
             fee: fee.ok_or(Rejection::NegativeFee)?,
             weight: transaction.weight(),
             entry_height: 0,
+            is_from_faucet: false,
             transaction,
             spent_outputs,
         })
@@ -101,20 +61,6 @@ impl Candidate {
             .input
             .iter()
             .map(|input| &input.previous_output)
-    }
-
-    /// Checks the relay rules on version, size and dust.
-    pub fn check_standardness(&self) -> Result<(), Rejection> {
-        let is_dust = |output: &TxOut| output.value < output.script_pubkey.minimal_non_dust();
-        if !(1..=3).contains(&self.transaction.version.0) {
-            Err(Rejection::Malformed("version"))
-        } else if self.weight > MAX_STANDARD_WEIGHT {
-            Err(Rejection::Malformed("tx-size"))
-        } else if self.transaction.output.iter().any(is_dust) {
-            Err(Rejection::Malformed("dust"))
-        } else {
-            Ok(())
-        }
     }
 
     /// Checks that the next block may contain the transaction. An input is either a coin of

@@ -8,8 +8,9 @@ use bitcoin::{
 };
 
 use super::{
+    Rejection,
     blocks::Chain,
-    consensus::{COINBASE_MATURITY, Candidate, Rejection},
+    consensus::{COINBASE_MATURITY, Candidate},
     mempool::compute_fee,
     state::State,
 };
@@ -63,6 +64,7 @@ pub(super) fn mine_initial_blocks(chain: &mut Chain) -> OutPoint {
         fee: Amount::ZERO,
         weight,
         entry_height: 0,
+        is_from_faucet: true,
     }]);
     OutPoint::new(txid, 0)
 }
@@ -92,7 +94,7 @@ pub(super) fn fund_outputs(
         transaction.output[chunk.len()].value = change.ok_or(Rejection::NegativeFee)?;
         let candidate = Candidate::new(Arc::new(transaction), vec![spent])?;
         let txid = candidate.txid;
-        state.accept_package(vec![candidate])?;
+        state.accept_faucet_transaction(candidate)?;
         outpoints.extend((0..chunk.len() as u32).map(|vout| OutPoint::new(txid, vout)));
         state.faucet_outpoint = OutPoint::new(txid, chunk.len() as u32);
     }

@@ -1,33 +1,49 @@
-//! Unconfirmed transactions, replacement and the selection of a block's transactions.
+//! The graph of unconfirmed transactions.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::{Amount, FeeRate, OutPoint, Txid, Weight};
 
-use super::{
-    blocks::MAX_TRANSACTIONS_WEIGHT,
-    consensus::{Candidate, Rejection},
-};
+use super::consensus::Candidate;
 
-/// A replacement pays for its own size at this feerate on top of the fees that it evicts.
-const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
+/// Mempool transactions by arrival index, so parents precede their children.
+pub(super) type Entries<'a> = BTreeMap<u64, &'a Candidate>;
 
 #[derive(Default)]
 pub(super) struct Mempool {
-    /// Keyed by arrival index, so parents precede their children.
     candidates: BTreeMap<u64, Candidate>,
     arrival_indexes: HashMap<Txid, u64>,
     spenders: HashMap<OutPoint, Txid>,
     arrival_count: u64,
 }
 
-/// Returns the total fee and weight of `candidates`.
-pub(super) fn sum_package<'a>(
-    candidates: impl IntoIterator<Item = &'a Candidate>,
-) -> (Amount, Weight) {
-    (candidates.into_iter()).fold((Amount::ZERO, Weight::ZERO), |(fee, weight), candidate| {
-        (fee + candidate.fee, weight + candidate.weight)
-    })
+/// The sums over some transactions.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Totals {
+    pub count: usize,
+    pub fee: Amount,
+    pub vsize: u64,
+}
+
+impl Totals {
+    pub fn new<'a>(candidates: impl IntoIterator<Item = &'a Candidate>) -> Self {
+        (candidates.into_iter()).fold(Self::default(), |totals, candidate| Self {
+            count: totals.count + 1,
+            fee: totals.fee + candidate.fee,
+            vsize: totals.vsize + candidate.weight.to_vbytes_ceil(),
+        })
+    }
+
+    /// Returns the fee for this size at `feerate`.
+    pub fn compute_fee(&self, feerate: FeeRate) -> Amount {
+        compute_fee(feerate, Weight::from_vb_unchecked(self.vsize))
+    }
+
+    pub fn compare_feerate(&self, other: &Self) -> Ordering {
+        let multiply = |fee: Amount, vsize: u64| u128::from(fee.to_sat()) * u128::from(vsize);
+        multiply(self.fee, other.vsize).cmp(&multiply(other.fee, self.vsize))
+    }
 }
 
 /// Returns the fee for `weight` at `feerate`, rounded up to whole virtual bytes as bitcoind does.
@@ -43,27 +59,26 @@ impl Mempool {
     }
 
     pub fn get_candidate(&self, txid: &Txid) -> Option<&Candidate> {
-        self.candidates.get(self.arrival_indexes.get(txid)?)
+        Some(self.get_entry(txid)?.1)
     }
 
     pub fn get_spender(&self, outpoint: &OutPoint) -> Option<Txid> {
         self.spenders.get(outpoint).copied()
     }
 
-    /// Returns the total fee and weight of `txid` and its unconfirmed ancestors.
-    pub fn sum_ancestors(&self, txid: Txid) -> (Amount, Weight) {
-        sum_package(self.collect_ancestors(txid).into_values())
+    /// Lists the transactions with their arrival indexes, in order.
+    pub fn list_entries(&self) -> impl Iterator<Item = (u64, &Candidate)> {
+        (self.candidates.iter()).map(|(index, candidate)| (*index, candidate))
     }
 
-    /// Returns the total fee of `txid` and its descendants.
-    pub fn sum_descendant_fees(&self, txid: Txid) -> Amount {
-        let descendants = self.collect_descendants(vec![txid]);
-        sum_package(
-            descendants
-                .iter()
-                .filter_map(|txid| self.get_candidate(txid)),
-        )
-        .0
+    /// Returns the totals of `txid` and its ancestors.
+    pub fn sum_ancestors(&self, txid: Txid) -> Totals {
+        Totals::new(self.collect_ancestors([txid]).into_values())
+    }
+
+    /// Returns the totals of `txid` and its descendants.
+    pub fn sum_descendants(&self, txid: Txid) -> Totals {
+        Totals::new(self.collect_descendants([txid]).into_values())
     }
 
     pub fn into_candidates(self) -> impl Iterator<Item = Candidate> {
@@ -84,64 +99,14 @@ impl Mempool {
 
     /// Removes `txid` and its descendants.
     pub fn evict(&mut self, txid: Txid) {
-        for txid in self.collect_descendants(vec![txid]) {
+        let descendants = self.collect_descendants([txid]).into_values();
+        for txid in Vec::from_iter(descendants.map(|candidate| candidate.txid)) {
             self.remove(&txid);
         }
     }
 
-    /// Evicts the transactions that conflict with `package` if it pays enough to replace them.
-    pub fn replace_conflicts(&mut self, package: &[Candidate]) -> Result<(), Rejection> {
-        let inputs = || package.iter().flat_map(Candidate::list_inputs);
-        let conflicts: Vec<Txid> = inputs()
-            .filter_map(|input| self.get_spender(input))
-            .collect();
-        if conflicts.is_empty() {
-            return Ok(());
-        }
-        let evicted = self.collect_descendants(conflicts.clone());
-        if inputs().any(|input| evicted.contains(&input.txid)) {
-            return Err(Rejection::Malformed("bad-txns-spends-conflicting-tx"));
-        }
-        let (fee, weight) = sum_package(package);
-        let (evicted_fee, _) =
-            sum_package(evicted.iter().filter_map(|txid| self.get_candidate(txid)));
-        let required = (conflicts.iter().filter_map(|txid| self.get_candidate(txid)))
-            .map(|conflict| compute_fee(conflict.fee / conflict.weight, weight) + Amount::ONE_SAT)
-            .fold(
-                evicted_fee + compute_fee(INCREMENTAL_FEERATE, weight),
-                Amount::max,
-            );
-        if fee < required {
-            return Err(Rejection::ReplacementFeeTooLow { fee, required });
-        }
-        for txid in &evicted {
-            self.remove(txid);
-        }
-        Ok(())
-    }
-
-    /// Removes and returns, in arrival order and up to the block weight limit, each transaction
-    /// that together with its unconfirmed ancestors pays `min_feerate`.
-    pub fn take_block_transactions(&mut self, min_feerate: FeeRate) -> Vec<Candidate> {
-        let mut selected = Vec::new();
-        let mut block_weight = Weight::ZERO;
-        for txid in Vec::from_iter(self.candidates.values().map(|candidate| candidate.txid)) {
-            let package = self.collect_ancestors(txid);
-            let (fee, weight) = sum_package(package.values().copied());
-            if fee < compute_fee(min_feerate, weight) {
-                continue;
-            }
-            block_weight += weight;
-            if block_weight > MAX_TRANSACTIONS_WEIGHT {
-                break;
-            }
-            let txids: Vec<_> = package.values().map(|candidate| candidate.txid).collect();
-            selected.extend(txids.iter().filter_map(|txid| self.remove(txid)));
-        }
-        selected
-    }
-
-    fn remove(&mut self, txid: &Txid) -> Option<Candidate> {
+    /// Removes `txid` alone.
+    pub fn remove(&mut self, txid: &Txid) -> Option<Candidate> {
         let candidate = self
             .candidates
             .remove(&self.arrival_indexes.remove(txid)?)?;
@@ -151,14 +116,26 @@ impl Mempool {
         Some(candidate)
     }
 
-    /// Returns `txid` and its unconfirmed ancestors by arrival index.
-    fn collect_ancestors(&self, txid: Txid) -> BTreeMap<u64, &Candidate> {
-        let mut ancestors = BTreeMap::new();
-        let mut pending = vec![txid];
+    /// Returns the transactions that spend an input of `package`.
+    pub fn collect_conflicts(&self, package: &[Candidate]) -> Entries<'_> {
+        (package.iter().flat_map(Candidate::list_inputs))
+            .filter_map(|outpoint| self.get_entry(self.spenders.get(outpoint)?))
+            .collect()
+    }
+
+    /// Returns the ancestors of `package`, which is not in the mempool.
+    pub fn collect_package_ancestors(&self, package: &[Candidate]) -> Entries<'_> {
+        let outpoints = package.iter().flat_map(Candidate::list_inputs);
+        self.collect_ancestors(outpoints.map(|outpoint| outpoint.txid))
+    }
+
+    /// Returns `txids` and their ancestors. The faucet's transactions count as confirmed.
+    pub fn collect_ancestors(&self, txids: impl IntoIterator<Item = Txid>) -> Entries<'_> {
+        let (mut ancestors, mut pending) = (Entries::new(), Vec::from_iter(txids));
         while let Some(txid) = pending.pop() {
-            if let Some(index) = self.arrival_indexes.get(&txid)
-                && let Some(candidate) = self.candidates.get(index)
-                && ancestors.insert(*index, candidate).is_none()
+            if let Some((index, candidate)) = self.get_entry(&txid)
+                && !candidate.is_from_faucet
+                && ancestors.insert(index, candidate).is_none()
             {
                 pending.extend(candidate.list_inputs().map(|outpoint| outpoint.txid));
             }
@@ -166,12 +143,12 @@ impl Mempool {
         ancestors
     }
 
-    /// Returns `pending` and their descendants.
-    fn collect_descendants(&self, mut pending: Vec<Txid>) -> HashSet<Txid> {
-        let mut descendants = HashSet::new();
+    /// Returns `txids` and their descendants.
+    pub fn collect_descendants(&self, txids: impl IntoIterator<Item = Txid>) -> Entries<'_> {
+        let (mut descendants, mut pending) = (Entries::new(), Vec::from_iter(txids));
         while let Some(txid) = pending.pop() {
-            if let Some(candidate) = self.get_candidate(&txid)
-                && descendants.insert(txid)
+            if let Some((index, candidate)) = self.get_entry(&txid)
+                && descendants.insert(index, candidate).is_none()
             {
                 let vouts = 0..candidate.transaction.output.len() as u32;
                 pending
@@ -179,5 +156,10 @@ impl Mempool {
             }
         }
         descendants
+    }
+
+    fn get_entry(&self, txid: &Txid) -> Option<(u64, &Candidate)> {
+        let index = *self.arrival_indexes.get(txid)?;
+        Some((index, self.candidates.get(&index)?))
     }
 }

@@ -8,10 +8,17 @@ use lnquorum_chain::error_code;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::{CallError, Ledger, Rejection, TransactionIndex, state::State};
+use super::{
+    CallError, Ledger, Rejection, TransactionIndex, admission::PackageFailure, mempool::Totals,
+    state::State,
+};
 
 /// bitcoind's `RPC_MISC_ERROR`.
 const MISC_ERROR: i64 = -1;
+/// bitcoind's `RPC_DESERIALIZATION_ERROR`.
+const DESERIALIZATION_ERROR: i64 = -22;
+/// bitcoind's `RPC_VERIFY_ERROR`.
+const VERIFY_ERROR: i64 = -25;
 const MAX_PACKAGE_SIZE: usize = 25;
 const MAX_MINED_BLOCK_COUNT: u32 = 100_000;
 
@@ -40,7 +47,14 @@ pub(super) fn parse_param<T: DeserializeOwned>(
 fn decode_transactions(encoded: Vec<String>) -> Result<Vec<Transaction>, CallError> {
     encoded
         .iter()
-        .map(|hex| deserialize_hex(hex).map_err(build_parameter_error))
+        .map(|hex| {
+            deserialize_hex(hex).map_err(|_| {
+                CallError::new(
+                    DESERIALIZATION_ERROR,
+                    "TX decode failed. Make sure the tx has at least one input.",
+                )
+            })
+        })
         .collect()
 }
 
@@ -93,28 +107,35 @@ fn submit_package(ledger: &Ledger, package: &[Transaction]) -> Result<Value, Cal
     let (child, parents) = (package.split_last())
         .filter(|_| package.len() <= MAX_PACKAGE_SIZE)
         .ok_or_else(|| build_parameter_error("Array must contain between 1 and 25 transactions"))?;
-    let is_spent_by_child = |txid| {
-        child
-            .input
-            .iter()
-            .any(|input| input.previous_output.txid == txid)
+    let spends = |transaction: &Transaction, txid| {
+        (transaction.input.iter()).any(|input| input.previous_output.txid == txid)
     };
+    let is_direct_parent =
+        |txid| spends(child, txid) && !parents.iter().any(|parent| spends(parent, txid));
     if !parents
         .iter()
         .map(Transaction::compute_txid)
-        .all(is_spent_by_child)
+        .all(is_direct_parent)
     {
-        return Err(build_parameter_error(
-            "package topology disallowed. not child-with-parents",
-        ));
+        let message =
+            "package topology disallowed. not child-with-parents or parents depend on each other.";
+        return Err(CallError::new(VERIFY_ERROR, message));
     }
-    Ok(match ledger.submit(package) {
-        Ok(()) => json!({"package_msg": "success", "tx-results": {}}),
-        Err(rejection) => json!({
-            "package_msg": "transaction failed",
-            "tx-results": {child.compute_wtxid().to_string(): {"error": rejection.to_string()}},
-        }),
-    })
+    let (message, rejections) = match ledger.submit_package(package) {
+        Ok(()) => ("success".into(), Vec::new()),
+        Err(PackageFailure::Transactions(rejections)) => ("transaction failed".into(), rejections),
+        Err(PackageFailure::Package(rejection)) => (rejection.to_string(), Vec::new()),
+    };
+    let describe = |transaction: &Transaction| {
+        let wtxid = transaction.compute_wtxid();
+        let mut result = json!({"txid": transaction.compute_txid()});
+        if let Some((_, rejection)) = rejections.iter().find(|(rejected, _)| *rejected == wtxid) {
+            result["error"] = json!(rejection.to_string());
+        }
+        (wtxid.to_string(), result)
+    };
+    let results = serde_json::Map::from_iter(package.iter().map(describe));
+    Ok(json!({"package_msg": message, "tx-results": results}))
 }
 
 fn to_btc_per_kvb(feerate: FeeRate) -> f64 {
@@ -241,15 +262,22 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
             let candidate = candidate.ok_or_else(|| {
                 CallError::new(error_code::NOT_FOUND, "Transaction not in mempool")
             })?;
-            let (ancestor_fee, ancestor_weight) = state.mempool.sum_ancestors(txid);
+            let descendants = state.mempool.sum_descendants(txid);
+            let ancestors = match candidate.is_from_faucet {
+                true => Totals::new([candidate]),
+                false => state.mempool.sum_ancestors(txid),
+            };
             json!({
                 "height": candidate.entry_height,
                 "vsize": candidate.weight.to_vbytes_ceil(),
-                "ancestorsize": ancestor_weight.to_vbytes_ceil(),
+                "ancestorcount": ancestors.count,
+                "ancestorsize": ancestors.vsize,
+                "descendantcount": descendants.count,
+                "descendantsize": descendants.vsize,
                 "fees": {
                     "base": candidate.fee.to_btc(),
-                    "ancestor": ancestor_fee.to_btc(),
-                    "descendant": state.mempool.sum_descendant_fees(txid).to_btc(),
+                    "ancestor": ancestors.fee.to_btc(),
+                    "descendant": descendants.fee.to_btc(),
                 },
             })
         }

@@ -3,15 +3,23 @@
 //! [`Ledger`] is the ledger itself, usable in-process. [`LedgerServer`] serves it, and
 //! [`LedgerClient`] makes the test-only calls, whose method names start with `sim`.
 
+mod admission;
 mod behavior;
 mod blocks;
 mod client;
 mod consensus;
 mod faucet;
+mod limits;
 mod mempool;
 mod methods;
+#[cfg(test)]
+mod policy_tests;
+mod rejection;
+mod replacement;
 mod request;
+mod selection;
 mod server;
+mod standardness;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -19,11 +27,15 @@ mod view;
 
 use std::sync::Arc;
 
+use admission::PackageFailure;
 pub use behavior::{Behavior, CallError, TransactionIndex};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 pub use client::LedgerClient;
-pub use consensus::{Rejection, verify_scripts};
+use consensus::Candidate;
+pub use consensus::verify_scripts;
+use limits::CarveOuts;
 use parking_lot::RwLock;
+pub use rejection::{ExceededLimit, PackageReplacementError, Rejection};
 use serde::{Deserialize, Serialize};
 pub use server::{LedgerServer, ServerOptions};
 use state::State;
@@ -115,14 +127,31 @@ impl Ledger {
         self.state.read().chain.get_height()
     }
 
-    /// Adds one transaction, or parents followed by their child, to the mempool. All are accepted
-    /// or none. Transactions that the ledger already has are skipped.
+    /// Adds one transaction to the mempool like `sendrawtransaction`, or parents followed by their
+    /// child like `submitpackage`. Transactions that the ledger already has are skipped.
     pub fn submit(&self, package: &[Transaction]) -> Result<(), Rejection> {
-        let candidates = self.state.read().resolve_package(package)?;
-        // An outpoint determines its output, so the result stays valid after the lock is released.
-        let mode = self.state.read().chain.mode;
-        consensus::verify_candidates(&candidates, mode)?;
+        if package.len() > 1 {
+            return (self.submit_package(package)).map_err(PackageFailure::into_rejection);
+        }
+        (self.verify_package(package)?.iter()).try_for_each(|candidate| {
+            (self.state.write()).accept_transaction(candidate, CarveOuts::Allowed)
+        })
+    }
+
+    fn submit_package(&self, package: &[Transaction]) -> Result<(), PackageFailure> {
+        let candidates = self
+            .verify_package(package)
+            .map_err(PackageFailure::Package)?;
         self.state.write().accept_package(candidates)
+    }
+
+    fn verify_package(&self, package: &[Transaction]) -> Result<Vec<Candidate>, Rejection> {
+        let state = self.state.read();
+        let (candidates, mode) = (state.resolve_package(package)?, state.chain.mode);
+        // An outpoint determines its output, so the result stays valid after the lock is released.
+        drop(state);
+        consensus::verify_candidates(&candidates, mode)?;
+        Ok(candidates)
     }
 
     /// Mines `block_count` blocks from the mempool and returns the new height.

@@ -5,19 +5,17 @@ use std::{
     sync::Arc,
 };
 
-use bitcoin::{BlockHash, FeeRate, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{BlockHash, FeeRate, OutPoint, Transaction, TxOut, Txid, Weight};
 
 use super::{
-    Behavior, Mode, TransactionReport,
+    Behavior, Mode, Rejection, TransactionReport,
     blocks::{Chain, MAX_TRANSACTIONS_WEIGHT},
-    consensus::{self, Candidate, Rejection},
+    consensus::{self, Candidate},
     faucet,
-    mempool::{Mempool, compute_fee, sum_package},
+    mempool::Mempool,
 };
 
 use crate::clock::Timestamp;
-
-const MAX_MEMPOOL_SIZE: usize = 1_000_000;
 
 pub(super) struct State {
     pub behavior: Arc<Behavior>,
@@ -84,38 +82,6 @@ impl State {
         Ok(candidates)
     }
 
-    /// Adds `package`, whose scripts are verified, to the mempool.
-    pub fn accept_package(&mut self, mut package: Vec<Candidate>) -> Result<(), Rejection> {
-        package.retain(|candidate| {
-            self.mempool.get_candidate(&candidate.txid).is_none()
-                && self.chain.get_location(candidate.txid).is_none()
-        });
-        if self.mempool.get_size() >= MAX_MEMPOOL_SIZE {
-            return Err(Rejection::Malformed("mempool full"));
-        }
-        for candidate in &package {
-            candidate.check_standardness()?;
-            candidate.check_for_next_block(&self.chain, |txid| {
-                self.mempool.get_candidate(txid).is_some()
-                    || package.iter().any(|parent| parent.txid == *txid)
-            })?;
-        }
-        // A child may pay for its parents, but a parent does not pay for its child.
-        for (fee, weight) in [sum_package(&package), sum_package(package.last())] {
-            let required = compute_fee(self.min_feerate, weight);
-            if fee < required {
-                return Err(Rejection::FeeTooLow { fee, required });
-            }
-        }
-        self.mempool.replace_conflicts(&package)?;
-        for mut candidate in package {
-            candidate.entry_height = self.chain.get_height();
-            self.record_acceptance(candidate.txid);
-            self.mempool.insert(candidate);
-        }
-        Ok(())
-    }
-
     /// Returns the lowest feerate that is mined.
     pub fn get_mining_feerate(&self) -> FeeRate {
         let sat_per_kwu = self.behavior.mining_sat_per_vb.saturating_mul(250);
@@ -130,7 +96,8 @@ impl State {
 
     pub fn mine_transactions(&mut self, transactions: &[Transaction]) -> Result<(), Rejection> {
         let candidates = self.resolve_package(transactions)?;
-        if sum_package(&candidates).1 > MAX_TRANSACTIONS_WEIGHT {
+        let weight: Weight = candidates.iter().map(|candidate| candidate.weight).sum();
+        if weight > MAX_TRANSACTIONS_WEIGHT {
             return Err(Rejection::Malformed("bad-blk-weight"));
         }
         let mut parents = HashSet::new();
@@ -180,7 +147,7 @@ impl State {
         })
     }
 
-    fn record_acceptance(&mut self, txid: Txid) {
+    pub fn record_acceptance(&mut self, txid: Txid) {
         self.acceptance_times
             .entry(txid)
             .or_insert_with(|| self.chain.mode.read_clock());

@@ -8,14 +8,14 @@ use lnquorum_chain::{Follower, FollowerConfig, LedgerView, RpcClient, RpcConfig,
 
 use super::{Ledger, LedgerClient, LedgerServer, Rejection, ServerOptions, faucet};
 
-fn build_output(value_sat: u64) -> TxOut {
+pub(super) fn build_output(value_sat: u64) -> TxOut {
     TxOut {
         value: Amount::from_sat(value_sat),
         script_pubkey: faucet::build_script(),
     }
 }
 
-fn build_spend(outpoint: OutPoint, value_sat: u64) -> Transaction {
+pub(super) fn build_spend(outpoint: OutPoint, value_sat: u64) -> Transaction {
     let witness = Witness::from_slice(&[[0x51]]);
     Transaction {
         version: Version::TWO,
@@ -30,15 +30,18 @@ fn build_spend(outpoint: OutPoint, value_sat: u64) -> Transaction {
     }
 }
 
-fn get_first_outpoint(transaction: &Transaction) -> OutPoint {
+pub(super) fn get_first_outpoint(transaction: &Transaction) -> OutPoint {
     OutPoint::new(transaction.compute_txid(), 0)
 }
 
-fn submit_transaction(ledger: &Ledger, transaction: &Transaction) -> Result<(), Rejection> {
+pub(super) fn submit_transaction(
+    ledger: &Ledger,
+    transaction: &Transaction,
+) -> Result<(), Rejection> {
     ledger.submit(std::slice::from_ref(transaction))
 }
 
-fn create_funded_ledger() -> (Ledger, OutPoint) {
+pub(super) fn create_funded_ledger() -> (Ledger, OutPoint) {
     let ledger = Ledger::new();
     let outpoint = ledger.fund(&[build_output(100_000)]).unwrap()[0];
     ledger.mine(1);

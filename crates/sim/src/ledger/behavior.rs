@@ -53,6 +53,8 @@ pub struct Behavior {
     pub lacks_estimate: bool,
     /// The lowest feerate that is mined and estimated. The mempool's minimum is unchanged.
     pub mining_sat_per_vb: u64,
+    /// What `estimatesmartfee` reports instead of the feerate that is mined.
+    pub estimate_sat_per_vb: Option<u32>,
 }
 
 impl Behavior {

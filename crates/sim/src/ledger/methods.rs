@@ -302,7 +302,8 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
             json!({"errors": ["Insufficient data or no feerate found"], "blocks": 0})
         }
         "estimatesmartfee" => {
-            json!({"feerate": to_btc_per_kvb(state.get_mining_feerate()), "blocks": 2})
+            let estimate = (behavior.estimate_sat_per_vb).map(FeeRate::from_sat_per_vb_u32);
+            json!({"feerate": to_btc_per_kvb(estimate.unwrap_or(state.get_mining_feerate())), "blocks": 2})
         }
         "getmempoolinfo" => {
             json!({"size": state.mempool.get_size(), "mempoolminfee": to_btc_per_kvb(state.min_feerate)})

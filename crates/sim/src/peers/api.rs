@@ -85,6 +85,23 @@ pub enum ChannelAction {
     SkipCommitments(Box<SkippedCommitments>),
     /// Reports [`ChannelEvent::Saved`]. The peer must be disconnected.
     Save,
+    /// Like [`Self::ClaimHtlcs`], for one output of a commitment that may be unconfirmed.
+    SpendOutput(OutputSpend),
+}
+
+/// A spend of the peer's anchor or of an HTLC, with which a test pins a transaction.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OutputSpend {
+    /// The value of the output.
+    pub value_sat: u64,
+    pub fee_sat: u64,
+    /// The number of further outputs, from index 1 on. Each has 43 vB and [`Self::PADDING_SAT`], and
+    /// the witness `[OP_TRUE]` spends it.
+    pub padding_count: u32,
+}
+
+impl OutputSpend {
+    pub const PADDING_SAT: u64 = 10_000;
 }
 
 /// All that a peer needs to resume a channel in another process.

@@ -17,8 +17,8 @@ use super::connection::{Connection, ConnectionEvent};
 use super::funding::{FundingRequest, Watcher};
 use super::keys::ChannelKeys;
 use super::{
-    ChannelAction, ChannelEvent, Command, ConnectionAction, DropPoint, EventKind, SavedChannel,
-    Shared, TransactionKind,
+    ChannelAction, ChannelEvent, Command, ConnectionAction, DropPoint, EventKind, OutputSpend,
+    SavedChannel, Shared, TransactionKind,
 };
 use crate::clock::Timestamp;
 
@@ -51,7 +51,7 @@ pub(super) struct Peer {
     outbox: Outbox,
     events: Vec<EventKind>,
     funding_requests: Vec<FundingRequest>,
-    claiming_ids: Vec<ChannelId>,
+    pending_claims: Vec<(ChannelId, Option<OutputSpend>)>,
 }
 
 impl Peer {
@@ -69,7 +69,7 @@ impl Peer {
             outbox: Outbox::default(),
             events: Vec::new(),
             funding_requests: Vec::new(),
-            claiming_ids: Vec::new(),
+            pending_claims: Vec::new(),
         }
     }
 
@@ -142,8 +142,12 @@ impl Peer {
                 let Some(channel) = self.channels.get_mut(&channel_id) else {
                     return self.report_failure(channel_id, "unknown channel_id");
                 };
-                if matches!(action, ChannelAction::ClaimHtlcs) {
-                    self.claiming_ids.push(channel_id);
+                match action {
+                    ChannelAction::ClaimHtlcs => self.pending_claims.push((channel_id, None)),
+                    ChannelAction::SpendOutput(spend) => {
+                        self.pending_claims.push((channel_id, Some(spend)))
+                    }
+                    _ => {}
                 }
                 channel.handle_action(action, &mut self.outbox);
                 self.touched_ids.insert(channel_id);
@@ -404,11 +408,14 @@ impl Peer {
             self.broadcast_transaction(channel_id, &transaction, kind)
                 .await;
         }
-        for channel_id in std::mem::take(&mut self.claiming_ids) {
-            let accepted_count = self.claim_htlcs(channel_id).await.unwrap_or_else(|error| {
-                self.report_failure(channel_id, error);
-                0
-            });
+        for (channel_id, spend) in std::mem::take(&mut self.pending_claims) {
+            let accepted_count =
+                self.claim_outputs(channel_id, spend)
+                    .await
+                    .unwrap_or_else(|error| {
+                        self.report_failure(channel_id, error);
+                        0
+                    });
             self.outbox
                 .events
                 .push((channel_id, ChannelEvent::ClaimsFinished { accepted_count }));
@@ -443,9 +450,11 @@ impl Peer {
         result.is_ok()
     }
 
-    async fn claim_htlcs(
+    /// Broadcasts `selected`, or else every HTLC claim, and returns how many the ledger accepted.
+    async fn claim_outputs(
         &mut self,
         channel_id: ChannelId,
+        selected: Option<OutputSpend>,
     ) -> Result<u32, Box<dyn std::error::Error + Send + Sync>> {
         let ledger = self.shared.config.ledger.clone();
         let channel = self.channels.get(&channel_id).ok_or("unknown channel_id")?;
@@ -455,12 +464,22 @@ impl Peer {
             .pop()
             .flatten();
         let txid = spend.ok_or("the funding output is unspent")?.txid;
-        let claims = channel.plan_htlc_claims(txid, ledger.get_rpc().get_tip().await?.height)?;
+        let mut claims =
+            channel.plan_htlc_claims(txid, ledger.get_rpc().get_tip().await?.height)?;
+        let (mut fee_sat, mut padding_count) = (CLAIM_FEE_SAT, 0);
+        if let Some(selected) = selected {
+            claims.extend(channel.plan_anchor_claim(txid)?);
+            claims.retain(|claim| claim.get_value_sat() == selected.value_sat);
+            (fee_sat, padding_count) = (selected.fee_sat, selected.padding_count);
+        }
         let fee_script = [OP_TRUE.to_u8()];
-        let fee_output = TxOut {
-            value: Amount::from_sat(CLAIM_FEE_SAT),
+        let build_output = |value_sat| TxOut {
+            value: Amount::from_sat(value_sat),
             script_pubkey: Script::from_bytes(&fee_script).to_p2wsh(),
         };
+        let fee_output =
+            build_output(fee_sat + OutputSpend::PADDING_SAT * u64::from(padding_count));
+        let padding = vec![build_output(OutputSpend::PADDING_SAT); padding_count as usize];
         let fee_outpoints = ledger.fund(&vec![fee_output.clone(); claims.len()]).await?;
         let mut accepted_count = 0;
         for (claim, previous_output) in claims.into_iter().zip(fee_outpoints) {
@@ -470,7 +489,8 @@ impl Peer {
                 witness,
                 ..TxIn::default()
             };
-            let transaction = claim.build_transaction(fee_input, fee_output.clone())?;
+            let transaction =
+                claim.build_transaction(fee_input, fee_output.clone(), padding.clone())?;
             let is_accepted = self
                 .broadcast_transaction(channel_id, &transaction, TransactionKind::HtlcClaim)
                 .await;

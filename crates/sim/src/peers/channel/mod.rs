@@ -147,7 +147,7 @@ impl PeerChannel {
         }
     }
 
-    /// Carries out `action`, except [`ChannelAction::ClaimHtlcs`], which needs the ledger.
+    /// Carries out `action`, except for claims, which need the ledger.
     pub fn handle_action(&mut self, action: ChannelAction, outbox: &mut Outbox) {
         let result = match action {
             ChannelAction::AddHtlc(payment) => {
@@ -167,7 +167,7 @@ impl PeerChannel {
                 Ok(())
             }
             ChannelAction::Broadcast(choice) => self.broadcast_commitment(choice, outbox),
-            ChannelAction::ClaimHtlcs => Ok(()),
+            ChannelAction::ClaimHtlcs | ChannelAction::SpendOutput(_) => Ok(()),
             ChannelAction::Save => self.save_channel(outbox),
             ChannelAction::SkipCommitments(skipped) => self.skip_commitments(&skipped),
             ChannelAction::Misbehave(Misbehavior::SaveCommitment) => {

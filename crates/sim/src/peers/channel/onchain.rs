@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use lnquorum_channel::{
-    Basepoint, Claim, Commitment, Htlc, OutputKind, Side, SpendPlan, attach_funding_signature,
+    Claim, Commitment, Htlc, OutputKind, Side, SpendPlan, attach_funding_signature,
 };
 use lnquorum_crypto::Point;
 use secp256k1::{Keypair, schnorr};
@@ -13,8 +13,8 @@ use secp256k1::{Keypair, schnorr};
 use super::{LocalCommitment, Outbox, PeerChannel, Violation};
 use crate::peers::{CommitmentChoice, TransactionKind, UNKNOWN_PAYMENT_ID};
 
-/// An HTLC output that the peer can spend. An extra input pays the fee.
-pub struct HtlcClaim {
+/// An output that the peer can spend. An extra input pays the fee.
+pub struct OutputClaim {
     plan: SpendPlan,
     keypair: Keypair,
     outpoint: OutPoint,
@@ -22,12 +22,18 @@ pub struct HtlcClaim {
     payout_script: ScriptBuf,
 }
 
-impl HtlcClaim {
-    /// Returns the signed transaction. `fee_input` has its witness, and spends `fee_output`.
+impl OutputClaim {
+    pub fn get_value_sat(&self) -> u64 {
+        self.spent_output.value.to_sat()
+    }
+
+    /// Returns the signed transaction. `fee_input` has its witness, and spends `fee_output`, which
+    /// also pays for the outputs `padding`.
     pub fn build_transaction(
         self,
         fee_input: TxIn,
         fee_output: TxOut,
+        padding: Vec<TxOut>,
     ) -> Result<Transaction, Violation> {
         let script_pubkey = self
             .plan
@@ -43,6 +49,7 @@ impl HtlcClaim {
                 script_pubkey,
             }],
         };
+        transaction.output.extend(padding);
         let sighash =
             self.plan
                 .compute_sighash(&transaction, 0, &[self.spent_output, fee_output])?;
@@ -54,7 +61,7 @@ impl HtlcClaim {
 
 impl PeerChannel {
     /// Returns the claims that are valid at `height` on the commitment with `txid`.
-    pub fn plan_htlc_claims(&self, txid: Txid, height: u32) -> Result<Vec<HtlcClaim>, Violation> {
+    pub fn plan_htlc_claims(&self, txid: Txid, height: u32) -> Result<Vec<OutputClaim>, Violation> {
         let (commitment, point, local) = self.find_commitment(txid)?;
         let mut claims = Vec::new();
         for (index, entry) in commitment.htlcs.iter().enumerate() {
@@ -62,17 +69,42 @@ impl PeerChannel {
             let Some(claim) = self.select_claim(&entry.htlc, remote_signature, height) else {
                 continue;
             };
-            let plan = claim.resolve(&self.context, point)?;
-            let secret = self.keys.derive_basepoint_secret(Basepoint::Htlc);
-            claims.push(HtlcClaim {
-                keypair: plan.signing_key.derive_keypair(&secret, None)?,
-                plan,
-                outpoint: OutPoint::new(txid, entry.output_index),
-                spent_output: commitment.transaction.output[entry.output_index as usize].clone(),
-                payout_script: self.keys.build_payout_script(),
-            });
+            claims.push(self.plan_claim(&commitment, point, entry.output_index, &claim)?);
         }
         Ok(claims)
+    }
+
+    /// Returns the claim of the peer's anchor on the commitment with `txid`, if it has one.
+    pub fn plan_anchor_claim(&self, txid: Txid) -> Result<Option<OutputClaim>, Violation> {
+        let (commitment, point, local) = self.find_commitment(txid)?;
+        let claim = local.map_or(Claim::RemoteCommitmentAnchor, |_| {
+            Claim::LocalCommitmentAnchor
+        });
+        let index = (commitment.output_kinds.iter())
+            .position(|kind| *kind == OutputKind::Anchor(Side::Local));
+        index
+            .map(|index| self.plan_claim(&commitment, point, index as u32, &claim))
+            .transpose()
+    }
+
+    fn plan_claim(
+        &self,
+        commitment: &Commitment,
+        point: Point,
+        output_index: u32,
+        claim: &Claim,
+    ) -> Result<OutputClaim, Violation> {
+        let plan = claim.resolve(&self.context, point)?;
+        let secret = self
+            .keys
+            .derive_basepoint_secret(plan.signing_key.basepoint);
+        Ok(OutputClaim {
+            keypair: plan.signing_key.derive_keypair(&secret, None)?,
+            plan,
+            outpoint: OutPoint::new(commitment.txid, output_index),
+            spent_output: commitment.transaction.output[output_index as usize].clone(),
+            payout_script: self.keys.build_payout_script(),
+        })
     }
 
     pub(super) fn broadcast_commitment(

@@ -137,7 +137,7 @@ impl Pair {
             value: Amount::from_sat(2000),
             script_pubkey: Script::from_bytes(&script).to_p2wsh(),
         };
-        let submit_claim = |claim: onchain::HtlcClaim| {
+        let submit_claim = |claim: onchain::OutputClaim| {
             let previous_output = self.ledger.fund(std::slice::from_ref(&output)).unwrap()[0];
             let input = TxIn {
                 previous_output,
@@ -145,7 +145,9 @@ impl Pair {
                 ..TxIn::default()
             };
             self.ledger
-                .submit(&[claim.build_transaction(input, output.clone()).unwrap()])
+                .submit(&[claim
+                    .build_transaction(input, output.clone(), Vec::new())
+                    .unwrap()])
                 .ok()
         };
         claims.unwrap().into_iter().filter_map(submit_claim).count()

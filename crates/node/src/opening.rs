@@ -305,7 +305,12 @@ async fn fund_channel(
             note: note.encode(),
             peer_nonce: None,
         })
-        .await?;
+        .await
+        .map_err(|error| match error.is_retryable() {
+            // The step may be logged, and then a node that finishes it funds the channel.
+            true => ControlError::Pending(format!("channel {channel_id} may still open: {error}")),
+            false => error.into(),
+        })?;
     if let Some(handle) = node.registry.insert_channel(step.state) {
         negotiation.finish(node, &handle);
         let is_broadcast = node

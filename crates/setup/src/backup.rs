@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::file::{PRIVATE_MODE, Record, read_file, write_file};
 use crate::key_file::StoredKeys;
 use crate::{
-    CONFIG_FILE, KEY_FILE, MANIFEST_FILE, ManifestFile, SetupError, create_private_directory,
+    CONFIG_FILE, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, SetupError,
+    create_private_directory,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -27,6 +28,7 @@ pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, Setup
         manifest: ManifestFile::load(&directory.join(MANIFEST_FILE))?,
         config: read_file(&directory.join(CONFIG_FILE))?,
     };
+    backup.verify(&directory.join(KEY_FILE))?;
     backup.write(output_path)?;
     Ok(matches!(backup.keys, StoredKeys::Encrypted(_)))
 }
@@ -36,10 +38,18 @@ pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<(), SetupE
     refuse_existing_file(&directory.join(KEY_FILE))?;
     let backup = Backup::read(backup_path)?;
     backup.manifest.verify(backup_path)?;
+    backup.verify(backup_path)?;
     create_private_directory(directory)?;
     write_file(&directory.join(CONFIG_FILE), &backup.config, PRIVATE_MODE)?;
     backup.manifest.write(&directory.join(MANIFEST_FILE))?;
     backup.keys.write(&directory.join(KEY_FILE))
+}
+
+impl Backup {
+    /// Requires that the passphrase opens the keys of `path`, and that they belong to the manifest.
+    fn verify(&self, path: &Path) -> Result<(), SetupError> {
+        KeyFile::decode(&self.keys, path.into())?.check_manifest(&self.manifest)
+    }
 }
 
 fn refuse_existing_file(path: &Path) -> Result<(), SetupError> {

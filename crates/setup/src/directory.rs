@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use lnquorum_crypto::{GroupKeys, IdentityKey, KeyLabel};
+use lnquorum_crypto::{GroupKeys, IdentityKey};
 use lnquorum_protocol::Manifest;
 
 use crate::{CoordinatorConfig, KeyFile, ManifestFile, Name, SetupError, VoterConfig, read_toml};
@@ -59,13 +59,6 @@ impl VoterDirectory {
     /// Like [`Self::load`], with the key file already read.
     pub fn load_with_keys(directory: &Path, keys: KeyFile) -> Result<Self, SetupError> {
         let manifest = load_manifest(directory, &keys, true)?;
-        if !matches_manifest(&keys, &manifest) {
-            let reason = format!("the keys of {} do not match the manifest", keys.name);
-            return Err(SetupError::from_invalid_file(
-                &directory.join(KEY_FILE),
-                reason,
-            ));
-        }
         let path = directory.join(CONFIG_FILE);
         let mut config: VoterConfig = read_toml(&path)?;
         config
@@ -151,18 +144,6 @@ fn load_manifest(directory: &Path, keys: &KeyFile, is_voter: bool) -> Result<Man
             keys.name
         )));
     }
-    keys.check_roster(manifest.roster.compute_fingerprint())?;
+    keys.check_manifest(&manifest)?;
     manifest.to_manifest()
-}
-
-/// Checks a device's group commitments and its share of the wallet key.
-fn matches_manifest(keys: &KeyFile, manifest: &Manifest) -> bool {
-    let (Name::Device(device), Some(group_keys)) = (keys.name, &keys.group_keys) else {
-        return matches!((keys.name, &keys.group_keys), (Name::Witness(_), None));
-    };
-    let groups = manifest.roster.threshold.iter_device_groups(device);
-    let expected = groups.map(|(group_index, _)| manifest.group_commitments.get(group_index));
-    expected.eq(group_keys.compute_commitments().0.iter().map(Some))
-        && manifest.wallet_key.compute_share_point(device).ok()
-            == Some(group_keys.compute_share_point(KeyLabel::Wallet))
 }

@@ -59,8 +59,9 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize {
 
 /// Parses the TOML file at `path`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
-    let text = String::from_utf8(read_file(path)?)
-        .map_err(|_| SetupError::from_invalid_file(path, "the file is not UTF-8 text"))?;
+    let text = decode_text(&read_file(path)?).ok_or_else(|| {
+        SetupError::from_invalid_file(path, "the file is not text; save it as UTF-8")
+    })?;
     toml::from_str(&text).map_err(|error| SetupError::from_invalid_file(path, error))
 }
 
@@ -78,6 +79,12 @@ pub fn create_private_directory(path: &Path) -> Result<(), SetupError> {
         .mode(0o700)
         .create(path)
         .map_err(SetupError::from_io(path))
+}
+
+/// Decodes UTF-8, or the UTF-16 that a byte order mark announces, and drops the mark.
+pub(crate) fn decode_text(bytes: &[u8]) -> Option<String> {
+    let (text, _, has_errors) = encoding_rs::UTF_8.decode(bytes);
+    (!has_errors).then(|| text.into_owned())
 }
 
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, SetupError> {

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_crypto::{GroupKeys, IdentityKey};
+use lnquorum_crypto::{GroupKeys, IdentityKey, KeyLabel};
+use lnquorum_protocol::Manifest;
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::file::{PRIVATE_MODE, Record, check_private_mode};
 use crate::passphrase::Ciphertext;
-use crate::{DATA_DIRECTORY, Fingerprint, KEY_FILE, Name, Passphrase, SetupError};
+use crate::{DATA_DIRECTORY, Fingerprint, KEY_FILE, ManifestFile, Name, Passphrase, SetupError};
 
 /// Larger than the secrets of any valid threshold, so that encoding never reallocates.
 const PLAINTEXT_CAPACITY_BYTES: usize = 8 << 10;
@@ -91,7 +92,12 @@ impl KeyFile {
             return Err(SetupError::from_invalid_file(directory, reason));
         }
         check_private_mode(&path)?;
-        let (plaintext, passphrase) = match &StoredKeys::read(&path)? {
+        Self::decode(&StoredKeys::read(&path)?, path)
+    }
+
+    /// Decrypts `stored`, which the file at `path` holds.
+    pub(crate) fn decode(stored: &StoredKeys, path: PathBuf) -> Result<Self, SetupError> {
+        let (plaintext, passphrase) = match stored {
             StoredKeys::Plaintext(bytes) => (Zeroizing::new(bytes.clone()), None),
             StoredKeys::Encrypted(ciphertext) => {
                 let passphrase = Passphrase::read(&path)?;
@@ -149,6 +155,16 @@ impl KeyFile {
         Err(SetupError::from_invalid_file(&self.path, reason))
     }
 
+    /// Requires that these keys were generated for `manifest`, or have joined it.
+    pub(crate) fn check_manifest(&self, manifest: &ManifestFile) -> Result<(), SetupError> {
+        self.check_roster(manifest.roster.compute_fingerprint())?;
+        if self.name.is_voter() && !matches_manifest(self, &manifest.to_manifest()?) {
+            let reason = format!("the keys of {} do not match the manifest", self.name);
+            return Err(SetupError::from_invalid_file(&self.path, reason));
+        }
+        Ok(())
+    }
+
     pub(crate) fn save(&self) -> Result<(), SetupError> {
         let mut plaintext = Zeroizing::new(Vec::with_capacity(PLAINTEXT_CAPACITY_BYTES));
         (
@@ -171,6 +187,18 @@ impl KeyFile {
         };
         stored.write(&self.path)
     }
+}
+
+/// Checks a device's group commitments and its share of the wallet key.
+fn matches_manifest(keys: &KeyFile, manifest: &Manifest) -> bool {
+    let (Name::Device(device), Some(group_keys)) = (keys.name, &keys.group_keys) else {
+        return matches!((keys.name, &keys.group_keys), (Name::Witness(_), None));
+    };
+    let groups = manifest.roster.threshold.iter_device_groups(device);
+    let expected = groups.map(|(group_index, _)| manifest.group_commitments.get(group_index));
+    expected.eq(group_keys.compute_commitments().0.iter().map(Some))
+        && manifest.wallet_key.compute_share_point(device).ok()
+            == Some(group_keys.compute_share_point(KeyLabel::Wallet))
 }
 
 impl Record for StoredKeys {

@@ -5,6 +5,7 @@ use std::path::Path;
 use bitcoin::Address;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, SharedKey, Signature, hash_tagged};
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Manifest};
 
 use crate::file::Record;
@@ -41,11 +42,16 @@ impl ManifestFile {
 
     /// Returns the wallet's BIP 86 address.
     pub fn compute_deposit_address(&self) -> Result<Address, SetupError> {
+        self.compute_address(Account::Wallet)
+    }
+
+    /// Returns the address of `account`.
+    pub fn compute_address(&self, account: Account) -> Result<Address, SetupError> {
         let cluster = Cluster::new(self.to_manifest()?)
             .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
         let network = cluster.manifest().roster.get_network();
         network
-            .and_then(|network| Address::from_script(cluster.wallet_script(), network).ok())
+            .and_then(|network| Address::from_script(cluster.get_script(account), network).ok())
             .ok_or_else(|| SetupError::InvalidRoster("the wallet has no address".into()))
     }
 

@@ -1,6 +1,6 @@
 //! `lnquorum cluster`: a whole test cluster on this machine.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -115,14 +115,13 @@ async fn run_in_foreground(args: UpArgs) -> anyhow::Result<()> {
         block_interval: Some(BLOCK_INTERVAL),
         ..ClusterOptions::new(std::env::current_exe()?, args.dir)
     })?;
-    print_processes(&cluster)?;
+    print_processes(&cluster);
     shutdown.await;
     Ok(cluster.stop_all()?)
 }
 
-fn print_processes(cluster: &LocalCluster) -> std::io::Result<()> {
-    let mut output = std::io::stdout().lock();
-    writeln!(output, "{:<11} {:>8}  ADDRESS", "PROCESS", "PID")?;
+fn print_processes(cluster: &LocalCluster) {
+    println!("{:<11} {:>8}  ADDRESS", "PROCESS", "PID");
     for process in cluster.list_processes() {
         let address = match process {
             Process::Ledger => cluster.get_ledger_config().url,
@@ -131,16 +130,11 @@ fn print_processes(cluster: &LocalCluster) -> std::io::Result<()> {
             Process::Watchtower | Process::Other(_) => "-".into(),
         };
         let pid = cluster.get_pid(process).unwrap_or_default();
-        writeln!(
-            output,
-            "{:<11} {pid:>8}  {address}",
-            cluster.get_name(process)
-        )?;
+        println!("{:<11} {pid:>8}  {address}", cluster.get_name(process));
     }
-    writeln!(
-        output,
+    println!(
         "Logs are in {}.",
         cluster.directory().join("logs").display()
-    )?;
-    writeln!(output, "{READY_LINE}")
+    );
+    println!("{READY_LINE}")
 }

@@ -1,5 +1,6 @@
 //! What the commands that talk to a running node share.
 
+use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -15,6 +16,9 @@ pub struct NodeDirectory {
     /// The node's directory, or that of a local cluster.
     #[arg(long)]
     dir: PathBuf,
+    /// Loaded once, so that the passphrase is asked for once.
+    #[arg(skip)]
+    directory: OnceCell<Box<CoordinatorDirectory>>,
 }
 
 impl NodeDirectory {
@@ -34,10 +38,19 @@ impl NodeDirectory {
 
     /// Loads the proposal file at `path`, which must have K unexpired approvals.
     pub fn load_approval(&self, path: &Path) -> anyhow::Result<Approval> {
-        let cluster = Cluster::new(CoordinatorDirectory::load(&self.resolve_path())?.manifest)?;
+        let cluster = Cluster::new(self.load_directory()?.manifest.clone())?;
         let file = ProposalFile::load(path, &cluster)?;
         file.check_approved(&cluster, get_unix_time_s())?;
         Ok(file.approval)
+    }
+
+    /// Loads the keys, the manifest and the configuration.
+    pub fn load_directory(&self) -> anyhow::Result<&CoordinatorDirectory> {
+        if let Some(directory) = self.directory.get() {
+            return Ok(directory);
+        }
+        let directory = CoordinatorDirectory::load(&self.resolve_path())?;
+        Ok(self.directory.get_or_init(|| directory.into()))
     }
 
     fn resolve_path(&self) -> PathBuf {

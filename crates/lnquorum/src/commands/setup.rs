@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network};
 use lnquorum_chain::RpcConfig;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_crypto::Threshold;
+use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Quorums};
 use lnquorum_setup::{
     CoordinatorDirectory, Fingerprint, InitOptions, KEY_FILE, KeyCeremony, KeyFile, MANIFEST_FILE,
@@ -69,7 +70,7 @@ enum Step {
         /// The participant's directory.
         #[arg(long)]
         dir: PathBuf,
-        /// Fail unless this address belongs to the cluster's wallet.
+        /// Fail unless this address is that of the cluster's wallet or fee reserve.
         #[arg(long)]
         deposit_address: Option<Address<NetworkUnchecked>>,
     },
@@ -315,11 +316,15 @@ fn verify_directory(
     print_manifest(&manifest)?;
     if let Some(address) = deposit_address {
         let address = address.assume_checked();
-        ensure!(
-            address == manifest.compute_deposit_address()?,
-            "{address} does NOT belong to this cluster; send no funds to it"
-        );
-        println!("{address} belongs to this cluster.");
+        let is_owner = |account: &Account| {
+            manifest
+                .compute_address(*account)
+                .is_ok_and(|own| own == address)
+        };
+        let account = Account::ALL.into_iter().find(is_owner).with_context(|| {
+            format!("{address} does NOT belong to this cluster; send no funds to it")
+        })?;
+        println!("{address} belongs to this cluster. It is the {account}'s address.");
     }
     Ok(())
 }
@@ -327,6 +332,10 @@ fn verify_directory(
 fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
     println!("Fingerprint:     {}", manifest.roster.compute_fingerprint());
     println!("Deposit address: {}", manifest.compute_deposit_address()?);
+    println!(
+        "Fee reserve:     {}",
+        manifest.compute_address(Account::FeeReserve)?
+    );
     Ok(())
 }
 

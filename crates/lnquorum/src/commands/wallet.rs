@@ -1,11 +1,17 @@
 //! `lnquorum wallet`: the cluster's on-chain wallet.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
+use anyhow::ensure;
 use bitcoin::Txid;
 use lnquorum_admin::{Operator, follow_wallet, format_address};
-use lnquorum_node::control::Request;
+use lnquorum_client::Client;
+use lnquorum_node::control::{ControlError, Request};
+use lnquorum_onchain::{OnChain, OnChainConfig};
+use lnquorum_protocol::Approval;
 use lnquorum_protocol::spend::Account;
+use lnquorum_setup::{CoordinatorDirectory, Name};
 
 use super::node_control::NodeDirectory;
 
@@ -33,7 +39,7 @@ enum Action {
         #[command(flatten)]
         account: AccountArgs,
     },
-    /// Have the running node sign and broadcast an approved withdrawal, and print its txids.
+    /// Sign and broadcast an approved withdrawal with the node's key, and print its txids.
     Withdraw {
         #[command(flatten)]
         node: NodeDirectory,
@@ -82,12 +88,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 );
             }
             Action::Withdraw { node, approval } => {
-                let approval = borsh::to_vec(&node.load_approval(&approval)?)?;
-                let txids: Vec<Option<Txid>> = node
-                    .connect()
-                    .await?
-                    .call(Request::Withdraw { approval })
-                    .await?;
+                let approval = node.load_approval(&approval)?;
+                let txids: Vec<Option<Txid>> = match node.connect().await {
+                    Ok(client) => {
+                        let approval = borsh::to_vec(&approval)?;
+                        client.call(Request::Withdraw { approval }).await?
+                    }
+                    Err(error) => {
+                        eprintln!("Withdrawing without the node: {error:#}");
+                        withdraw_without_node(node.load_directory()?.clone(), approval).await?
+                    }
+                };
                 for (number, txid) in (1..).zip(txids) {
                     match txid {
                         Some(txid) => println!("{txid}"),
@@ -98,4 +109,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Ok(())
     })
+}
+
+/// Asks the devices directly, as a host must that runs the gateway or whose node is down.
+async fn withdraw_without_node(
+    mut directory: CoordinatorDirectory,
+    approval: Approval,
+) -> anyhow::Result<Vec<Option<Txid>>> {
+    ensure!(
+        directory.name == Name::Node,
+        "only the node's key may withdraw, and this directory belongs to {}",
+        directory.name
+    );
+    // A gateway may be listening there.
+    directory.config.listen = None;
+    let client = Client::connect(&directory).await?;
+    let follower = follow_wallet(client.cluster(), &directory.config.ledger).await?;
+    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_node());
+    let result = onchain.get_wallet().withdraw(approval).await;
+    Ok(result.map_err(ControlError::from)?)
 }

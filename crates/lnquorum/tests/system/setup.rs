@@ -75,8 +75,12 @@ fn encrypted_device_is_set_up_verified_backed_up_and_restored() {
     );
 
     run("passphrase --dir device0 --new-passphrase-file new");
-    assert!(run("backup --dir device0 --output backup").contains("needs the current passphrase"));
-    run("restore --dir restored --backup backup");
+    let run_with_new_passphrase =
+        |arguments: &str| run_successfully(command(arguments).env(PASSPHRASE_FILE_VARIABLE, "new"));
+    let backup = "backup --dir device0 --output backup";
+    assert_failure(&mut command(backup), "wrong passphrase");
+    assert!(run_with_new_passphrase(backup).contains("needs the current passphrase"));
+    run_with_new_passphrase("restore --dir restored --backup backup");
     let mut verify = command("verify --dir restored");
     assert_failure(&mut verify, "wrong passphrase");
     verify

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Address, Network, Txid};
+use bitcoin::{Address, Network};
+use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::ledger::LedgerView;
@@ -10,10 +11,10 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Approval, Violation};
 use serde::Serialize;
 use serde_json::Value;
-use tokio::sync::oneshot;
 
+use super::closing::{force_close, negotiate_close};
 use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request};
-use crate::channel::{ChannelHandle, Input};
+use crate::channel::ChannelHandle;
 use crate::node::Node;
 use crate::{opening, payments, reservations};
 use lnquorum_onchain::{OnChainError, WithdrawalError};
@@ -112,44 +113,6 @@ fn list_summaries(node: &Node) -> Vec<ChannelSummary> {
     summaries
 }
 
-async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, ControlError> {
-    if handle.get_state().get_next_local_number() == 0 {
-        return Err(ControlError::Refused(
-            "the channel has no commitment".into(),
-        ));
-    }
-    let reason = "the operator requested a force close";
-    let is_first_request = handle.mark_closing(node, reason);
-    let txid = (node.onchain.force_close(handle.slot).await).map_err(build_pending_close)?;
-    // Sent after the broadcast, so that the peer's commitment does not compete with ours.
-    if let Some(connection) = node
-        .registry
-        .find_connection(&handle.setup.peer_id)
-        .filter(|_| is_first_request)
-    {
-        connection.send_error(handle.id, reason);
-    }
-    Ok(txid)
-}
-
-async fn negotiate_close(handle: &ChannelHandle) -> Result<Txid, ControlError> {
-    if handle.is_closing() {
-        return Err(ControlError::Refused(
-            "the channel is already closing on the ledger".into(),
-        ));
-    }
-    let (reply, receiver) = oneshot::channel();
-    handle.send_input(Input::Shutdown(reply));
-    let result = receiver.await;
-    (result.map_err(|_| build_pending_close("too many requests wait for this close"))?)
-        .map_err(build_pending_close)
-}
-
-/// A close that has begun cannot be withdrawn, whatever delays it.
-fn build_pending_close(cause: impl std::fmt::Display) -> ControlError {
-    ControlError::Pending(format!("the node keeps closing the channel: {cause}"))
-}
-
 fn find_channel(node: &Node, channel_id: ChannelId) -> Result<Arc<ChannelHandle>, ControlError> {
     node.registry
         .find_by_id(&channel_id)
@@ -175,6 +138,7 @@ impl From<OnChainError> for ControlError {
     fn from(error: OnChainError) -> Self {
         match error {
             OnChainError::Unavailable(reason) => Self::Unavailable(reason),
+            OnChainError::Ledger(RpcError::Unreachable(_)) => Self::Unavailable(error.to_string()),
             other => Self::Refused(other.to_string()),
         }
     }

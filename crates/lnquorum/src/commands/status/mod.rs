@@ -4,7 +4,7 @@ mod query;
 mod report;
 mod text;
 
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -42,16 +42,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 query::query_node(&args.dir)
             );
             let report = StatusReport::build(&cluster, answers, node, node_id.clone());
-            let mut output = std::io::stdout().lock();
-            match (args.json, args.watch && output.is_terminal()) {
-                (true, _) => writeln!(output, "{}", serde_json::to_string(&report)?),
-                (false, true) => write!(output, "{CLEAR_SCREEN}{report}"),
-                (false, false) => write!(output, "{report}"),
-            }?;
-            if !args.watch {
+            match (args.json, args.watch && std::io::stdout().is_terminal()) {
+                (true, _) => println!("{}", serde_json::to_string(&report)?),
+                (false, true) => print!("{CLEAR_SCREEN}{report}"),
+                (false, false) => print!("{report}"),
+            }
+            if !args.watch || !crate::output::is_output_open() {
                 return Ok(());
             }
-            drop(output);
             tokio::time::sleep(WATCH_INTERVAL).await;
         }
     })

@@ -1,5 +1,7 @@
 //! The commands that move funds or read keys, run as an operator runs them.
 
+mod closing;
+mod files;
 mod pending;
 mod withdrawal;
 

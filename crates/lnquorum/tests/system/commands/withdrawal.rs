@@ -4,6 +4,7 @@ use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_sim::cluster::Process;
 use lnquorum_sim::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
@@ -161,5 +162,20 @@ async fn withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction() {
     let outcome = wallet.run_withdrawal("reserve").await;
     let fee_sat = wallet.confirm_transactions(outcome).await;
     let expected = [70_000, 0, 30_000 - fee_sat];
+    assert_eq!(wallet.read_balances_sat().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_needs_the_key_of_the_node_but_not_its_process() {
+    let mut wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 3, OUTPUT_SAT)).await;
+    wallet.fixture.cluster.kill(Process::Node);
+    wallet.approve_withdrawal("all", "--all");
+    let arguments = "wallet withdraw --dir operator --approval all";
+    let outcome = run_command(wallet.fixture.cluster.directory(), arguments).await;
+    outcome.assert_status(1, "only the node's key");
+    let outcome = wallet.run_withdrawal("all").await;
+    let fee_sat = wallet.confirm_transactions(outcome).await;
+    let expected = [3 * OUTPUT_SAT - fee_sat, 0, 0];
     assert_eq!(wallet.read_balances_sat().await, expected);
 }

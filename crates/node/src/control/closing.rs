@@ -1,0 +1,102 @@
+//! The operator's requests to close a channel.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bitcoin::Txid;
+use lnquorum_onchain::OnChainError;
+use lnquorum_protocol::Phase;
+use lnquorum_protocol::ledger::LedgerView;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::ControlError;
+use crate::channel::{ChannelHandle, Input};
+use crate::node::Node;
+
+/// A mutual close has no HTLC and so no deadline. One that is expected to confirm within about a
+/// day returns the funds no later than a force close, whose contest delay is at least as long.
+const MUTUAL_CLOSE_TARGET_BLOCKS: u32 = 144;
+const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Broadcasts our commitment, unless a mutual close has confirmed or can confirm.
+pub(super) async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, ControlError> {
+    if handle.get_state().get_next_local_number() == 0 {
+        return Err(ControlError::Refused(
+            "the channel has no commitment".into(),
+        ));
+    }
+    if !handle.is_closing()
+        && let Some(txid) = find_viable_close(node, handle).await?
+    {
+        return Ok(txid);
+    }
+    let reason = "the operator requested a force close";
+    let is_first_request = handle.mark_closing(node, reason);
+    let txid = (node.onchain.force_close(handle.slot).await).map_err(build_pending_error)?;
+    // Sent after the broadcast, so that the peer's commitment does not compete with ours.
+    if let Some(connection) = node
+        .registry
+        .find_connection(&handle.setup.peer_id)
+        .filter(|_| is_first_request)
+    {
+        connection.send_error(handle.id, reason);
+    }
+    Ok(txid)
+}
+
+pub(super) async fn negotiate_close(handle: &ChannelHandle) -> Result<Txid, ControlError> {
+    if handle.is_closing() {
+        return Err(ControlError::Refused(
+            "the channel is already closing on the ledger".into(),
+        ));
+    }
+    let (reply, receiver) = oneshot::channel();
+    handle.send_input(Input::Shutdown(reply));
+    let result = receiver.await;
+    (result.map_err(|_| build_pending_error("too many requests wait for this close"))?)
+        .map_err(build_pending_error)
+}
+
+/// Returns the transaction that closes a channel after `shutdown`, if it has confirmed, or is a
+/// mutual close with enough fee. It asks the ledger, so it works after a restart too.
+async fn find_viable_close(
+    node: &Node,
+    handle: &ChannelHandle,
+) -> Result<Option<Txid>, OnChainError> {
+    let state = handle.get_state();
+    let channel = state.get_channel()?;
+    if channel.phase != Phase::Shutdown {
+        return Ok(None);
+    }
+    let (rpc, outpoint) = (
+        node.follower.get_rpc(),
+        channel.parameters().funding_outpoint,
+    );
+    if let Some(&Some(txid)) = rpc.get_mempool_spenders(&[outpoint]).await?.first() {
+        let (transaction, entry, estimate) = tokio::try_join!(
+            rpc.get_transaction(txid),
+            rpc.get_mempool_entry(txid),
+            rpc.estimate_feerate(MUTUAL_CLOSE_TARGET_BLOCKS)
+        )?;
+        let is_mutual = (channel
+            .setup
+            .context
+            .extract_commitment_number(&transaction))
+        .is_none();
+        // The closer's fee is for an estimated weight, so its feerate can be slightly lower.
+        let is_paid =
+            10 * entry.compute_feerate().to_sat_per_kwu() >= 9 * estimate.to_sat_per_kwu();
+        return Ok((is_mutual && is_paid).then_some(txid));
+    }
+    // It may have confirmed in a block that the follower has not read.
+    (timeout(SYNC_TIMEOUT, node.follower.wait_until_synced()).await)
+        .map_err(|_| OnChainError::Unavailable("the ledger view is stale".into()))?;
+    let spend = node.follower.get_spend(&outpoint);
+    Ok(spend.map(|spend| spend.transaction.compute_txid()))
+}
+
+/// A close that has begun cannot be withdrawn, whatever delays it.
+fn build_pending_error(cause: impl Display) -> ControlError {
+    ControlError::Pending(format!("the node keeps closing the channel: {cause}"))
+}

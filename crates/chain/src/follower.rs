@@ -1,17 +1,26 @@
-//! The handle to a chain index that a background task keeps current.
+//! The handle to a chain index that background tasks keep current.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use bitcoin::{Amount, BlockHash, OutPoint, Script, ScriptBuf, TxOut};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, TxOut};
 use lnquorum_protocol::{Cluster, spend::Account};
-use parking_lot::RwLock;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ConfirmedOutput, ConfirmedSpend, LedgerView, RpcClient, index::Index, rescan::Rescans,
-    synchronizer,
+    ConfirmedOutput, ConfirmedSpend, LedgerView, RpcClient, SearchStage, SyncError, SyncProgress,
+    index::is_mature,
+    lookup, progress, rescan, snapshot,
+    state::{Search, Shared, State},
+    synchronizer, wallet_scan,
 };
+
+/// The name of the stored index in a data directory.
+const INDEX_FILE: &str = "ledger-index.db";
 
 /// Settings of a [`Follower`].
 #[derive(Clone, Debug)]
@@ -20,15 +29,28 @@ pub struct FollowerConfig {
     pub wallet_scripts: Vec<ScriptBuf>,
     /// The view is stale if it has not matched the server's tip for this long.
     pub max_staleness: Duration,
+    /// The BOLT 0 `chain_hash` that the server must have. `None` accepts any network.
+    pub chain_hash: Option<[u8; 32]>,
+    /// The file that keeps the index across restarts. With `None` the follower uses no disk.
+    pub index_path: Option<PathBuf>,
 }
 
 impl FollowerConfig {
-    /// Returns the default settings, with the scripts of the `accounts` of `cluster`.
+    /// Returns the default settings, with the network of `cluster` and the scripts of its `accounts`.
     pub fn for_accounts(cluster: &Cluster, accounts: &[Account]) -> Self {
         let scripts = accounts.iter().map(|&account| cluster.get_script(account));
         Self {
             wallet_scripts: scripts.cloned().collect(),
+            chain_hash: Some(cluster.manifest().roster.chain_hash),
             ..Self::default()
+        }
+    }
+
+    /// Keeps the index in `data_directory`.
+    pub fn with_data_directory(self, data_directory: &Path) -> Self {
+        Self {
+            index_path: Some(data_directory.join(INDEX_FILE)),
+            ..self
         }
     }
 
@@ -42,6 +64,8 @@ impl Default for FollowerConfig {
         Self {
             wallet_scripts: Vec::new(),
             max_staleness: Duration::from_secs(60),
+            chain_hash: None,
+            index_path: None,
         }
     }
 }
@@ -53,51 +77,25 @@ pub struct Follower {
     _task: Arc<AbortOnDropHandle<()>>,
 }
 
-#[derive(Debug)]
-pub(crate) struct Shared {
-    pub rpc: RpcClient,
-    pub config: FollowerConfig,
-    pub state: RwLock<State>,
-    pub rescans: Rescans,
-    /// Starts a synchronization pass.
-    pub wakeup: Notify,
-    pub changes: watch::Sender<()>,
-    /// The value of `State::sync_request_count` at the start of the last complete pass.
-    pub completed_sync_requests: watch::Sender<u64>,
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct State {
-    pub index: Index,
-    pub height: u32,
-    pub tip_hash: Option<BlockHash>,
-    /// When the index last matched the server's tip, by [`RpcClient::get_time`].
-    pub synced_at: Option<Duration>,
-    /// Watched outpoints whose history has not been looked up.
-    pub pending_lookups: Vec<OutPoint>,
-    pub sync_request_count: u64,
-}
-
-impl State {
-    fn get_depth(&self, block_height: u32) -> u32 {
-        (self.height + 1).saturating_sub(block_height)
-    }
-}
-
 impl Follower {
-    /// Starts following on the current Tokio runtime. The view is stale until the first
-    /// synchronization; failed calls are retried without limit.
+    /// Starts following on the current Tokio runtime, after reading the stored index if there is
+    /// one. The view is stale until the first synchronization; failed calls are retried without limit.
     pub fn start(rpc: RpcClient, config: FollowerConfig) -> Self {
-        let shared = Arc::new(Shared {
-            rpc,
-            config,
-            state: RwLock::default(),
-            rescans: Rescans::default(),
-            wakeup: Notify::new(),
-            changes: watch::Sender::new(()),
-            completed_sync_requests: watch::Sender::new(0),
+        let shared = Arc::new(Shared::new(rpc, config));
+        snapshot::load_snapshot(&shared);
+        let task = tokio::spawn({
+            let shared = shared.clone();
+            async move {
+                tokio::join!(
+                    synchronizer::run(&shared),
+                    lookup::run(&shared),
+                    rescan::run(&shared),
+                    wallet_scan::run(&shared),
+                    snapshot::run(&shared),
+                    progress::run(&shared),
+                );
+            }
         });
-        let task = tokio::spawn(synchronizer::run(shared.clone()));
         Self {
             shared,
             _task: Arc::new(AbortOnDropHandle::new(task)),
@@ -117,33 +115,74 @@ impl Follower {
         }
         let mut state = self.shared.state.write();
         if state.index.insert_root(outpoint) {
-            state.pending_lookups.push(outpoint);
-            self.shared.wakeup.notify_one();
+            state.searches.insert(outpoint, Search::default());
+            self.shared.lookup_wakeup.notify_one();
         }
     }
 
     /// Stops watching `outpoint` and its descendants.
     pub fn unwatch_outpoint(&self, outpoint: &OutPoint) {
-        self.shared.state.write().index.remove_root(outpoint);
+        let mut state = self.shared.state.write();
+        state.index.remove_root(outpoint);
+        state.searches.remove(outpoint);
+        self.shared.announce_progress();
     }
 
-    /// Returns a receiver that is notified after each new block, reorganization or look-up that
-    /// found something, and when a stale view becomes fresh.
+    /// Returns a receiver that is notified after each new block, reorganization or finished
+    /// search, and when a stale view becomes fresh.
     pub fn subscribe_changes(&self) -> watch::Receiver<()> {
         self.shared.changes.subscribe()
     }
 
-    /// Waits until the view includes the server's current tip and every outpoint watched so far.
+    /// Waits until the view includes the server's current tip.
+    pub async fn wait_until_current(&self) {
+        self.shared.wait_until_current().await;
+    }
+
+    /// Waits until the view includes the server's current tip, the wallet and the history of every
+    /// watched outpoint. One failing look-up prolongs this without limit.
     pub async fn wait_until_synced(&self) {
-        let request_count = {
-            let mut state = self.shared.state.write();
-            state.sync_request_count += 1;
-            state.sync_request_count
+        let shared = &self.shared;
+        shared.wait_until_current().await;
+        let is_synced = |state: &State| {
+            state.searches.is_empty() && shared.is_wallet_known(state) && shared.is_fresh(state)
         };
-        self.shared.wakeup.notify_one();
-        let mut completed = self.shared.completed_sync_requests.subscribe();
-        // `self` owns the sender, so the wait cannot fail.
-        let _ = completed.wait_for(|count| *count >= request_count).await;
+        shared
+            .wait_for(|state| is_synced(state).then_some(()))
+            .await
+    }
+
+    /// Returns what the view still lacks.
+    pub fn get_progress(&self) -> SyncProgress {
+        SyncProgress::measure(&self.shared)
+    }
+
+    /// Waits until the view is fresh and `is_sufficient`, however long that takes. Fails only if
+    /// this ledger can never give a fresh view.
+    pub async fn wait_for_progress(
+        &self,
+        is_sufficient: impl Fn(&SyncProgress) -> bool,
+    ) -> Result<(), SyncError> {
+        let mut updates = self.shared.progress.subscribe();
+        loop {
+            let progress = self.get_progress();
+            match progress.tip_error {
+                Some(error) if error.is_permanent() => return Err(error),
+                None if progress.is_fresh && is_sufficient(&progress) => return Ok(()),
+                // `self` owns the sender, so the wait cannot fail.
+                _ => drop(updates.changed().await),
+            }
+        }
+    }
+
+    /// Returns what is known of the watched `outpoint`, if its history is not in the view yet.
+    pub fn get_search_stage(&self, outpoint: &OutPoint) -> Option<SearchStage> {
+        Some(self.shared.state.read().searches.get(outpoint)?.stage)
+    }
+
+    /// Stores the index now. It is also stored in the background, within seconds of a change.
+    pub async fn store_index(&self) -> std::io::Result<()> {
+        snapshot::store_snapshot(&self.shared).await
     }
 
     /// Returns the watched funding outpoints that a confirmed transaction spends.
@@ -163,7 +202,7 @@ impl Follower {
         let script_index = self.shared.config.find_script(script);
         let state = self.shared.state.read();
         let unspent = state.index.wallet.iter().filter(|(_, entry)| {
-            entry.spend_height.is_none() && Some(entry.script_index) == script_index
+            entry.is_spendable(state.height) && Some(entry.script_index) == script_index
         });
         unspent
             .map(|(outpoint, entry)| (*outpoint, entry.value))
@@ -174,21 +213,29 @@ impl Follower {
 impl LedgerView for Follower {
     fn get_height(&self) -> Option<u32> {
         let state = self.shared.state.read();
-        let age = self.shared.rpc.get_time().checked_sub(state.synced_at?)?;
-        (age <= self.shared.config.max_staleness).then_some(state.height)
+        self.shared.is_fresh(&state).then_some(state.height)
+    }
+
+    fn is_history_known(&self, outpoint: &OutPoint) -> bool {
+        self.get_search_stage(outpoint).is_none()
+    }
+
+    fn is_balance_known(&self) -> bool {
+        self.shared.is_wallet_known(&self.shared.state.read())
     }
 
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
         let state = self.shared.state.read();
         let (output, height) = match state.index.entries.get(outpoint) {
             Some(entry) if entry.spend.is_some() => return None,
-            Some(entry) => entry.output.clone()?,
+            Some(entry) => (entry.output.clone())
+                .filter(|(_, height)| is_mature(entry.is_coinbase, *height, state.height))?,
             None => {
                 let entry = state
                     .index
                     .wallet
                     .get(outpoint)
-                    .filter(|entry| entry.spend_height.is_none())?;
+                    .filter(|entry| entry.is_spendable(state.height))?;
                 let script_pubkey = self.shared.config.wallet_scripts[entry.script_index].clone();
                 (
                     TxOut {

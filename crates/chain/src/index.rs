@@ -1,11 +1,13 @@
-//! The in-memory index of watched outpoints, their descendants and the wallet's outputs.
+//! The index of watched outpoints, their descendants and the wallet's outputs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use bitcoin::{Amount, Block, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
+use bitcoin::{
+    Amount, Block, OutPoint, ScriptBuf, Transaction, TxOut, Txid, constants::COINBASE_MATURITY,
+};
 
 /// Level 0 is a funding outpoint, 1 a commitment's output, 2 a second-level transaction's output.
 const MAX_LEVEL: u8 = 2;
@@ -22,9 +24,11 @@ pub(crate) fn compute_txids(block: Block) -> BlockTransactions {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Entry {
-    level: u8,
+    pub level: u8,
     /// The output and the height of its block.
     pub output: Option<(TxOut, u32)>,
+    /// Whether a coinbase transaction created the output.
+    pub is_coinbase: bool,
     /// The spending transaction and the height of its block.
     pub spend: Option<(Arc<Transaction>, u32)>,
 }
@@ -36,17 +40,29 @@ pub(crate) struct WalletEntry {
     pub value: Amount,
     pub height: u32,
     pub spend_height: Option<u32>,
+    pub is_coinbase: bool,
 }
 
-#[derive(Debug, Default)]
+impl WalletEntry {
+    /// Tells whether the block after `tip_height` can spend the output.
+    pub fn is_spendable(&self, tip_height: u32) -> bool {
+        self.spend_height.is_none() && is_mature(self.is_coinbase, self.height, tip_height)
+    }
+}
+
+/// Tells whether consensus lets the block after `tip_height` spend an output from `height`.
+pub(crate) fn is_mature(is_coinbase: bool, height: u32, tip_height: u32) -> bool {
+    !is_coinbase || (tip_height + 1).saturating_sub(height) >= COINBASE_MATURITY
+}
+
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Index {
     pub entries: BTreeMap<OutPoint, Entry>,
     /// The level 0 entries that have a spend.
     pub spent_roots: BTreeSet<OutPoint>,
     pub wallet: BTreeMap<OutPoint, WalletEntry>,
-    /// The total of the unspent entries of `wallet`, by script index.
+    /// The total of the spendable entries of `wallet`, by script index.
     pub balances_sat: BTreeMap<usize, u64>,
-    has_unreachable_entries: bool,
 }
 
 impl Index {
@@ -70,12 +86,43 @@ impl Index {
         roots.map(|(outpoint, _)| *outpoint).collect()
     }
 
-    /// Stops watching `outpoint`. [`Self::prune`] frees its descendants.
+    /// Tells whether a block that the index has applied created or spent `outpoint`.
+    pub fn has_history(&self, outpoint: &OutPoint) -> bool {
+        (self.entries.get(outpoint))
+            .is_some_and(|entry| entry.output.is_some() || entry.spend.is_some())
+    }
+
+    /// Stops watching `outpoint` and its descendants.
     pub fn remove_root(&mut self, outpoint: &OutPoint) {
         if self.is_root(outpoint) {
             self.entries.remove(outpoint);
-            self.has_unreachable_entries |= self.spent_roots.remove(outpoint);
+            if self.spent_roots.remove(outpoint) {
+                self.remove_unreachable_entries();
+            }
         }
+    }
+
+    /// Two roots can share descendants, so those are removed only with the last.
+    fn remove_unreachable_entries(&mut self) {
+        let mut reachable = BTreeSet::new();
+        let mut parents: Vec<OutPoint> = self.spent_roots.iter().copied().collect();
+        for _ in 0..MAX_LEVEL {
+            let mut children = Vec::new();
+            for (spend, _) in parents
+                .iter()
+                .filter_map(|parent| self.entries.get(parent)?.spend.as_ref())
+            {
+                let txid = spend.compute_txid();
+                if reachable.insert(txid) {
+                    children.extend(
+                        (0..spend.output.len() as u32).map(|vout| OutPoint::new(txid, vout)),
+                    );
+                }
+            }
+            parents = children;
+        }
+        self.entries
+            .retain(|outpoint, entry| entry.level == 0 || reachable.contains(&outpoint.txid));
     }
 
     /// Records the outputs and spends of the block at `height`.
@@ -110,6 +157,7 @@ impl Index {
                 }
                 if let Some(entry) = self.entries.get_mut(&outpoint) {
                     entry.output = Some((output.clone(), height));
+                    entry.is_coinbase = transaction.is_coinbase();
                 }
                 if let Some(script_index) =
                     (wallet_scripts.iter()).position(|script| *script == output.script_pubkey)
@@ -119,18 +167,19 @@ impl Index {
                         value: output.value,
                         height,
                         spend_height: None,
+                        is_coinbase: transaction.is_coinbase(),
                     };
                     self.wallet.insert(outpoint, entry);
                 }
             }
         }
-        self.update_balances();
+        self.update_balances(height);
     }
 
     /// Computes `balances_sat` after a change to `wallet`.
-    pub fn update_balances(&mut self) {
+    pub fn update_balances(&mut self, tip_height: u32) {
         self.balances_sat.clear();
-        for entry in (self.wallet.values()).filter(|entry| entry.spend_height.is_none()) {
+        for entry in (self.wallet.values()).filter(|entry| entry.is_spendable(tip_height)) {
             *self.balances_sat.entry(entry.script_index).or_default() += entry.value.to_sat();
         }
     }
@@ -160,7 +209,7 @@ impl Index {
                 .take_if(|spend_height| *spend_height > height);
             entry.height <= height
         });
-        self.update_balances();
+        self.update_balances(height);
         unknown_roots
     }
 
@@ -168,47 +217,32 @@ impl Index {
     pub fn merge(&mut self, rescanned: Index) {
         for (outpoint, mut entry) in rescanned.entries {
             let current_level = self.entries.get(&outpoint).map(|current| current.level);
-            if entry.level == 0 && current_level != Some(0) {
-                // The root was removed during the rescan.
-                self.has_unreachable_entries = true;
+            let is_removed_root = entry.level == 0 && current_level != Some(0);
+            if is_removed_root || (entry.output.is_none() && entry.spend.is_none()) {
                 continue;
             }
             entry.level = entry.level.min(current_level.unwrap_or(MAX_LEVEL));
             if entry.level == 0 && entry.spend.is_some() {
                 self.spent_roots.insert(outpoint);
             }
+            // A look-up may have found an output below the rescan's first block.
+            if let Some(current) = self
+                .entries
+                .remove(&outpoint)
+                .filter(|_| entry.output.is_none())
+            {
+                (entry.output, entry.is_coinbase) = (current.output, current.is_coinbase);
+            }
             self.entries.insert(outpoint, entry);
         }
     }
 
-    /// Frees wallet outputs spent at or below `final_height`, and descendants of removed roots.
-    pub fn prune(&mut self, final_height: u32) {
+    /// Frees wallet outputs spent at or below `final_height`.
+    pub fn prune_wallet(&mut self, final_height: u32) {
         self.wallet.retain(|_, entry| {
             entry
                 .spend_height
                 .is_none_or(|height| height > final_height)
         });
-        if !std::mem::take(&mut self.has_unreachable_entries) {
-            return;
-        }
-        let mut reachable = BTreeSet::new();
-        let mut parents: Vec<OutPoint> = self.spent_roots.iter().copied().collect();
-        for _ in 0..MAX_LEVEL {
-            let mut children = Vec::new();
-            for (spend, _) in parents
-                .iter()
-                .filter_map(|parent| self.entries.get(parent)?.spend.as_ref())
-            {
-                let txid = spend.compute_txid();
-                if reachable.insert(txid) {
-                    children.extend(
-                        (0..spend.output.len() as u32).map(|vout| OutPoint::new(txid, vout)),
-                    );
-                }
-            }
-            parents = children;
-        }
-        self.entries
-            .retain(|outpoint, entry| entry.level == 0 || reachable.contains(&outpoint.txid));
     }
 }

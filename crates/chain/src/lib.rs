@@ -1,19 +1,31 @@
 //! Ledger access over bitcoind JSON-RPC.
 //!
 //! [`RpcClient`] makes the calls. [`Follower`] tracks the best chain through reorganizations and
-//! implements [`LedgerView`] for the outpoints that it is told to watch. bitcoind must run with
-//! `txindex=1`.
+//! implements [`LedgerView`] for the outpoints that it is told to watch. A failed call delays only
+//! the part of the view that depends on it.
 
+mod error;
+mod final_view;
 mod follower;
 mod http;
 mod index;
+mod lookup;
 mod methods;
+mod progress;
+mod replay;
 mod rescan;
 mod rpc;
+mod snapshot;
+mod state;
 mod synchronizer;
+mod wallet_scan;
 
+pub use error::SyncError;
+pub use final_view::FinalView;
 pub use follower::{Follower, FollowerConfig};
 pub use http::RpcConfig;
 pub use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 pub use methods::{ChainTip, MempoolEntry, MempoolFees, UnspentOutput};
+pub use progress::SyncProgress;
 pub use rpc::{RpcClient, RpcError, RpcTransport, error_code};
+pub use state::SearchStage;

@@ -16,8 +16,15 @@ use crate::{RpcClient, RpcError, error_code};
 /// `scantxoutset` reads the whole UTXO set, which takes minutes on mainnet.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
 
+/// How `getrawtransaction` starts the errors that prove that no block has a spendable output of the
+/// transaction. With a disabled or incomplete index the code is the same but the message differs.
+const UNCONFIRMED_MESSAGES: [&str; 2] = [
+    "No such mempool or blockchain transaction. Use gettransaction",
+    "The genesis block coinbase is not considered an ordinary transaction",
+];
+
 /// The server's best block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct ChainTip {
     /// The block's height.
     #[serde(rename = "blocks")]
@@ -28,6 +35,12 @@ pub struct ChainTip {
     /// Whether the server knows that it is far behind the network.
     #[serde(rename = "initialblockdownload")]
     pub is_initial_download: bool,
+    /// bitcoind's name of the server's network.
+    #[serde(rename = "chain")]
+    pub network: String,
+    /// The lowest block that the server has not pruned.
+    #[serde(default, rename = "pruneheight")]
+    pub prune_height: u32,
 }
 
 /// An entry of the server's UTXO set.
@@ -37,6 +50,8 @@ pub struct UnspentOutput {
     pub output: TxOut,
     /// Number of confirmations at `tip_hash`.
     pub depth: u32,
+    /// Whether a coinbase transaction created it.
+    pub is_coinbase: bool,
     /// The server's best block when it answered.
     pub tip_hash: BlockHash,
 }
@@ -132,10 +147,20 @@ impl RpcClient {
         &self,
         outpoints: &[OutPoint],
     ) -> Result<Vec<Option<UnspentOutput>>, RpcError> {
+        Result::from_iter(self.query_unspent_outputs(outpoints).await)
+    }
+
+    /// Like [`Self::get_unspent_outputs`], with one outcome for each outpoint.
+    pub(crate) async fn query_unspent_outputs(
+        &self,
+        outpoints: &[OutPoint],
+    ) -> Vec<Result<Option<UnspentOutput>, RpcError>> {
         #[derive(Deserialize)]
         struct Entry {
             bestblock: BlockHash,
             confirmations: u32,
+            #[serde(default)]
+            coinbase: bool,
             #[serde(with = "as_btc")]
             value: Amount,
             #[serde(rename = "scriptPubKey")]
@@ -152,6 +177,7 @@ impl RpcClient {
                 script_pubkey: entry.script.hex,
             },
             depth: entry.confirmations,
+            is_coinbase: entry.coinbase,
             tip_hash: entry.bestblock,
         };
         let results: Vec<Result<Option<Entry>, _>> = match outpoints {
@@ -164,7 +190,7 @@ impl RpcClient {
                     "gettxout",
                     &Vec::from_iter(outpoints.iter().map(build_params)),
                 )
-                .await?
+                .await
             }
         };
         results
@@ -179,6 +205,19 @@ impl RpcClient {
         &self,
         txids: &[Txid],
     ) -> Result<BTreeMap<Txid, u32>, RpcError> {
+        let heights = txids
+            .iter()
+            .zip(self.query_confirmation_heights(txids).await);
+        heights
+            .filter_map(|(txid, height)| Some(height.transpose()?.map(|height| (*txid, height))))
+            .collect()
+    }
+
+    /// Like [`Self::get_confirmation_heights`], with one outcome for each of `txids`.
+    pub(crate) async fn query_confirmation_heights(
+        &self,
+        txids: &[Txid],
+    ) -> Vec<Result<Option<u32>, RpcError>> {
         #[derive(Deserialize)]
         struct Location {
             blockhash: Option<BlockHash>,
@@ -190,29 +229,22 @@ impl RpcClient {
         let params: Vec<_> = txids.iter().map(|txid| json!([txid, true])).collect();
         let locations = self
             .call_batch::<Location>("getrawtransaction", &params)
-            .await?;
-        let (mut confirmed_txids, mut params) = (Vec::new(), Vec::new());
-        for (txid, location) in txids.iter().zip(locations) {
-            match location {
-                Ok(Location {
-                    blockhash: Some(hash),
-                }) => {
-                    confirmed_txids.push(*txid);
-                    params.push(json!([hash]));
-                }
-                Ok(_) => {}
-                // With a disabled or incomplete index the code is the same but the message differs.
-                Err(RpcError::Rejected {
-                    code: error_code::NOT_FOUND,
-                    message,
-                }) if message.starts_with("No such mempool or blockchain transaction") => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let headers = self.call_batch::<Header>("getblockheader", &params).await?;
-        (confirmed_txids.into_iter().zip(headers))
-            .map(|(txid, header)| Ok((txid, header?.height)))
-            .collect()
+            .await;
+        let hashes = Vec::from_iter(locations.into_iter().map(|location| match location {
+            Ok(location) => Ok(location.blockhash),
+            Err(RpcError::Rejected {
+                code: error_code::NOT_FOUND,
+                message,
+            }) if (UNCONFIRMED_MESSAGES.iter()).any(|start| message.starts_with(start)) => Ok(None),
+            Err(error) => Err(error),
+        }));
+        let params = Vec::from_iter(hashes.iter().flatten().flatten().map(|hash| json!([hash])));
+        let mut headers = (self.call_batch::<Header>("getblockheader", &params).await).into_iter();
+        let get_height = |hash: Result<Option<BlockHash>, RpcError>| {
+            let header = hash?.and_then(|_| headers.next()).transpose()?;
+            Ok(header.map(|header| header.height))
+        };
+        hashes.into_iter().map(get_height).collect()
     }
 
     /// Returns, for each outpoint, the mempool transaction that spends it
@@ -336,6 +368,8 @@ impl RpcClient {
             height: u32,
             #[serde(rename = "scriptPubKey")]
             script_pubkey: ScriptBuf,
+            #[serde(default)]
+            coinbase: bool,
         }
         let descriptors = (scripts.iter()).map(|script| format!("raw({})", script.to_hex_string()));
         let params = json!(["start", Vec::from_iter(descriptors)]);
@@ -355,6 +389,7 @@ impl RpcClient {
                     value: entry.amount,
                     height: entry.height,
                     spend_height: None,
+                    is_coinbase: entry.coinbase,
                 };
                 Some((OutPoint::new(entry.txid, entry.vout), output))
             })

@@ -1,11 +1,11 @@
 //! The search for the spends of outpoints that were already spent when they were first watched.
 //!
 //! bitcoind has no index of spends, so the search reads blocks. A recent spend has deadlines and an
-//! old one has none, and a hostile node can name an outpoint that is years old. So each window of
-//! recent blocks has its own worker, which passes what it does not find to the next larger window,
-//! and none of them delays the tracking of the tip.
+//! old one has none, and a peer can name an outpoint that is years old. So each window of recent
+//! blocks has its own worker, which passes what it does not find to the next larger window, and
+//! none of them delays the tracking of the tip.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::collections::VecDeque;
 
 use bitcoin::OutPoint;
 use futures::future::join_all;
@@ -13,121 +13,241 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{
-    RpcError,
-    follower::Shared,
-    index::{Index, compute_txids},
-    synchronizer::RETRY_DELAY,
+    SearchStage, SyncError,
+    replay::{Replay, fetch_block},
+    state::{Shared, State, compute_retry_delay, record_error},
 };
 
-const WINDOW_BLOCK_COUNTS: [u32; 4] = [16, 256, 4096, u32::MAX];
+const WINDOW_BLOCK_COUNTS: [u32; WINDOW_COUNT] = [16, 256, 4096, 65536, u32::MAX];
+const WINDOW_COUNT: usize = 5;
+/// The windows that cover the default contest delay.
+const RECENT_WINDOW_COUNT: usize = 2;
 
-/// An outpoint with the height of the block that created it.
-pub(crate) type Target = (OutPoint, u32);
-
+/// `State` is locked before `windows`.
 #[derive(Debug, Default)]
 pub(crate) struct Rescans {
-    /// One queue for each window.
-    queues: [(Mutex<Vec<Target>>, Notify); WINDOW_BLOCK_COUNTS.len()],
-    /// The targets that are queued or being searched.
-    target_count: AtomicUsize,
+    pub windows: [Mutex<Window>; WINDOW_COUNT],
+    wakeups: [Notify; WINDOW_COUNT],
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Window {
+    /// The outpoints of the next job.
+    pub queue: Vec<OutPoint>,
+    /// The worker serves the first job, and moves one that fails to the end.
+    pub jobs: VecDeque<Job>,
+    error: Option<SyncError>,
+}
+
+/// One pass over the blocks from `first_height` to the tip.
+#[derive(Clone, Debug)]
+pub(crate) struct Job {
+    pub targets: Vec<OutPoint>,
+    pub first_height: u32,
+    pub replay: Replay,
+}
+
+#[derive(Default)]
+pub(crate) struct RescanSummary {
+    pub remaining_block_count: u64,
+    pub has_recent_job: bool,
+    pub error: Option<SyncError>,
 }
 
 impl Rescans {
-    pub fn queue_targets(&self, targets: Vec<Target>) {
-        self.queue_in_window(0, targets);
+    /// Queues the searches that the server's answers have not ended.
+    pub fn queue_searches(&self, state: &mut State) {
+        let targets = (state.searches.iter_mut())
+            .filter(|(_, search)| !search.is_queued && search.stage != SearchStage::Pending)
+            .map(|(outpoint, search)| {
+                search.is_queued = true;
+                *outpoint
+            });
+        self.queue_targets(0, targets.collect());
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.target_count.load(Ordering::SeqCst) == 0
+    pub fn summarize(&self, state: &State) -> RescanSummary {
+        let mut summary = RescanSummary::default();
+        for (window_index, window) in self.windows.iter().enumerate() {
+            let window = window.lock();
+            let count_blocks = |job: &Job| u64::from(state.get_depth(job.replay.next_height));
+            summary.remaining_block_count += window.jobs.iter().map(count_blocks).sum::<u64>();
+            summary.has_recent_job |= window_index < RECENT_WINDOW_COUNT
+                && window.error.is_none()
+                && !(window.jobs.is_empty() && window.queue.is_empty());
+            summary.error = summary.error.or(window.error.clone());
+        }
+        summary
     }
 
-    fn queue_in_window(&self, window_index: usize, targets: Vec<Target>) {
-        if let Some((queue, wakeup)) = self
-            .queues
-            .get(window_index)
-            .filter(|_| !targets.is_empty())
-        {
-            self.target_count.fetch_add(targets.len(), Ordering::SeqCst);
-            queue.lock().extend(targets);
-            wakeup.notify_one();
+    fn queue_targets(&self, window_index: usize, targets: Vec<OutPoint>) {
+        if !targets.is_empty() {
+            self.windows[window_index].lock().queue.extend(targets);
+            self.wakeups[window_index].notify_one();
         }
     }
 }
 
-/// Serves the queues until the future is dropped.
+/// Serves the windows until the future is dropped.
 pub(crate) async fn run(shared: &Shared) {
-    join_all((0..WINDOW_BLOCK_COUNTS.len()).map(|window_index| serve_window(shared, window_index)))
-        .await;
-}
-
-async fn serve_window(shared: &Shared, window_index: usize) {
-    let rescans = &shared.rescans;
-    let (queue, wakeup) = &rescans.queues[window_index];
-    loop {
-        wakeup.notified().await;
-        let targets = std::mem::take(&mut *queue.lock());
-        match scan_window(shared, &targets, WINDOW_BLOCK_COUNTS[window_index]).await {
-            Ok(remaining) => rescans.queue_in_window(window_index + 1, remaining),
-            Err(error) => {
-                tracing::debug!(%error, "a rescan failed; retrying");
-                tokio::time::sleep(RETRY_DELAY).await;
-                rescans.queue_in_window(window_index, targets.clone());
-            }
+    let serve_window = async |window_index| {
+        Worker {
+            shared,
+            window_index,
         }
-        rescans
-            .target_count
-            .fetch_sub(targets.len(), Ordering::SeqCst);
-        shared.wakeup.notify_one();
-    }
-}
-
-/// Reads the last `block_count` blocks, adds the targets that they create or spend to the view, and
-/// returns the others. A separate index collects the result, so a spent output never appears unspent.
-async fn scan_window(
-    shared: &Shared,
-    targets: &[Target],
-    block_count: u32,
-) -> Result<Vec<Target>, RpcError> {
-    let Some(oldest_height) = targets.iter().map(|(_, height)| *height).min() else {
-        return Ok(Vec::new());
+        .serve_jobs()
+        .await
     };
-    let tip_height = shared.state.read().height;
-    let first_height = oldest_height.clamp(tip_height.saturating_sub(block_count - 1), tip_height);
-    let mut index = Index::default();
-    for (outpoint, _) in targets {
-        index.insert_root(*outpoint);
-    }
-    let mut parent_hash = None;
-    for height in first_height.. {
-        let hash = shared.rpc.get_block_hash(height).await?;
-        let block = shared.rpc.get_block(hash).await?;
-        if parent_hash
-            .replace(hash)
-            .is_some_and(|parent| parent != block.header.prev_blockhash)
-        {
-            break;
-        }
-        index.connect_block(&compute_txids(block), height, &[]);
-        let mut state = shared.state.write();
-        if state.tip_hash == Some(hash) {
-            index
-                .entries
-                .retain(|_, entry| entry.output.is_some() || entry.spend.is_some());
-            let is_remaining = |(outpoint, height): &Target| {
-                *height < first_height && !index.entries.contains_key(outpoint)
-            };
-            let remaining = targets.iter().copied().filter(is_remaining).collect();
-            if !index.entries.is_empty() {
-                state.index.merge(index);
-                shared.changes.send_replace(());
+    join_all((0..WINDOW_COUNT).map(serve_window)).await;
+}
+
+struct Worker<'a> {
+    shared: &'a Shared,
+    window_index: usize,
+}
+
+impl Worker<'_> {
+    async fn serve_jobs(&self) {
+        let (shared, mut failure_count) = (self.shared, 0);
+        loop {
+            // The window's bounds depend on the tip.
+            (shared.wait_for(|state| shared.is_fresh(state).then_some(()))).await;
+            if !self.start_job() {
+                self.get_window().lock().error = None;
+                shared.rescans.wakeups[self.window_index].notified().await;
+                continue;
             }
-            return Ok(remaining);
-        }
-        if height >= state.height {
-            break;
+            let Err(error) = self.run_first_job().await else {
+                failure_count = 0;
+                shared.announce_change();
+                continue;
+            };
+            self.postpone_first_job(error);
+            shared.announce_progress();
+            failure_count += 1;
+            tokio::time::sleep(compute_retry_delay(failure_count)).await;
         }
     }
-    Err(RpcError::Unreachable(
-        "the chain was reorganized during a rescan".into(),
-    ))
+
+    fn get_window(&self) -> &Mutex<Window> {
+        &self.shared.rescans.windows[self.window_index]
+    }
+
+    /// Turns the queue into a job, and tells whether there is any job.
+    fn start_job(&self) -> bool {
+        let state = self.shared.state.read();
+        let mut window = self.get_window().lock();
+        let targets = std::mem::take(&mut window.queue);
+        if !targets.is_empty() {
+            let first_height = match WINDOW_BLOCK_COUNTS[self.window_index] {
+                u32::MAX => 0,
+                block_count => {
+                    (state.height.saturating_sub(block_count - 1)).max(state.prune_height)
+                }
+            };
+            let replay = Replay::new(first_height.min(state.height), &targets);
+            window.jobs.push_back(Job {
+                targets,
+                first_height: replay.next_height,
+                replay,
+            });
+        }
+        !window.jobs.is_empty()
+    }
+
+    async fn run_first_job(&self) -> Result<(), SyncError> {
+        while let Some(height) = self.select_next_height()? {
+            let block = fetch_block(self.shared, height).await?;
+            let mut window = self.get_window().lock();
+            window.jobs[0].replay.apply_block(&block, &[])?;
+            window.error = None;
+            self.shared.announce_progress();
+        }
+        Ok(())
+    }
+
+    /// Returns the next block that the first job needs, or else completes the job.
+    fn select_next_height(&self) -> Result<Option<u32>, SyncError> {
+        let mut state = self.shared.state.write();
+        let mut window = self.get_window().lock();
+        let Job {
+            targets, replay, ..
+        } = &mut window.jobs[0];
+        // A look-up or a new block may have ended a search, or bounded it.
+        targets.retain(|outpoint| {
+            state
+                .searches
+                .get(outpoint)
+                .is_some_and(|search| search.is_queued)
+        });
+        let min_height = (targets
+            .iter()
+            .map(|outpoint| state.searches[outpoint].get_min_height()))
+        .min();
+        if let Some(min_height) = min_height.map(|height| height.min(state.height)) {
+            if min_height > replay.next_height {
+                *replay = Replay::new(min_height, targets);
+            }
+            if !replay.is_at_tip(&state)? {
+                return Ok(Some(replay.next_height));
+            }
+        }
+        if let Some(job) = window
+            .jobs
+            .pop_front()
+            .filter(|job| !job.targets.is_empty())
+        {
+            self.complete_job(&mut state, job);
+        }
+        Ok(None)
+    }
+
+    /// Adds what `job` found to the view, and passes on the targets that older blocks may have.
+    fn complete_job(&self, state: &mut State, job: Job) {
+        state.index.merge(job.replay.index);
+        state.remove_finished_searches();
+        let mut remaining = Vec::new();
+        for outpoint in job.targets {
+            match state.searches.get(&outpoint) {
+                Some(search) if search.get_min_height() < job.first_height => {
+                    remaining.push(outpoint)
+                }
+                _ => drop(state.searches.remove(&outpoint)),
+            }
+        }
+        // The last window starts at height 0, so nothing remains after it.
+        (self.shared.rescans).queue_targets(self.window_index + 1, remaining);
+    }
+
+    /// Keeps the first job's progress for a later attempt. The targets that do not depend on its
+    /// failed block get another job.
+    fn postpone_first_job(&self, error: SyncError) {
+        let state = self.shared.state.read();
+        let mut window = self.get_window().lock();
+        if let Some(mut job) = window.jobs.pop_front() {
+            let failed_height = match error {
+                SyncError::Pruned { prune_height, .. } => prune_height - 1,
+                _ => job.replay.next_height,
+            };
+            let is_reorganized = matches!(error, SyncError::Reorganized);
+            // The start of a window moves above the pruned blocks.
+            let is_restarted = is_reorganized
+                || (matches!(error, SyncError::Pruned { .. })
+                    && self.window_index + 1 < WINDOW_COUNT);
+            let is_independent = |outpoint: &mut OutPoint| {
+                is_restarted
+                    || (state.searches.get(outpoint))
+                        .is_some_and(|search| search.get_min_height() > failed_height)
+            };
+            window
+                .queue
+                .extend(job.targets.extract_if(.., is_independent));
+            window.jobs.push_back(job);
+        }
+        record_error(
+            &mut window.error,
+            Some(error),
+            "the search for a channel's closing transaction",
+        );
+    }
 }

@@ -208,21 +208,24 @@ impl RpcClient {
     }
 
     /// Calls `method` once for each element of `params`, in batch requests, and returns the
-    /// results in the same order.
+    /// results in the same order. A request that fails is an error for each of its calls.
     pub async fn call_batch<T: DeserializeOwned>(
         &self,
         method: &str,
         params: &[Value],
-    ) -> Result<Vec<Result<T, RpcError>>, RpcError> {
+    ) -> Vec<Result<T, RpcError>> {
         let mut results = Vec::with_capacity(params.len());
         for chunk in params.chunks(MAX_BATCH_CALL_COUNT) {
             let _permit = self.request_permits.acquire().await;
             let responses = self
                 .post_batch(chunk.iter().map(|params| (method, params)).collect())
-                .await?;
-            results.extend(responses.into_iter().map(Response::into_result));
+                .await;
+            match responses {
+                Ok(responses) => results.extend(responses.into_iter().map(Response::into_result)),
+                Err(error) => results.extend(chunk.iter().map(|_| Err(error.clone()))),
+            }
         }
-        Ok(results)
+        results
     }
 
     async fn send_queued_calls(self) {

@@ -1,33 +1,28 @@
-//! The background task that applies blocks, reorganizations and look-ups to a follower's index.
+//! The task that applies new blocks and reorganizations to a follower's index.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::time::Duration;
 
-use bitcoin::{Block, BlockHash, OutPoint};
+use bitcoin::{Block, BlockHash, Network, constants::ChainHash, hashes::Hash};
+use tokio::time::Instant;
 
 use crate::{
-    RpcError,
-    follower::Shared,
-    index::{Index, compute_txids},
-    rescan,
+    ChainTip, SyncError,
+    index::compute_txids,
+    state::{MIN_RETRY_DELAY, Search, Shared, record_error},
 };
 
 /// Also the delay until a reorganization that does not lengthen the chain is detected.
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
-pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long after its start a view stays stale for a wallet scan that has not failed.
+const WALLET_SCAN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A deeper reorganization rebuilds the index.
 const MAX_RETAINED_HASH_COUNT: usize = 288;
+/// An index that is further behind is rebuilt, because the view is stale while it catches up.
+const MAX_CATCH_UP_BLOCK_COUNT: u32 = 4096;
 
-/// Keeps `shared.state` current until the future is dropped.
-pub(crate) async fn run(shared: Arc<Shared>) {
-    tokio::join!(
-        poll_for_blocks(&shared),
-        synchronize_repeatedly(&shared),
-        rescan::run(&shared)
-    );
+/// Keeps the index at the server's tip until the future is dropped.
+pub(crate) async fn run(shared: &Shared) {
+    tokio::join!(poll_for_blocks(shared), synchronize_repeatedly(shared));
 }
 
 async fn poll_for_blocks(shared: &Shared) {
@@ -39,72 +34,69 @@ async fn poll_for_blocks(shared: &Shared) {
             .await
         {
             Ok(height) => next_height = height + 1,
-            Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            Err(_) => tokio::time::sleep(MIN_RETRY_DELAY).await,
         }
-        shared.wakeup.notify_one();
+        shared.sync_wakeup.notify_one();
     }
 }
 
 async fn synchronize_repeatedly(shared: &Shared) {
     let mut synchronizer = Synchronizer {
         shared,
-        hashes: VecDeque::new(),
+        grace_deadline: Instant::now() + WALLET_SCAN_GRACE_PERIOD,
         has_changes: false,
     };
-    let mut is_failing = false;
     loop {
-        let result = synchronizer.synchronize().await;
-        if std::mem::take(&mut synchronizer.has_changes) {
-            shared.changes.send_replace(());
+        let error = synchronizer.synchronize().await.err();
+        let is_failing = error.is_some();
+        {
+            let mut state = shared.state.write();
+            state.generation += u64::from(is_failing);
+            if let Some(SyncError::WrongNetwork { .. } | SyncError::WrongGenesisBlock { .. }) =
+                error
+            {
+                state.synced_at = None;
+            }
+            record_error(&mut state.tip_error, error, "ledger synchronization");
         }
-        match &result {
-            Ok(()) => shared.wakeup.notified().await,
-            Err(error) => {
-                if !is_failing {
-                    tracing::warn!(%error, "ledger synchronization failed; retrying");
-                }
-                tokio::time::sleep(RETRY_DELAY).await;
+        match std::mem::take(&mut synchronizer.has_changes) {
+            true => shared.announce_change(),
+            false => shared.announce_progress(),
+        }
+        match is_failing {
+            true => tokio::time::sleep(MIN_RETRY_DELAY).await,
+            // The timeout covers a long poll that the server does not answer.
+            false => {
+                let wakeup = shared.sync_wakeup.notified();
+                drop(tokio::time::timeout(2 * LONG_POLL_TIMEOUT, wakeup).await)
             }
         }
-        is_failing = result.is_err();
     }
 }
 
 struct Synchronizer<'a> {
     shared: &'a Shared,
-    /// Hashes of the most recent applied blocks, ending with the index's tip.
-    hashes: VecDeque<BlockHash>,
+    grace_deadline: Instant,
     has_changes: bool,
 }
 
 impl Synchronizer<'_> {
-    async fn synchronize(&mut self) -> Result<(), RpcError> {
-        let request_count = self.shared.state.read().sync_request_count;
+    async fn synchronize(&mut self) -> Result<(), SyncError> {
+        let shared = self.shared;
+        let request_count = shared.state.read().sync_request_count;
         self.advance_to_tip().await?;
-        let outpoints = std::mem::take(&mut self.shared.state.write().pending_lookups);
-        if !outpoints.is_empty()
-            && let Err(error) = self.look_up_outpoints(&outpoints).await
-        {
-            self.shared.state.write().pending_lookups.extend(outpoints);
-            return Err(error);
-        }
-        let mut state = self.shared.state.write();
-        let max_staleness = self.shared.config.max_staleness;
-        let now = self.shared.rpc.get_time();
-        let age = state
-            .synced_at
-            .replace(now)
-            .and_then(|time| now.checked_sub(time));
-        self.has_changes |= age.is_none_or(|age| age > max_staleness);
+        let mut state = shared.state.write();
+        state.completed_sync_request_count = request_count;
         if self.has_changes {
-            let final_height = (state.height + 1).saturating_sub(self.hashes.len() as u32);
-            state.index.prune(final_height);
+            let final_height = (state.height + 1).saturating_sub(state.hashes.len() as u32);
+            state.index.prune_wallet(final_height);
         }
-        drop(state);
-        if self.shared.rescans.is_idle() {
-            self.shared
-                .completed_sync_requests
-                .send_replace(request_count);
+        if shared.is_wallet_known(&state)
+            || state.wallet_error.is_some()
+            || Instant::now() >= self.grace_deadline
+        {
+            self.has_changes |= !shared.is_fresh(&state);
+            state.synced_at = Some(shared.rpc.get_time());
         }
         Ok(())
     }
@@ -113,33 +105,62 @@ impl Synchronizer<'_> {
         self.shared.state.read().height
     }
 
-    async fn advance_to_tip(&mut self) -> Result<(), RpcError> {
+    fn get_tip_hash(&self) -> Option<BlockHash> {
+        self.shared.state.read().get_tip_hash()
+    }
+
+    async fn advance_to_tip(&mut self) -> Result<(), SyncError> {
         let rpc = &self.shared.rpc;
         loop {
             let tip = rpc.get_tip().await?;
+            self.check_network(&tip).await?;
             if tip.is_initial_download {
-                return Err(RpcError::Unreachable(
-                    "initial block download is in progress".into(),
-                ));
+                return Err(SyncError::InitialDownload);
             }
-            if self.hashes.back() == Some(&tip.hash) {
+            self.shared.state.write().prune_height = tip.prune_height;
+            if self.get_tip_hash() == Some(tip.hash) {
                 return Ok(());
             }
             self.disconnect_stale_blocks(tip.height).await?;
-            if self.hashes.is_empty() {
-                self.rebuild_index(tip.height, tip.hash).await?;
+            let height = self.get_height();
+            let is_stale = !self.shared.is_fresh(&self.shared.state.read());
+            if self.get_tip_hash().is_none()
+                || height + 1 < tip.prune_height
+                || (is_stale && tip.height.saturating_sub(height) > MAX_CATCH_UP_BLOCK_COUNT)
+            {
+                self.rebuild_index(&tip);
             }
             for height in self.get_height() + 1..=tip.height {
                 let hash = rpc.get_block_hash(height).await?;
                 let block = rpc.get_block(hash).await?;
-                if self.hashes.back() != Some(&block.header.prev_blockhash) {
+                if self.get_tip_hash() != Some(block.header.prev_blockhash) {
                     break;
                 }
                 self.connect_block(block, hash, height);
             }
-            if self.hashes.back() == Some(&tip.hash) {
+            if self.get_tip_hash() == Some(tip.hash) {
                 return Ok(());
             }
+        }
+    }
+
+    async fn check_network(&self, tip: &ChainTip) -> Result<(), SyncError> {
+        let Some(chain_hash) = self.shared.config.chain_hash else {
+            return Ok(());
+        };
+        let name = Network::from_chain_hash(ChainHash::from(chain_hash)).map(Network::to_core_arg);
+        if let Some(expected) = name.filter(|name| *name != tip.network) {
+            let actual = tip.network.clone();
+            return Err(SyncError::WrongNetwork { expected, actual });
+        }
+        // The index has only blocks that descend from the expected genesis block.
+        if self.get_tip_hash() == Some(tip.hash) {
+            return Ok(());
+        }
+        let expected = BlockHash::from_byte_array(chain_hash);
+        match self.shared.rpc.get_block_hash(0).await? {
+            actual if actual == expected => Ok(()),
+            actual => Err(SyncError::WrongGenesisBlock { expected, actual }),
         }
     }
 
@@ -149,20 +170,21 @@ impl Synchronizer<'_> {
         state
             .index
             .connect_block(&transactions, height, &self.shared.config.wallet_scripts);
-        (state.height, state.tip_hash) = (height, Some(hash));
-        self.hashes.push_back(hash);
-        if self.hashes.len() > MAX_RETAINED_HASH_COUNT {
-            self.hashes.pop_front();
+        state.remove_finished_searches();
+        state.height = height;
+        state.hashes.push_back(hash);
+        if state.hashes.len() > MAX_RETAINED_HASH_COUNT {
+            state.hashes.pop_front();
         }
         self.has_changes = true;
     }
 
-    /// Disconnects the blocks that are not on the server's chain. Leaves `hashes` empty if no
+    /// Disconnects the blocks that are not on the server's chain. Leaves `State::hashes` empty if no
     /// retained block is.
-    async fn disconnect_stale_blocks(&mut self, server_height: u32) -> Result<(), RpcError> {
-        let tip_height = self.get_height();
+    async fn disconnect_stale_blocks(&mut self, server_height: u32) -> Result<(), SyncError> {
+        let (tip_height, hashes) = (self.get_height(), self.shared.state.read().hashes.clone());
         let mut stale_count = 0;
-        for (hash, height) in self.hashes.iter().rev().zip((0..=tip_height).rev()) {
+        for (hash, height) in hashes.iter().rev().zip((0..=tip_height).rev()) {
             if height <= server_height && self.shared.rpc.get_block_hash(height).await? == *hash {
                 break;
             }
@@ -170,91 +192,32 @@ impl Synchronizer<'_> {
         }
         if stale_count > 0 {
             tracing::info!(stale_count, tip_height, "ledger reorganization");
-            self.hashes
-                .truncate(self.hashes.len() - stale_count as usize);
             let mut state = self.shared.state.write();
+            state.hashes.truncate(hashes.len() - stale_count as usize);
             let height = tip_height.saturating_sub(stale_count);
-            let unknown_outpoints = state.index.disconnect_blocks_above(height);
-            state.pending_lookups.extend(unknown_outpoints);
-            (state.height, state.tip_hash) = (height, self.hashes.back().copied());
-            if self.hashes.is_empty() {
-                state.synced_at = None;
+            for outpoint in state.index.disconnect_blocks_above(height) {
+                state.searches.insert(outpoint, Search::default());
+                self.shared.lookup_wakeup.notify_one();
             }
+            state.height = height;
+            // The scan lacks the outputs that the disconnected blocks spent.
+            (state.wallet_scan_height).take_if(|scan_height| *scan_height > height);
             self.has_changes = true;
         }
         Ok(())
     }
 
-    /// Restarts the index at the server's tip and schedules a look-up of every watched outpoint.
-    async fn rebuild_index(
-        &mut self,
-        mut height: u32,
-        mut hash: BlockHash,
-    ) -> Result<(), RpcError> {
-        let mut index = Index::default();
-        let scripts = &self.shared.config.wallet_scripts;
-        if !scripts.is_empty() {
-            let scan = self.shared.rpc.scan_scripts(scripts).await?;
-            (height, hash) = (scan.tip_height, scan.tip_hash);
-            index.wallet.extend(scan.outputs);
-            index.update_balances();
-        }
+    /// Restarts the index at `tip`, with a search for every watched outpoint.
+    fn rebuild_index(&mut self, tip: &ChainTip) {
         let mut state = self.shared.state.write();
-        state.pending_lookups = state.index.list_roots();
-        for outpoint in &state.pending_lookups {
-            index.insert_root(*outpoint);
+        for outpoint in std::mem::take(&mut state.index).list_roots() {
+            state.index.insert_root(outpoint);
+            state.searches.insert(outpoint, Search::default());
         }
-        (state.index, state.height, state.tip_hash) = (index, height, Some(hash));
-        self.hashes.push_back(hash);
+        (state.height, state.hashes) = (tip.height, [tip.hash].into());
+        (state.wallet_scan_height, state.synced_at) = (None, None);
+        state.generation += 1;
+        self.shared.lookup_wakeup.notify_one();
         self.has_changes = true;
-        Ok(())
-    }
-
-    /// Finds the history of `outpoints` up to the index's tip. Later blocks need no look-up,
-    /// because the outpoints are already in the index.
-    async fn look_up_outpoints(&mut self, outpoints: &[OutPoint]) -> Result<(), RpcError> {
-        let rpc = &self.shared.rpc;
-        let unspent_outputs = rpc.get_unspent_outputs(outpoints).await?;
-        // The answers can refer to a block that the index has not applied yet.
-        self.advance_to_tip().await?;
-        let mut missing_outpoints = Vec::new();
-        {
-            let mut state = self.shared.state.write();
-            for (outpoint, unspent) in outpoints.iter().zip(unspent_outputs) {
-                let located = unspent.and_then(|unspent| {
-                    let age = self
-                        .hashes
-                        .iter()
-                        .rev()
-                        .position(|hash| *hash == unspent.tip_hash)?;
-                    let height = (state.height + 1).checked_sub(age as u32 + unspent.depth)?;
-                    Some((unspent.output, height))
-                });
-                match (located, state.index.entries.get_mut(outpoint)) {
-                    (Some(output), Some(entry)) => {
-                        entry.output = Some(output);
-                        self.has_changes = true;
-                    }
-                    (None, Some(_)) => missing_outpoints.push(*outpoint),
-                    (_, None) => {}
-                }
-            }
-        }
-        self.queue_rescans(missing_outpoints).await
-    }
-
-    /// Queues a rescan for those of `outpoints`, which are spent or unconfirmed, that are spent.
-    async fn queue_rescans(&self, outpoints: Vec<OutPoint>) -> Result<(), RpcError> {
-        let txids: BTreeSet<_> = outpoints.iter().map(|outpoint| outpoint.txid).collect();
-        let heights = self
-            .shared
-            .rpc
-            .get_confirmation_heights(&Vec::from_iter(txids))
-            .await?;
-        let targets = outpoints
-            .into_iter()
-            .filter_map(|outpoint| Some((outpoint, *heights.get(&outpoint.txid)?)));
-        self.shared.rescans.queue_targets(targets.collect());
-        Ok(())
     }
 }

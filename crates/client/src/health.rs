@@ -52,6 +52,8 @@ pub struct VoterHealth {
     pub fault_count: u64,
     /// What was wrong with the last one.
     pub last_fault: Option<String>,
+    /// The height of its ledger view, unless that is stale.
+    pub ledger_height: Option<u32>,
 }
 
 /// Whether and how a voter responds.
@@ -127,6 +129,7 @@ impl Client {
                 lagging_slot_count: link.lagging_slots.len() as u64,
                 fault_count: link.faults.count,
                 last_fault: link.faults.last_reason.clone(),
+                ledger_height: link.status.as_ref().and_then(|status| status.ledger_height),
             }
         };
         let voters = self.list_voters().iter().map(describe_voter).collect();

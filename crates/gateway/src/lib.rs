@@ -43,7 +43,11 @@ impl Gateway {
         let directory = CoordinatorDirectory::load(path)?;
         let follower = Follower::start(
             RpcClient::new(&directory.config.ledger)?,
-            FollowerConfig::default(),
+            FollowerConfig {
+                chain_hash: Some(directory.manifest.roster.chain_hash),
+                ..FollowerConfig::default()
+            }
+            .with_data_directory(&directory.data_directory),
         );
         let client = Client::open(&directory, Arc::new(follower.clone())).await?;
         Ok(Self {

@@ -64,7 +64,11 @@ pub async fn run_node(
         .map_err(|error| NodeError::new("invalid manifest", error))?;
     let rpc = RpcClient::new(&directory.config.ledger)
         .map_err(|error| NodeError::new("invalid table [ledger]", error))?;
-    let follower = Follower::start(rpc, FollowerConfig::for_accounts(&cluster, &Account::ALL));
+    let follower = Follower::start(
+        rpc,
+        FollowerConfig::for_accounts(&cluster, &Account::ALL)
+            .with_data_directory(&directory.data_directory),
+    );
     create_private_directory(&directory.data_directory)
         .map_err(|error| NodeError::new("cannot create the data directory", error))?;
     let client = Client::open(&directory, Arc::new(follower.clone()))

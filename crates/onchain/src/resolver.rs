@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 use futures::future::join_all;
-use lnquorum_chain::{ConfirmedSpend, LedgerView};
-use lnquorum_channel::{OutputKind, Side};
+use lnquorum_chain::{ConfirmedSpend, FinalView, LedgerView, SearchStage};
+use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticket};
@@ -74,6 +74,13 @@ impl<'a> Pass<'a> {
             .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
         let (record, limits) = (self.get_record()?, self.scheduler.backend.get_limits());
         let funding_outpoint = record.state.get_channel()?.parameters().funding_outpoint;
+        if let Some(SearchStage::Absent | SearchStage::Spent { .. }) =
+            follower.get_search_stage(&funding_outpoint)
+        {
+            return Err(OnChainError::Unavailable(format!(
+                "the search for the spend of {funding_outpoint} is in progress"
+            )));
+        }
         match follower.get_spend(&funding_outpoint) {
             Some(spend) => self.resolve_closing(record, &spend, &limits, height).await,
             None => {
@@ -169,6 +176,9 @@ impl<'a> Pass<'a> {
         limits: &Limits,
         height: u32,
     ) -> Result<Progress, OnChainError> {
+        if let Some(progress) = self.resolve_settled_breach(&record, spend).await? {
+            return Ok(progress);
+        }
         let is_breach = |closing: &Closing| matches!(closing.kind, ClosingKind::Revoked { .. });
         let was_breach = self.memo.closing.as_ref().is_some_and(is_breach);
         // Whatever is known is claimed even if a later look-up fails.
@@ -193,6 +203,60 @@ impl<'a> Pass<'a> {
                 .await;
         }
         identification.and(progress)
+    }
+
+    /// Ends the work on a breach that is settled so deeply that the voters delete its history,
+    /// unless this process has already read that history.
+    async fn resolve_settled_breach(
+        &mut self,
+        record: &ChannelRecord,
+        spend: &ConfirmedSpend,
+    ) -> Result<Option<Progress>, OnChainError> {
+        let view = FinalView {
+            ledger: &self.scheduler.follower,
+            depth: FINAL_DEPTH,
+            wallet_script: self.scheduler.backend.get_cluster().wallet_script(),
+        };
+        let is_explained =
+            |closing: &Closing| closing.is_complete() && !closing.needs_secret(record);
+        if spend.depth < FINAL_DEPTH
+            || self.memo.closing.as_ref().is_some_and(is_explained)
+            || !view.is_breach_settled(&spend.transaction)
+        {
+            return Ok(None);
+        }
+        let closing = Closing::identify(record, spend.transaction.clone())?;
+        let is_revoked = matches!(closing.kind, ClosingKind::Revoked { .. });
+        if is_explained(&closing) || !(is_revoked || closing.needs_secret(record)) {
+            return Ok(None);
+        }
+        // Without the history no output is known as an HTLC, so any witness element may be a preimage.
+        let mut outputs = Outputs::default();
+        for vout in 0..closing.transaction.output.len() as u32 {
+            let outpoint = OutPoint::new(closing.txid, vout);
+            let spender = view.get_spend(outpoint);
+            let inputs = spender.iter().flat_map(|spender| &spender.input);
+            let preimages = (inputs.filter(|input| input.previous_output == outpoint))
+                .flat_map(|input| &input.witness)
+                .filter_map(|element| <[u8; 32]>::try_from(element).ok());
+            (outputs.revealed_preimages)
+                .extend(preimages.map(|preimage| (compute_payment_hash(&preimage), preimage)));
+        }
+        self.report_offered_htlcs(record, &outputs, None).await;
+        self.memo.status = Some(ResolutionStatus {
+            closing_txid: closing.txid,
+            closing_type: ClosingType::Breach,
+            pending_sat: 0,
+            abandoned_sat: 0,
+            unknown_output_count: 0,
+            is_resolved: true,
+            awaits_only_preimages: true,
+        });
+        Ok(Some(Progress {
+            spending_txid: closing.txid,
+            has_unconfirmed_transactions: false,
+            is_final: true,
+        }))
     }
 
     /// Updates `memo.closing`, and `record` if it does not explain the transaction.

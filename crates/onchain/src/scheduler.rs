@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
-use lnquorum_chain::{Follower, LedgerView};
+use lnquorum_chain::{FinalView, Follower, LedgerView, SearchStage};
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::{Limits, RemoteSecret, Slot};
 use parking_lot::Mutex;
@@ -22,6 +22,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_PASS_COUNT: usize = 256;
+/// The rest of the passes are reserved for channels that have funds at stake and have not failed.
+const MAX_BACKGROUND_PASS_COUNT: usize = 192;
 const MAX_CLOSE_WAITER_COUNT: usize = 16;
 /// How often a channel with unconfirmed transactions is checked for an eviction or a fee rise.
 const MEMPOOL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -44,9 +46,29 @@ pub(super) struct Scheduler {
 #[derive(Default)]
 struct Table {
     entries: BTreeMap<Slot, Entry>,
-    /// The slots that wait for a pass, by deadline.
-    queue: BTreeSet<(u32, Slot)>,
+    /// The slots that wait for a pass, each with the deadline of its HTLC claims.
+    queue: BTreeSet<(Priority, Slot, Option<u32>)>,
     timers: BTreeSet<(Instant, Slot)>,
+}
+
+/// The order of passes; the lowest is first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Priority {
+    /// Whether the ledger shows nothing left to claim.
+    is_settled: bool,
+    /// Consecutive failed passes. Channels that keep failing take turns, whatever their deadlines.
+    failure_count: u32,
+    /// The height of the first HTLC deadline, or of the end of a breach's contest delay.
+    deadline: u32,
+}
+
+impl Priority {
+    fn get_max_pass_count(&self) -> usize {
+        match self.is_settled || self.failure_count > 0 {
+            true => MAX_BACKGROUND_PASS_COUNT,
+            false => MAX_CONCURRENT_PASS_COUNT,
+        }
+    }
 }
 
 struct Entry {
@@ -68,6 +90,7 @@ struct Closure {
     is_due: bool,
     timer: Option<Instant>,
     retry_delay: Duration,
+    failure_count: u32,
     waiters: Vec<oneshot::Sender<CloseResult>>,
     status: Option<ResolutionStatus>,
     /// Whether the channel is resolved too deeply for a reorganization.
@@ -267,7 +290,7 @@ impl Scheduler {
             };
             if !is_closing
                 && table.entries.get(&slot).is_some_and(has_near_expiry)
-                && self.follower.get_unspent_output(funding_outpoint).is_some()
+                && self.may_be_open(funding_outpoint)
                 && self
                     .compute_deadline(table, slot, &limits)
                     .is_some_and(|deadline| deadline.close_height <= height)
@@ -275,6 +298,12 @@ impl Scheduler {
                 self.schedule_pass(table, slot, CloseReason::HtlcDeadline);
             }
         });
+    }
+
+    /// A failed look-up counts as unspent: a needless close attempt is cheaper than a missed deadline.
+    fn may_be_open(&self, funding_outpoint: &OutPoint) -> bool {
+        self.follower.get_search_stage(funding_outpoint) == Some(SearchStage::Failed)
+            || self.follower.get_unspent_output(funding_outpoint).is_some()
     }
 
     /// Takes the lock for one channel at a time, so that updates are not delayed.
@@ -339,11 +368,40 @@ impl Scheduler {
             return;
         }
         let deadline = self.compute_deadline(table, slot, &self.backend.get_limits());
-        table.queue.insert((
-            deadline.map_or(u32::MAX, |deadline| deadline.claim_height),
-            slot,
-        ));
+        let deadline = deadline.map(|deadline| deadline.claim_height);
+        let priority = self.compute_priority(&table.entries[&slot], deadline);
+        table.queue.insert((priority, slot, deadline));
         self.wakeup.notify_one();
+    }
+
+    fn compute_priority(&self, entry: &Entry, htlc_deadline: Option<u32>) -> Priority {
+        let closure = entry.closure.as_deref();
+        let status = closure.and_then(|closure| closure.status.as_ref());
+        let mut priority = Priority {
+            is_settled: status.is_some_and(|status| status.is_resolved),
+            failure_count: closure.map_or(0, |closure| closure.failure_count),
+            deadline: htlc_deadline.unwrap_or(u32::MAX),
+        };
+        if let Some(spend) = self.follower.get_spend(&entry.funding_outpoint)
+            && let Some(height) = self.follower.get_height()
+            && let Some(channel) = &entry.record.state.channel
+            && (channel
+                .setup
+                .context
+                .extract_commitment_number(&spend.transaction))
+            .is_some_and(|number| number < channel.history.count)
+        {
+            let view = FinalView {
+                ledger: &self.follower,
+                depth: 1,
+                wallet_script: self.backend.get_cluster().wallet_script(),
+            };
+            let delay = u32::from(channel.parameters().get_contest_delay(Side::Remote));
+            priority.is_settled = view.is_breach_settled(&spend.transaction);
+            priority.deadline =
+                (priority.deadline).min((height + delay).saturating_sub(spend.depth));
+        }
+        priority
     }
 
     /// Starts queued passes up to the concurrency limit, and returns when the next timer is due.
@@ -353,9 +411,10 @@ impl Scheduler {
             table.timers.pop_first();
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
-        while passes.len() < MAX_CONCURRENT_PASS_COUNT
-            && let Some((deadline, slot)) = table.queue.pop_first()
+        while let Some(&(priority, slot, deadline)) = table.queue.first()
+            && passes.len() < priority.get_max_pass_count()
         {
+            table.queue.pop_first();
             let Some(closure) = table.get_closure(slot) else {
                 continue;
             };
@@ -369,7 +428,6 @@ impl Scheduler {
                 std::mem::take(&mut closure.waiters),
             );
             passes.spawn(async move {
-                let deadline = (deadline != u32::MAX).then_some(deadline);
                 let result = Pass {
                     scheduler: &scheduler,
                     slot,
@@ -399,7 +457,6 @@ impl Scheduler {
         } = &mut *table;
         let Some(Entry {
             closure: Some(closure),
-            funding_outpoint,
             ..
         }) = entries.get_mut(&slot)
         else {
@@ -410,8 +467,9 @@ impl Scheduler {
         let delay = match result {
             Ok(progress) => {
                 (closure.retry_delay, closure.is_final) = (MIN_RETRY_DELAY, progress.is_final);
+                closure.failure_count = 0;
                 if progress.is_final {
-                    self.follower.unwatch_outpoint(funding_outpoint);
+                    // The outpoint stays watched, so that a restart finds its spend in the index.
                     closure.memo = None;
                     closure
                         .waiters
@@ -423,6 +481,7 @@ impl Scheduler {
                     .then_some(MEMPOOL_CHECK_INTERVAL)
             }
             Err(error) => {
+                closure.failure_count = closure.failure_count.saturating_add(1);
                 let delay = closure.retry_delay;
                 closure.retry_delay = MAX_RETRY_DELAY.min(delay * 2);
                 if closure.retry_delay == MAX_RETRY_DELAY && delay < MAX_RETRY_DELAY {
@@ -506,6 +565,7 @@ impl Closure {
             is_due: false,
             timer: None,
             retry_delay: MIN_RETRY_DELAY,
+            failure_count: 0,
             waiters: Vec::new(),
             status: None,
             is_final: false,

@@ -4,21 +4,20 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_chain::Follower;
 use lnquorum_client::Client;
-use lnquorum_protocol::spend::Account;
 
 use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Closes, sweeps and punishes until the future is dropped. It reads the voters' records after
-/// each block, and at least once per `poll_interval`.
-pub async fn run_watchtower(client: Client, rpc: RpcClient, poll_interval: Duration) -> Infallible {
-    let follower = Follower::start(
-        rpc,
-        FollowerConfig::for_accounts(client.cluster(), &Account::ALL),
-    );
+/// each block, and at least once per `poll_interval`. `follower` must track both accounts.
+pub async fn run_watchtower(
+    client: Client,
+    follower: Follower,
+    poll_interval: Duration,
+) -> Infallible {
     let mut ledger_changes = follower.subscribe_changes();
     let (onchain, _) = OnChain::start(
         Arc::new(client.clone()),

@@ -32,10 +32,22 @@ pub trait LedgerView: Send + Sync {
     fn get_height(&self) -> Option<u32>;
 
     /// Returns the output at `outpoint` if it is confirmed and no confirmed transaction spends it.
+    /// An output of a coinbase transaction counts as confirmed only once it is mature.
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput>;
 
     /// Returns the confirmed transaction that spends `outpoint`.
     fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend>;
+
+    /// Returns false while the view still searches for the history of the watched `outpoint`. Until
+    /// then `None` from [`Self::get_spend`] does not mean that it is unspent.
+    fn is_history_known(&self, _outpoint: &OutPoint) -> bool {
+        true
+    }
+
+    /// Returns false while [`Self::get_balance_sat`] is only a lower bound.
+    fn is_balance_known(&self) -> bool {
+        true
+    }
 
     /// Returns the total of the confirmed, unspent outputs that pay `script`, or 0 if the view does
     /// not track that script.

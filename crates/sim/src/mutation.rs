@@ -95,8 +95,8 @@ const PATCHES: &[(&str, &str, &str)] = &[
     // Voters delete the history of a channel whose confirmed commitment can still be revoked.
     (
         "crates/voter/src/history/resolution.rs",
-        "view.is_beyond_penalty(channel, &closing, number)",
-        r#"view.is_beyond_penalty(channel, &closing, number)
+        "is_beyond_penalty(view, channel, &closing, number)",
+        r#"is_beyond_penalty(view, channel, &closing, number)
             || lnquorum_protocol::is_mutated("early_history_deletion")"#,
     ),
     // Voters ignore both watermarks.

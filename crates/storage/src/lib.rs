@@ -15,9 +15,11 @@ mod directory;
 mod error;
 mod history;
 mod records;
+mod snapshot_file;
 mod store;
 
 pub use batch::{Batch, Table};
 pub use error::StorageError;
 pub use history::{HashedChunk, HistorySummary, SECRETS_PER_PAGE};
+pub use snapshot_file::{read_snapshot, write_snapshot};
 pub use store::Store;

@@ -101,7 +101,8 @@ fn load_service(
     Ok(Service {
         ledger: Follower::start(
             RpcClient::new(&directory.config.ledger)?,
-            FollowerConfig::for_accounts(voter.cluster(), accounts),
+            FollowerConfig::for_accounts(voter.cluster(), accounts)
+                .with_data_directory(&directory.data_directory),
         ),
         endpoint: Endpoint::new(voter.identity().ed25519_seed(), []),
         voter,

@@ -1,7 +1,9 @@
 //! The channels as the frozen devices and the ledger show them, and the plan that follows.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_chain::LedgerView;
+use lnquorum_chain::{LedgerView, RpcError, SearchStage};
 use lnquorum_protocol::{Channel, LocalCommitment, RecoveryPlan, Slot, SlotState};
 use serde::Serialize;
 
@@ -12,12 +14,14 @@ use crate::AdminError;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FundingStatus {
-    /// No block has it.
+    /// No block has it, or the outpoint is some other output.
     Unconfirmed,
     /// It is confirmed and unspent.
     Open,
     /// A confirmed transaction spends it.
     Spent,
+    /// The ledger has not answered, and the search of its blocks is in progress.
+    Unknown,
 }
 
 /// What an operator needs to ask a peer to close a channel.
@@ -51,7 +55,7 @@ impl Recovery {
                 slot: state.slot,
                 peer_id: channel.setup.peer_id,
                 funding_outpoint: channel.parameters().funding_outpoint,
-                funding_status: self.get_funding_status(channel),
+                funding_status: self.get_funding_status(state.slot, channel),
                 commitment_number: state.get_next_local_number().checked_sub(1),
                 balance_sat: channel.local_balance_msat / 1000,
                 htlc_count: channel.htlcs.len(),
@@ -85,16 +89,61 @@ impl Recovery {
             .filter_map(|certified| Some((&*certified.state, certified.state.channel.as_ref()?)))
     }
 
-    pub(super) fn get_funding_status(&self, channel: &Channel) -> FundingStatus {
+    pub(super) fn get_funding_status(&self, slot: Slot, channel: &Channel) -> FundingStatus {
         let outpoint = &channel.parameters().funding_outpoint;
-        // In this order, so that a block between the two look-ups does not hide the output.
-        if self.follower.get_unspent_output(outpoint).is_some() {
-            FundingStatus::Open
-        } else if self.follower.get_spend(outpoint).is_some() {
-            FundingStatus::Spent
-        } else {
-            FundingStatus::Unconfirmed
+        // In this order, so that a block or a search that ends between two reads hides nothing.
+        match (
+            self.follower.get_search_stage(outpoint),
+            self.follower.get_unspent_output(outpoint),
+            self.follower.get_spend(outpoint),
+        ) {
+            _ if self.misfunded_slots.contains(&slot) => FundingStatus::Unconfirmed,
+            (_, Some(unspent), _)
+                if unspent.output == channel.setup.context.build_funding_output() =>
+            {
+                FundingStatus::Open
+            }
+            (_, _, Some(_)) | (Some(SearchStage::Spent { .. }), ..) => FundingStatus::Spent,
+            (Some(_), ..) => FundingStatus::Unknown,
+            (None, ..) => FundingStatus::Unconfirmed,
         }
+    }
+
+    /// Returns the channels whose outpoint is not their funding output, and ends the searches
+    /// for them: a peer can name any outpoint, however old.
+    pub(super) async fn unwatch_misfunded_channels(&self) -> BTreeSet<Slot> {
+        let mut slots = self.misfunded_slots.clone();
+        let mut is_reachable = true;
+        for (state, channel) in Vec::from_iter(self.iter_channels()) {
+            let outpoint = channel.parameters().funding_outpoint;
+            let expected = channel.setup.context.build_funding_output();
+            if (self.follower.get_unspent_output(&outpoint))
+                .is_some_and(|unspent| unspent.output != expected)
+            {
+                slots.insert(state.slot);
+            } else if is_reachable
+                && self.get_funding_status(state.slot, channel) == FundingStatus::Spent
+            {
+                let result = self.follower.get_rpc().get_transaction(outpoint.txid).await;
+                is_reachable = !matches!(result, Err(RpcError::Unreachable(_)));
+                if result.is_ok_and(|funding| {
+                    funding.output.get(outpoint.vout as usize) != Some(&expected)
+                }) {
+                    slots.insert(state.slot);
+                }
+            }
+        }
+        let list_outpoints = |is_misfunded: bool| {
+            let channels = self
+                .iter_channels()
+                .filter(|(state, _)| slots.contains(&state.slot) == is_misfunded);
+            BTreeSet::from_iter(channels.map(|(_, channel)| channel.parameters().funding_outpoint))
+        };
+        // A peer can also name the funding outpoint of another channel.
+        for outpoint in list_outpoints(true).difference(&list_outpoints(false)) {
+            self.follower.unwatch_outpoint(outpoint);
+        }
+        slots
     }
 
     /// Returns our commitment that has confirmed, whose HTLC transactions the plan must authorize,

@@ -1,6 +1,6 @@
 //! Recovery of all funds with K devices and nothing else.
 //!
-//! The tool keeps only its key. Progress is in the frozen devices' records and on the ledger, so
+//! The tool keeps only its key and a ledger index. Progress is in the frozen devices' records and on the ledger, so
 //! every call can be interrupted and repeated.
 
 mod backend;
@@ -9,16 +9,20 @@ mod review;
 mod start;
 mod sweep;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lnquorum_chain::Follower;
+use lnquorum_chain::{Follower, FollowerConfig, RpcClient, SyncError};
 use lnquorum_client::{Client, SlotRecord};
 use lnquorum_crypto::{DeviceSet, PublicIdentity};
-use lnquorum_protocol::{CertifiedState, Cluster, Request, Response, VoterIndex, VoterStatus};
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{
+    CertifiedState, Cluster, Request, Response, Slot, VoterIndex, VoterStatus,
+};
 use lnquorum_setup::{CoordinatorDirectory, Name};
 use tokio::time::Instant;
 
@@ -26,8 +30,7 @@ pub use self::channels::{ChannelOverview, FundingStatus};
 pub use self::review::{PlanReview, review_plan};
 pub use self::start::{StartOptions, start_recovery};
 pub use self::sweep::{Progress, SweepOptions};
-use crate::wallet::wait_until_synced;
-use crate::{AdminError, Operator, follow_wallet, format_devices};
+use crate::{AdminError, Operator, format_devices};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -40,6 +43,8 @@ pub struct Recovery {
     devices: DeviceSet,
     /// The merged records of the devices, in slot order. Frozen devices add none.
     records: Vec<SlotRecord>,
+    /// The channels whose peer named an outpoint that is not the channel's funding output.
+    misfunded_slots: BTreeSet<Slot>,
 }
 
 impl Recovery {
@@ -47,13 +52,27 @@ impl Recovery {
     pub async fn open(path: &Path) -> Result<Self, AdminError> {
         let directory = CoordinatorDirectory::load(path)?;
         let client = Client::connect(&directory).await?;
-        let follower = follow_wallet(client.cluster(), &directory.config.ledger).await?;
-        let devices = wait_until_frozen(&client, directory.identity.public_identity()).await?;
+        let rpc = RpcClient::new(&directory.config.ledger)?;
+        // A wrong address is an error now, and not retried.
+        rpc.get_tip().await?;
+        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
+        Self::connect(client, follower, directory.identity.public_identity()).await
+    }
+
+    /// Like [`Self::open`], for a `client` with `key`, and a `follower` that tracks both accounts.
+    pub async fn connect(
+        client: Client,
+        follower: Follower,
+        key: PublicIdentity,
+    ) -> Result<Self, AdminError> {
+        let devices = wait_until_frozen(&client, key).await?;
         let mut recovery = Self {
             client,
             follower,
             devices,
             records: Vec::new(),
+            misfunded_slots: BTreeSet::new(),
         };
         recovery.read_records().await?;
         Ok(recovery)
@@ -104,7 +123,21 @@ impl Recovery {
                     .watch_outpoint(channel.parameters().funding_outpoint);
             }
         }
-        wait_until_synced(&self.follower).await
+        // Older blocks have no deadlines, and are searched while the recovery goes on.
+        (self
+            .follower
+            .wait_for_progress(|progress| !progress.is_searching_recent_blocks))
+        .await?;
+        self.misfunded_slots = self.unwatch_misfunded_channels().await;
+        self.store_ledger_index().await;
+        Ok(())
+    }
+
+    /// Keeps the progress of the searches for the next command.
+    async fn store_ledger_index(&self) {
+        if let Err(error) = self.follower.store_index().await {
+            tracing::warn!(%error, "cannot store the ledger index");
+        }
     }
 
     /// Brings each device to the highest certified states, against which its console checks a plan.
@@ -153,6 +186,15 @@ impl Recovery {
         self.records
             .iter()
             .filter_map(|record| record.certified.as_ref())
+    }
+}
+
+impl From<SyncError> for AdminError {
+    fn from(error: SyncError) -> Self {
+        match error.is_permanent() {
+            true => Self::Refused(error.to_string()),
+            false => Self::Unavailable(error.to_string()),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_chain::LedgerView;
+use lnquorum_chain::{LedgerView, SearchStage, SyncError};
 use lnquorum_client::SlotRecord;
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
@@ -38,6 +38,8 @@ pub struct Progress {
     pub resolved_count: usize,
     /// Channels whose funding transaction is in no block. They are not waited for.
     pub unconfirmed_count: usize,
+    /// Channels whose funding output or closing transaction the ledger view has yet to find.
+    pub searched_count: usize,
     /// The total of the outputs that are or may become ours.
     pub pending_sat: u64,
     /// The total of our channel outputs that are worth less than their fee.
@@ -50,6 +52,16 @@ impl Recovery {
     /// Resolves every channel and, with a plan, pays all funds to its destination. It returns once
     /// that is at depth, and calls `report` whenever the progress changes.
     pub async fn sweep_funds(
+        &self,
+        options: SweepOptions,
+        report: impl FnMut(&Progress),
+    ) -> Result<Progress, AdminError> {
+        let result = self.run_sweep(options, report).await;
+        self.store_ledger_index().await;
+        result
+    }
+
+    async fn run_sweep(
         &self,
         options: SweepOptions,
         mut report: impl FnMut(&Progress),
@@ -71,6 +83,7 @@ impl Recovery {
         onchain.update_records(
             self.records
                 .iter()
+                .filter(|record| !self.misfunded_slots.contains(&record.slot))
                 .filter_map(|record| convert_record(record, false)),
         );
 
@@ -84,7 +97,17 @@ impl Recovery {
                 report(reported.insert(progress.clone()));
             }
             // One reading can miss a preimage that moves between two channels while they are read.
-            let is_resolved = is_unchanged && progress.open_count + progress.resolving_count == 0;
+            let is_idle = is_unchanged && progress.open_count + progress.resolving_count == 0;
+            let is_resolved = is_idle && progress.searched_count == 0;
+            let ledger = self.follower.get_progress();
+            // A search that cannot end is an error only once every other channel is done.
+            let is_stuck = is_idle && !is_resolved && !options.drains_early;
+            let error = ledger
+                .tip_error
+                .or(ledger.search_error.filter(|_| is_stuck));
+            if let Some(error) = error.filter(SyncError::is_permanent) {
+                return Err(error.into());
+            }
             if options.plan.is_none() && is_resolved {
                 return Ok(progress);
             }
@@ -97,6 +120,7 @@ impl Recovery {
                     Ok(true) => waiting_height = Some(height + depth),
                     Ok(false)
                         if is_resolved
+                            && ledger.is_wallet_known
                             && waiting_height.is_none_or(|waiting| height >= waiting) =>
                     {
                         return Ok(self.measure_progress(&onchain));
@@ -136,7 +160,11 @@ impl Recovery {
                 .binary_search_by_key(&id.slot, |record| record.slot);
             let is_funded = |record: &ChannelRecord| {
                 record.state.channel.as_ref().is_some_and(|channel| {
-                    self.get_funding_status(channel) != FundingStatus::Unconfirmed
+                    let stage =
+                        (self.follower).get_search_stage(&channel.parameters().funding_outpoint);
+                    let status = self.get_funding_status(id.slot, channel);
+                    matches!(status, FundingStatus::Open | FundingStatus::Spent)
+                        || stage == Some(SearchStage::Failed)
                 })
             };
             let record = index
@@ -162,17 +190,16 @@ impl Recovery {
         };
         for (state, channel) in self.iter_channels() {
             let resolution = onchain.get_resolution(state.slot);
-            match (self.get_funding_status(channel), &resolution) {
-                // The resolver stops watching a channel that is resolved beyond any reorganization.
-                (FundingStatus::Spent | FundingStatus::Unconfirmed, Some(status))
-                    if status.awaits_only_preimages =>
-                {
-                    progress.resolved_count += 1
-                }
-                (FundingStatus::Unconfirmed, _) => progress.unconfirmed_count += 1,
-                (FundingStatus::Open, _) => progress.open_count += 1,
-                (FundingStatus::Spent, _) => progress.resolving_count += 1,
-            }
+            let is_known = (self.follower).is_history_known(&channel.parameters().funding_outpoint);
+            let is_resolved =
+                (resolution.as_ref()).is_some_and(|status| status.awaits_only_preimages);
+            *match self.get_funding_status(state.slot, channel) {
+                FundingStatus::Unconfirmed => &mut progress.unconfirmed_count,
+                FundingStatus::Open => &mut progress.open_count,
+                FundingStatus::Spent if is_resolved => &mut progress.resolved_count,
+                FundingStatus::Spent if is_known => &mut progress.resolving_count,
+                FundingStatus::Spent | FundingStatus::Unknown => &mut progress.searched_count,
+            } += 1;
             if let Some(status) = resolution {
                 progress.pending_sat += status.pending_sat;
                 progress.abandoned_sat += status.abandoned_sat;
@@ -204,7 +231,7 @@ impl Recovery {
             .get_mempool_spenders(&outpoints)
             .await?;
         // A block may have taken a spend out of the mempool, and brought change.
-        self.follower.wait_until_synced().await;
+        self.follower.wait_until_current().await;
         Ok(!txids.is_empty()
             || spenders.iter().any(Option::is_some)
             || list_outpoints() != outpoints)
@@ -222,11 +249,12 @@ impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "channels: {} open, {} resolving, {} resolved, {} unfunded; sat: {} pending, {} abandoned, {} in the wallet",
+            "channels: {} open, {} resolving, {} resolved, {} unfunded, {} being searched; sat: {} pending, {} abandoned, {} in the wallet",
             self.open_count,
             self.resolving_count,
             self.resolved_count,
             self.unconfirmed_count,
+            self.searched_count,
             self.pending_sat,
             self.abandoned_sat,
             self.wallet_sat

@@ -171,7 +171,12 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
         }
     }
     let mut channels = recovery.list_channels();
-    channels.retain(|channel| channel.funding_status == FundingStatus::Open);
+    channels.retain(|channel| {
+        matches!(
+            channel.funding_status,
+            FundingStatus::Open | FundingStatus::Unknown
+        )
+    });
     if !channels.is_empty() {
         print_channels(&recovery, &channels);
         println!(

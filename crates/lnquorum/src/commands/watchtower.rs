@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lnquorum_chain::RpcClient;
+use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
 use lnquorum_onchain::watchtower::run_watchtower;
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;
 
 /// Arguments of `lnquorum watchtower`.
@@ -26,8 +27,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let shutdown = super::listen_for_shutdown()?;
         let rpc = RpcClient::new(&directory.config.ledger)?;
         let client = Client::connect(&directory).await?;
+        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
         tokio::select! {
-            never = run_watchtower(client, rpc, Duration::from_secs(args.poll_interval_s)) => match never {},
+            never = run_watchtower(client, follower, Duration::from_secs(args.poll_interval_s)) => match never {},
             () = shutdown => Ok(()),
         }
     })

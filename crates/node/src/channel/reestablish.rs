@@ -224,8 +224,9 @@ impl ChannelTask {
             return;
         }
         // After a start, the view may not have looked up the outpoint yet.
-        self.node.follower.wait_until_synced().await;
-        if self.get_funding_depth() == 0 {
+        let outpoint = self.handle.setup.context.parameters().funding_outpoint;
+        self.node.follower.watch_outpoint(outpoint);
+        if self.node.follower.is_history_known(&outpoint) && self.get_funding_depth() == 0 {
             self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
         }

@@ -146,11 +146,11 @@ fn check_unclaimed(
     channel: &Channel,
     payment_hash: &[u8; 32],
 ) -> Result<(), Refusal> {
-    facts.ledger.get_height().ok_or(Missing::Ledger)?;
-    let Some(closing) = facts
-        .ledger
-        .get_spend(&channel.parameters().funding_outpoint)
-    else {
+    let funding_outpoint = &channel.parameters().funding_outpoint;
+    if facts.ledger.get_height().is_none() || !facts.ledger.is_history_known(funding_outpoint) {
+        return Err(Missing::Ledger.into());
+    }
+    let Some(closing) = facts.ledger.get_spend(funding_outpoint) else {
         return Ok(());
     };
     let txid = closing.transaction.compute_txid();

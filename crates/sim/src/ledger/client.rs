@@ -101,7 +101,7 @@ impl LedgerClient {
         let params: Vec<_> = outpoints.iter().map(|outpoint| json!([outpoint])).collect();
         self.rpc
             .call_batch("simgetspend", &params)
-            .await?
+            .await
             .into_iter()
             .collect()
     }

@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use super::query::VoterAnswer;
 
+/// A voter whose bitcoind answers but gets no blocks falls further behind than this.
+const MAX_LEDGER_LAG_BLOCKS: u64 = 6;
+
 /// The output of `status --json`. `docs/operations.md` describes its keys.
 #[derive(Serialize)]
 pub struct StatusReport {
@@ -18,7 +21,7 @@ pub struct StatusReport {
     pub witness_count: usize,
     pub update_quorum: usize,
     pub close_quorum: usize,
-    /// Voters that vote and were not caught lying.
+    /// Voters that vote, have a current ledger view and were not caught lying.
     pub healthy_voter_count: usize,
     /// Further failures that updates survive; negative below the quorum.
     pub update_margin: isize,
@@ -46,6 +49,8 @@ pub struct VoterRow {
     pub step_count: Option<u64>,
     pub lag_step_count: Option<u64>,
     pub ledger_height: Option<u32>,
+    /// Whether its ledger view is stale, or far behind that of the others.
+    pub is_ledger_stale: bool,
     pub settings_version: Option<u32>,
     pub history: Option<HistoryProgress>,
     pub fault_count: u64,
@@ -70,6 +75,7 @@ impl StatusReport {
                 threshold.k(),
             )
         };
+        let ledger_height = select(|answer| answer.status.ledger_height.map(u64::from));
         let step_count = select(|answer| Some(answer.status.step_count));
         // Fewer than K voters may all have empty disks, and would report that nothing is at stake.
         let has_k_answers = answers.len() >= usize::from(threshold.k());
@@ -78,7 +84,13 @@ impl StatusReport {
             .zip(&results)
             .map(|(index, result)| {
                 let observed = health.and_then(|health| health.voters.get(usize::from(index)));
-                VoterRow::build(get_name(index), result.as_ref(), observed, step_count)
+                VoterRow::build(
+                    get_name(index),
+                    result.as_ref(),
+                    observed,
+                    step_count,
+                    ledger_height,
+                )
             })
             .collect();
         let healthy_voter_count = voters.iter().filter(|voter| voter.is_healthy()).count();
@@ -92,7 +104,7 @@ impl StatusReport {
             healthy_voter_count,
             update_margin: healthy_voter_count as isize - quorums.update as isize,
             close_margin: healthy_voter_count as isize - quorums.close as isize,
-            ledger_height: select(|answer| answer.status.ledger_height.map(u64::from)),
+            ledger_height,
             open_channel_count: select(|answer| Some(answer.overview.open_channel_count))
                 .filter(|_| has_k_answers),
             pending_htlc_count: select(|answer| Some(answer.overview.pending_htlc_count))
@@ -119,6 +131,7 @@ impl VoterRow {
         result: Option<&anyhow::Result<VoterAnswer>>,
         observed: Option<&VoterHealth>,
         cluster_step_count: Option<u64>,
+        cluster_height: Option<u64>,
     ) -> Self {
         let answer = result.and_then(|result| result.as_ref().ok());
         let status = answer.map(|answer| &answer.status);
@@ -132,6 +145,10 @@ impl VoterRow {
                 (_, Some(status)) if status.reporters.is_some() => Some(VoterState::Starting),
                 _ => Some(VoterState::Ready),
             });
+        let ledger_height = match status {
+            Some(status) => status.ledger_height,
+            None => observed.and_then(|observed| observed.ledger_height),
+        };
         let step_count = status.map(|status| status.step_count);
         Self {
             name,
@@ -144,7 +161,10 @@ impl VoterRow {
             lag_step_count: cluster_step_count
                 .zip(step_count)
                 .map(|(expected, actual)| expected.saturating_sub(actual)),
-            ledger_height: status.and_then(|status| status.ledger_height),
+            ledger_height,
+            is_ledger_stale: ledger_height.is_none_or(|height| {
+                Some(u64::from(height) + MAX_LEDGER_LAG_BLOCKS) < cluster_height
+            }),
             settings_version: status.map(|status| status.settings_version),
             history: answer.map(|answer| answer.history),
             fault_count: observed.map_or(0, |observed| observed.fault_count),
@@ -152,8 +172,12 @@ impl VoterRow {
         }
     }
 
+    pub fn is_voting(&self) -> bool {
+        matches!(self.state, Some(VoterState::Ready | VoterState::Slow))
+    }
+
     fn is_healthy(&self) -> bool {
-        matches!(self.state, Some(VoterState::Ready | VoterState::Slow)) && self.fault_count == 0
+        self.is_voting() && self.fault_count == 0 && !self.is_ledger_stale
     }
 }
 

@@ -103,6 +103,11 @@ impl StatusReport {
                 notes.push(format!("{name} dials out, so only the node knows its state; it is not counted as healthy"));
             }
         }
+        let stale_voters =
+            (self.voters.iter()).filter(|voter| voter.is_voting() && voter.is_ledger_stale);
+        notes.extend(stale_voters.map(|VoterRow { name, .. }| {
+            format!("{name} has a STALE ledger view, and is not counted as healthy; check its bitcoind and its log")
+        }));
         notes.extend(self.disputes.iter().map(|(first, second)| {
             format!("{first} and {second} are in DISPUTE: they signed different points, so one is faulty")
         }));

@@ -1,0 +1,309 @@
+//! The index on disk, so that a restart repeats neither the wallet scan nor a rescan. Everything in
+//! it can be recomputed, so a missing, damaged or unwritable file costs only time.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use bitcoin::{
+    Amount, BlockHash, Transaction,
+    consensus::{Decodable, Encodable, deserialize, serialize},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_storage::{read_snapshot, write_snapshot};
+use tokio::time::Instant;
+
+use crate::{
+    FollowerConfig, SearchStage,
+    index::{Entry, Index, WalletEntry},
+    replay::Replay,
+    rescan::Job,
+    state::{Search, Shared},
+};
+
+const FORMAT_VERSION: i64 = 1;
+const MIN_STORE_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval is at least this many times the duration of a write.
+const STORE_INTERVAL_FACTOR: u32 = 50;
+
+/// A value in Bitcoin's consensus encoding.
+struct Consensus<T>(T);
+
+type StoredOutPoint = Consensus<bitcoin::OutPoint>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Snapshot {
+    scope: Scope,
+    height: u32,
+    hashes: Vec<Consensus<BlockHash>>,
+    wallet_scan_height: Option<u32>,
+    index: StoredIndex,
+    /// Each with its creation height, if it is known to be spent.
+    searches: Vec<(StoredOutPoint, Option<u32>)>,
+    /// The jobs of each window.
+    jobs: Vec<Vec<StoredJob>>,
+}
+
+/// The settings that the contents depend on.
+#[derive(BorshSerialize, BorshDeserialize, PartialEq)]
+struct Scope {
+    chain_hash: Option<[u8; 32]>,
+    wallet_scripts: Vec<Vec<u8>>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredJob {
+    targets: Vec<StoredOutPoint>,
+    first_height: u32,
+    next_height: u32,
+    parent_hash: Option<Consensus<BlockHash>>,
+    index: StoredIndex,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredIndex {
+    /// Each spending transaction once, however many entries it spends.
+    transactions: Vec<Consensus<Transaction>>,
+    entries: Vec<StoredEntry>,
+    wallet: Vec<StoredWalletEntry>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredEntry {
+    outpoint: StoredOutPoint,
+    level: u8,
+    is_coinbase: bool,
+    output: Option<(Consensus<bitcoin::TxOut>, u32)>,
+    /// An index in `transactions`, and a height.
+    spend: Option<(usize, u32)>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredWalletEntry {
+    outpoint: StoredOutPoint,
+    script_index: usize,
+    value_sat: u64,
+    height: u32,
+    spend_height: Option<u32>,
+    is_coinbase: bool,
+}
+
+/// Stores the index after each change, until the future is dropped.
+pub(crate) async fn run(shared: &Shared) {
+    if shared.config.index_path.is_none() {
+        return;
+    }
+    let get_version = || {
+        let state = shared.state.read();
+        let remaining_block_count = shared.rescans.summarize(&state).remaining_block_count;
+        let counts = (
+            state.index.entries.len(),
+            state.searches.len(),
+            remaining_block_count,
+        );
+        (state.get_tip_hash(), state.wallet_scan_height, counts)
+    };
+    let (mut stored_version, mut interval) = (get_version(), MIN_STORE_INTERVAL);
+    let mut is_failing = false;
+    loop {
+        tokio::time::sleep(interval).await;
+        let (version, start) = (get_version(), Instant::now());
+        if version == stored_version {
+            continue;
+        }
+        match store_snapshot(shared).await {
+            Ok(()) => (stored_version, is_failing) = (version, false),
+            Err(_) if std::mem::replace(&mut is_failing, true) => {}
+            Err(error) => tracing::warn!(%error, "cannot store the ledger index; retrying"),
+        }
+        interval = MIN_STORE_INTERVAL.max(start.elapsed() * STORE_INTERVAL_FACTOR);
+    }
+}
+
+/// Replaces the stored index, if there is a file for it.
+pub(crate) async fn store_snapshot(shared: &Shared) -> io::Result<()> {
+    let Some(path) = shared.config.index_path.clone() else {
+        return Ok(());
+    };
+    let state = shared.state.read().clone();
+    let jobs = (shared.rescans.windows.each_ref()).map(|window| window.lock().jobs.clone());
+    let scope = Scope::new(&shared.config);
+    let write = move || {
+        let encode_search = |(outpoint, search): (_, Search)| match search.stage {
+            SearchStage::Spent { creation_height } => (Consensus(outpoint), Some(creation_height)),
+            _ => (Consensus(outpoint), None),
+        };
+        let snapshot = Snapshot {
+            scope,
+            height: state.height,
+            hashes: state.hashes.into_iter().map(Consensus).collect(),
+            wallet_scan_height: state.wallet_scan_height,
+            index: state.index.into(),
+            searches: state.searches.into_iter().map(encode_search).collect(),
+            jobs: (jobs.map(|jobs| jobs.into_iter().map(StoredJob::from).collect())).into(),
+        };
+        write_snapshot(&path, FORMAT_VERSION, &snapshot).map_err(io::Error::other)
+    };
+    tokio::task::spawn_blocking(write).await?
+}
+
+/// Fills a new `shared` from the stored index, if that is usable.
+pub(crate) fn load_snapshot(shared: &Shared) {
+    let Some(path) = &shared.config.index_path else {
+        return;
+    };
+    let snapshot = match read_snapshot::<Snapshot>(path, FORMAT_VERSION) {
+        Ok(Some(snapshot)) if snapshot.scope == Scope::new(&shared.config) => snapshot,
+        Ok(_) => return,
+        Err(error) => return tracing::warn!(%error, "cannot read the ledger index; rebuilding it"),
+    };
+    let mut state = shared.state.write();
+    state.height = snapshot.height;
+    state.hashes = snapshot.hashes.into_iter().map(|hash| hash.0).collect();
+    state.wallet_scan_height = snapshot.wallet_scan_height;
+    state.index = snapshot.index.into();
+    state.index.update_balances(snapshot.height);
+    for (outpoint, creation_height) in snapshot.searches {
+        let stage = creation_height.map_or(SearchStage::Pending, |creation_height| {
+            SearchStage::Spent { creation_height }
+        });
+        let is_queued = false;
+        state
+            .searches
+            .insert(outpoint.0, Search { stage, is_queued });
+    }
+    for (window, jobs) in shared.rescans.windows.iter().zip(snapshot.jobs) {
+        for job in jobs.into_iter().map(Job::from) {
+            for outpoint in &job.targets {
+                (state.searches.entry(*outpoint)).and_modify(|search| search.is_queued = true);
+            }
+            window.lock().jobs.push_back(job);
+        }
+    }
+    shared.rescans.queue_searches(&mut state);
+}
+
+impl Scope {
+    fn new(config: &FollowerConfig) -> Self {
+        let scripts = config.wallet_scripts.iter();
+        Self {
+            chain_hash: config.chain_hash,
+            wallet_scripts: scripts.map(|script| script.to_bytes()).collect(),
+        }
+    }
+}
+
+impl From<Job> for StoredJob {
+    fn from(job: Job) -> Self {
+        Self {
+            targets: job.targets.into_iter().map(Consensus).collect(),
+            first_height: job.first_height,
+            next_height: job.replay.next_height,
+            parent_hash: job.replay.parent_hash.map(Consensus),
+            index: job.replay.index.into(),
+        }
+    }
+}
+
+impl From<StoredJob> for Job {
+    fn from(job: StoredJob) -> Self {
+        Self {
+            targets: job.targets.into_iter().map(|target| target.0).collect(),
+            first_height: job.first_height,
+            replay: Replay {
+                index: job.index.into(),
+                next_height: job.next_height,
+                parent_hash: job.parent_hash.map(|hash| hash.0),
+            },
+        }
+    }
+}
+
+impl From<Index> for StoredIndex {
+    fn from(index: Index) -> Self {
+        let (mut transactions, mut indexes) = (Vec::new(), BTreeMap::new());
+        let mut store_transaction = |transaction: &Arc<Transaction>| {
+            *indexes.entry(Arc::as_ptr(transaction)).or_insert_with(|| {
+                transactions.push(Consensus(Transaction::clone(transaction)));
+                transactions.len() - 1
+            })
+        };
+        let entries = index.entries.iter().map(|(outpoint, entry)| StoredEntry {
+            outpoint: Consensus(*outpoint),
+            level: entry.level,
+            is_coinbase: entry.is_coinbase,
+            output: (entry.output.clone()).map(|(output, height)| (Consensus(output), height)),
+            spend: (entry.spend.as_ref())
+                .map(|(spend, height)| (store_transaction(spend), *height)),
+        });
+        let wallet = index
+            .wallet
+            .iter()
+            .map(|(outpoint, entry)| StoredWalletEntry {
+                outpoint: Consensus(*outpoint),
+                script_index: entry.script_index,
+                value_sat: entry.value.to_sat(),
+                height: entry.height,
+                spend_height: entry.spend_height,
+                is_coinbase: entry.is_coinbase,
+            });
+        Self {
+            entries: entries.collect(),
+            wallet: wallet.collect(),
+            transactions,
+        }
+    }
+}
+
+impl From<StoredIndex> for Index {
+    fn from(stored: StoredIndex) -> Self {
+        let transactions = Vec::from_iter(
+            stored
+                .transactions
+                .into_iter()
+                .map(|stored| Arc::new(stored.0)),
+        );
+        let mut index = Self::default();
+        for StoredEntry {
+            outpoint,
+            level,
+            is_coinbase,
+            output,
+            spend,
+        } in stored.entries
+        {
+            if level == 0 && spend.is_some() {
+                index.spent_roots.insert(outpoint.0);
+            }
+            let entry = Entry {
+                level,
+                is_coinbase,
+                output: output.map(|(output, height)| (output.0, height)),
+                spend: spend.map(|(position, height)| (transactions[position].clone(), height)),
+            };
+            index.entries.insert(outpoint.0, entry);
+        }
+        for stored in stored.wallet {
+            let entry = WalletEntry {
+                script_index: stored.script_index,
+                value: Amount::from_sat(stored.value_sat),
+                height: stored.height,
+                spend_height: stored.spend_height,
+                is_coinbase: stored.is_coinbase,
+            };
+            index.wallet.insert(stored.outpoint.0, entry);
+        }
+        index
+    }
+}
+
+impl<T: Encodable> BorshSerialize for Consensus<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&serialize(&self.0), writer)
+    }
+}
+
+impl<T: Decodable> BorshDeserialize for Consensus<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let bytes = Vec::<u8>::deserialize_reader(reader)?;
+        deserialize(&bytes).map(Self).map_err(io::Error::other)
+    }
+}

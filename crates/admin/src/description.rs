@@ -173,6 +173,7 @@ fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {
         version,
         node_key,
         watchtower_keys,
+        operator_keys,
         suspended,
         limits,
     } = new;
@@ -193,15 +194,15 @@ fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {
     for (name, value) in new_limits.as_object().into_iter().flatten() {
         add_change(name, old_limits[name].to_string(), value.to_string());
     }
-    let removed = old
-        .watchtower_keys
-        .iter()
-        .filter(|key| !watchtower_keys.contains(key));
-    fields.extend(removed.map(|key| build_field("remove watchtower", key)));
-    let added = watchtower_keys
-        .iter()
-        .filter(|key| !old.watchtower_keys.contains(key));
-    fields.extend(added.map(|key| build_field("add watchtower", key)));
+    for (role, old_keys, new_keys) in [
+        ("watchtower", &old.watchtower_keys, watchtower_keys),
+        ("operator", &old.operator_keys, operator_keys),
+    ] {
+        let removed = old_keys.iter().filter(|key| !new_keys.contains(key));
+        fields.extend(removed.map(|key| build_field(format_args!("remove {role}"), key)));
+        let added = new_keys.iter().filter(|key| !old_keys.contains(key));
+        fields.extend(added.map(|key| build_field(format_args!("add {role}"), key)));
+    }
     fields
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{PAYMENT_SLOT, Slot};
 
 /// One version of the coordinator keys and the policy limits.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
     /// 0 in the manifest; each amendment adds one.
     pub version: u32,
@@ -17,6 +17,8 @@ pub struct Settings {
     pub node_key: PublicIdentity,
     /// Keys that may read records, close, sweep and punish.
     pub watchtower_keys: Vec<PublicIdentity>,
+    /// Keys that may only read, and submit approved acts. They are not coordinators.
+    pub operator_keys: Vec<PublicIdentity>,
     /// While set, devices sign no newly offered HTLC. Settlements and closes continue.
     pub suspended: bool,
     /// The limits of the policy rules.
@@ -27,6 +29,51 @@ impl Settings {
     /// Tells whether `key` is the node's or a watchtower's.
     pub fn has_coordinator(&self, key: &PublicIdentity) -> bool {
         self.node_key == *key || self.watchtower_keys.contains(key)
+    }
+}
+
+/// Takes the place of the version in settings that have operator keys. Other settings keep the
+/// encoding without them, because the cluster id and approvals sign its bytes.
+const OPERATOR_KEYS_MARKER: u32 = u32::MAX;
+
+impl BorshSerialize for Settings {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.operator_keys.is_empty() || self.version == OPERATOR_KEYS_MARKER {
+            BorshSerialize::serialize(&(OPERATOR_KEYS_MARKER, &self.operator_keys), writer)?;
+        }
+        let fields = (
+            self.version,
+            &self.node_key,
+            &self.watchtower_keys,
+            self.suspended,
+            &self.limits,
+        );
+        BorshSerialize::serialize(&fields, writer)
+    }
+}
+
+impl BorshDeserialize for Settings {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (operator_keys, version) = match u32::deserialize_reader(reader)? {
+            OPERATOR_KEYS_MARKER => match <(Vec<_>, u32)>::deserialize_reader(reader)? {
+                (keys, version) if keys.is_empty() && version != OPERATOR_KEYS_MARKER => {
+                    let reason = "settings without operator keys must have no marker";
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+                }
+                fields => fields,
+            },
+            version => (Vec::new(), version),
+        };
+        let (node_key, watchtower_keys, suspended, limits) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            version,
+            node_key,
+            watchtower_keys,
+            operator_keys,
+            suspended,
+            limits,
+        })
     }
 }
 
@@ -275,6 +322,31 @@ impl Default for Limits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn settings_have_one_encoding_that_is_unchanged_without_operator_keys() {
+        let key = lnquorum_crypto::IdentityKey::from_seed(&[1; 32]).public_identity();
+        let [first, second] = [vec![], vec![key]].map(|operator_keys| {
+            let settings = Settings {
+                version: 2,
+                node_key: key,
+                watchtower_keys: vec![key],
+                operator_keys,
+                suspended: true,
+                limits: Limits::default(),
+            };
+            let bytes = borsh::to_vec(&settings).unwrap();
+            assert_eq!(borsh::from_slice::<Settings>(&bytes).unwrap(), settings);
+            bytes
+        });
+        assert_eq!(
+            first,
+            borsh::to_vec(&(2u32, key, vec![key], true, Limits::default())).unwrap()
+        );
+        assert!(second.ends_with(&first));
+        let marked = [&[0xff; 4][..], &[0; 4], &first].concat();
+        assert!(borsh::from_slice::<Settings>(&marked).is_err());
+    }
 
     #[test]
     fn limits_have_one_encoding_that_depends_on_the_fee_reserve() {

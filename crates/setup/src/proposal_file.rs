@@ -20,7 +20,7 @@ use crate::{Name, SetupError};
 /// until it expires.
 pub const MAX_PROPOSAL_LIFETIME_S: u64 = 7 * 24 * 3600;
 
-const MAX_WATCHTOWER_KEY_COUNT: usize = 32;
+const MAX_ROLE_KEY_COUNT: usize = 32;
 
 /// A proposal and its signatures so far. It holds no secret.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -291,19 +291,19 @@ fn validate_amendment(
         ));
     }
     settings.limits.validate()?;
-    let key_count = settings.watchtower_keys.len() as u64;
-    check_range(
-        "the watchtower key count",
-        key_count,
-        0,
-        MAX_WATCHTOWER_KEY_COUNT as u64,
-    )?;
+    for (name, keys) in [
+        ("the watchtower key count", &settings.watchtower_keys),
+        ("the operator key count", &settings.operator_keys),
+    ] {
+        check_range(name, keys.len() as u64, 0, MAX_ROLE_KEY_COUNT as u64)?;
+    }
     let mut signing_keys = BTreeSet::new();
     let mut keys = cluster
         .voters()
         .iter()
         .chain([&settings.node_key])
-        .chain(&settings.watchtower_keys);
+        .chain(&settings.watchtower_keys)
+        .chain(&settings.operator_keys);
     match keys.find(|key| !signing_keys.insert(key.signing_key)) {
         Some(key) => Err(format!("key {key} would have two roles")),
         None => Ok(()),

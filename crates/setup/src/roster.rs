@@ -127,6 +127,7 @@ impl RosterFile {
             watchtower_keys: coordinators
                 .map(|coordinator| coordinator.identity)
                 .collect(),
+            operator_keys: Vec::new(),
             suspended: false,
             limits: self.limits.clone(),
         })

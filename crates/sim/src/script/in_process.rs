@@ -80,6 +80,7 @@ impl ClusterKeys {
                 version: 0,
                 node_key: node.public_identity(),
                 watchtower_keys: vec![watchtower.public_identity()],
+                operator_keys: Vec::new(),
                 suspended: false,
                 limits,
             },

@@ -66,6 +66,7 @@ impl Fixture {
                 version: 0,
                 node_key: node.public_identity(),
                 watchtower_keys: vec![watchtower.public_identity()],
+                operator_keys: Vec::new(),
                 suspended: false,
                 limits: Default::default(),
             },

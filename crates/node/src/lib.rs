@@ -2,6 +2,7 @@
 //!
 //! [`run_node`] starts the node. `docs/node.md` describes its tasks and its configuration.
 
+mod append_log;
 mod channel;
 pub mod control;
 mod invoices;
@@ -10,6 +11,7 @@ mod monitor;
 mod negotiation;
 mod node;
 mod opening;
+mod payment_history;
 mod payments;
 mod peer;
 mod registry;
@@ -18,6 +20,8 @@ mod startup;
 #[cfg(test)]
 mod stored_formats;
 
+pub use append_log::{AppendLog, MemoryAppendLog};
 pub use invoices::Invoices;
 pub use node::{NodeHandle, NodeParts};
+pub use payment_history::PaymentHistory;
 pub use startup::{NodeError, run_node};

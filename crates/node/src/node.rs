@@ -19,6 +19,7 @@ use crate::control::{self, ControlError, Event, Request};
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
 use crate::monitor;
+use crate::payment_history::PaymentHistory;
 use crate::payments::{self, Payments};
 use crate::peer::PeerServer;
 use crate::registry::Registry;
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     pub reservations: Reservations,
     pub invoices: Invoices,
     pub payments: Payments,
+    pub payment_history: PaymentHistory,
     pub events: broadcast::Sender<Event>,
     /// Notifies the channels that wait for their funding output.
     pub ledger_changes: watch::Sender<()>,
@@ -57,6 +59,8 @@ pub struct NodeParts {
     pub limits: NodeLimits,
     /// The stored invoices.
     pub invoices: Invoices,
+    /// The stored parts of the node's own payments.
+    pub payment_history: PaymentHistory,
     /// The key of the node id.
     pub node_key: NodeKey,
 }
@@ -86,6 +90,7 @@ impl NodeHandle {
             reservations: Reservations::new(&parts.limits),
             invoices: parts.invoices,
             payments: Payments::default(),
+            payment_history: parts.payment_history,
             step_load: Arc::new(StepLoad::new(&parts.limits)),
             limits: parts.limits,
             events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),

@@ -1,9 +1,9 @@
 //! The node's own payments to a peer, in parts over its channels, with retries.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -11,21 +11,24 @@ use lnquorum_channel::{Side, compute_funder_cost_sat};
 use lnquorum_client::{ClientError, StepRequest};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Backing, Evidence, Generation, Operation, PAYMENT_SLOT, Route, Rule, Slot,
-    Ticket, Violation, check_expiry,
+    Act, Approval, Backing, ChargeSubject, Evidence, Generation, Operation, PAYMENT_SLOT, Route,
+    Rule, Slot, Ticket, Violation, check_expiry,
 };
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
 
 use crate::channel::{ChannelHandle, Input, Offer, Outcome, check_offer_expiry};
 use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
 use crate::node::Node;
+use crate::payment_history::RepeatedPayment;
 
 /// Blocks from the tip to the expiry of a part.
 const PAYMENT_EXPIRY_BLOCKS: u32 = 80;
 /// A payment gives up after this many failed parts.
 const MAX_FAILURE_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Payments {
@@ -34,6 +37,8 @@ pub(crate) struct Payments {
     refusals: Mutex<HashMap<(Slot, Ticket), Violation>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
     book_lock: tokio::sync::Mutex<()>,
+    /// Whether the parts from before the start are registered.
+    is_resumed: watch::Sender<bool>,
 }
 
 impl Payments {
@@ -53,13 +58,35 @@ impl Payments {
     }
 }
 
-/// Pays `request`, and returns once every part has ended.
+impl From<RepeatedPayment> for ControlError {
+    fn from(error: RepeatedPayment) -> Self {
+        match error {
+            RepeatedPayment::InFlight => Self::Pending(error.to_string()),
+            RepeatedPayment::Paid(_) | RepeatedPayment::Unknown => Self::Refused(error.to_string()),
+        }
+    }
+}
+
+/// Pays `request`, and returns once every part has ended. It continues if the future is dropped.
 pub(crate) async fn send_payment(
-    node: &Node,
+    node: &Arc<Node>,
     request: PayRequest,
 ) -> Result<PaymentReceipt, ControlError> {
+    let node = node.clone();
+    let task = tokio::spawn(async move { run_payment(&node, request).await });
+    (task.await).unwrap_or_else(|_| Err(ControlError::Pending("the node is stopping".into())))
+}
+
+async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt, ControlError> {
     Rule::HtlcLimits.require_at_least("amount_msat", request.amount_msat, 1)?;
-    let backing = match decode_approval(&request.approval)? {
+    wait_until_resumed(node).await?;
+    let approval = decode_approval(&request.approval)?;
+    let _guard = node.payment_history.start_payment(
+        request.payment_hash,
+        &list_certified_parts(node, &request.payment_hash),
+        approval.is_some(),
+    )?;
+    let backing = match approval {
         Some(approval) => add_payment(node, &request, approval)
             .await
             .map(|()| Backing::Payment)?,
@@ -105,6 +132,8 @@ pub(crate) async fn send_payment(
                 });
             }
             Some((_, _, Ok(Outcome::Fulfilled(preimage)))) => result = Ok(preimage),
+            // The part may still be paid, so it is not sent again.
+            Some((_, _, Err(error @ ControlError::Pending(_)))) => return Err(error),
             Some((slot, amount_msat, failure)) => {
                 unsent_msat += amount_msat;
                 failed_slots.push(slot);
@@ -116,8 +145,73 @@ pub(crate) async fn send_payment(
     }
 }
 
-/// Registers the parts from before the start, and returns the amounts of those that fail.
+/// Waits until a starting node knows every part that is in flight.
+async fn wait_until_resumed(node: &Node) -> Result<(), ControlError> {
+    let mut is_resumed = node.payments.is_resumed.subscribe();
+    let result = timeout(
+        RESUMPTION_TIMEOUT,
+        is_resumed.wait_for(|is_resumed| *is_resumed),
+    )
+    .await;
+    (result.map(drop))
+        .map_err(|_| ControlError::Unavailable("the node is resuming earlier payments".into()))
+}
+
+/// Lists the parts of `payment_hash` that the approved payments and the last day's charges have.
+/// They stand in for a history that was lost, or is on another host.
+fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Ticket)> {
+    let state = node.client.get_state(PAYMENT_SLOT);
+    let entry = (state.iter()).filter_map(|state| state.payments.find_entry(payment_hash));
+    let mut parts: Vec<_> = (entry.flat_map(|entry| &entry.parts))
+        .map(|route| (route.slot, route.ticket))
+        .collect();
+    for charge in &node.client.get_allowance_book().charges {
+        if let ChargeSubject::Payment {
+            slot,
+            ticket,
+            payment_hash: charged_hash,
+        } = charge.subject
+            && charged_hash == *payment_hash
+        {
+            parts.push((slot, ticket));
+        }
+    }
+    parts
+}
+
+/// Follows the parts from before the start to their end: those in the history, in a channel, or
+/// in an approved payment.
 pub(crate) async fn resume_payments(node: Arc<Node>) {
+    let mut resumed_parts = BTreeSet::new();
+    let mut resume_part = |offer: Offer| {
+        let Route { slot, ticket, .. } = offer.route;
+        if let Some(channel) = node.registry.find_by_slot(slot)
+            && resumed_parts.insert((slot, ticket))
+        {
+            channel.retain_ticket(ticket);
+            node.payment_history.restore_offer(&offer);
+            let node = node.clone();
+            tokio::spawn(async move { drop(finish_part(&node, &channel, offer).await) });
+        }
+    };
+    (node.payment_history.list_pending_offers().into_iter()).for_each(&mut resume_part);
+    for state in node.client.list_states() {
+        for live in state.channel.iter().flat_map(|channel| &channel.htlcs) {
+            if let Some((ticket, backing @ Backing::Allowance)) = live.get_backing() {
+                resume_part(Offer {
+                    route: Route {
+                        slot: state.slot,
+                        ticket,
+                        amount_msat: live.htlc.amount_msat,
+                        cltv_expiry: live.htlc.cltv_expiry,
+                    },
+                    backing,
+                    payment_hash: live.htlc.payment_hash,
+                    payload: None,
+                });
+            }
+        }
+    }
     let guard = node.payments.book_lock.lock().await;
     let state = loop {
         match node.client.resume_slot(PAYMENT_SLOT).await {
@@ -129,20 +223,15 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
     drop(guard);
     for entry in state.iter().flat_map(|state| &state.payments.entries) {
         for &route in &entry.parts {
-            let Some(channel) = node.registry.find_by_slot(route.slot) else {
-                continue;
-            };
-            channel.retain_ticket(route.ticket);
-            let offer = Offer {
+            resume_part(Offer {
                 route,
                 backing: Backing::Payment,
                 payment_hash: entry.payment.payment_hash,
                 payload: None,
-            };
-            let node = node.clone();
-            tokio::spawn(async move { drop(finish_part(&node, &channel, offer).await) });
+            });
         }
     }
+    node.payments.is_resumed.send_replace(true);
     node.unrebuilt_slot_count.fetch_sub(1, Ordering::SeqCst);
 }
 
@@ -165,9 +254,7 @@ async fn add_payment(
         request.amount_msat,
         payment.amount_msat.saturating_add(payment.fee_limit_msat),
     )?;
-    let now_s = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .map_or(0, |elapsed| elapsed.as_secs());
+    let now_s = node.client.get_time_s();
     check_expiry(approval.proposal.expires_at_s, now_s)?;
     let _guard = node.payments.book_lock.lock().await;
     node.client.reserve_payment_slot().await?;
@@ -277,6 +364,16 @@ async fn send_part(
         cltv_expiry,
     };
     let payment_hash = request.payment_hash;
+    let offer = Offer {
+        route,
+        backing,
+        payment_hash,
+        payload: Some(request.payload),
+    };
+    if let Err(error) = node.payment_history.record_offer(&offer).await {
+        channel.drop_ticket(route.ticket);
+        return Err(build_error(&format!("cannot store the payment: {error}")));
+    }
     if backing == Backing::Payment {
         let _guard = node.payments.book_lock.lock().await;
         let result = submit_book_step(
@@ -287,19 +384,14 @@ async fn send_part(
             }],
         )
         .await;
-        result.inspect_err(|_| channel.drop_ticket(route.ticket))?;
+        if let Err(error) = result {
+            let outcome = Outcome::Released(Evidence::Certified);
+            node.payment_history.record_outcome(&offer, outcome).await;
+            channel.drop_ticket(route.ticket);
+            return Err(error.into());
+        }
     }
-    finish_part(
-        node,
-        channel,
-        Offer {
-            route,
-            backing,
-            payment_hash,
-            payload: Some(request.payload),
-        },
-    )
-    .await
+    finish_part(node, channel, offer).await
 }
 
 /// Hands `offer` to its channel, waits for the outcome, and unroutes an approved part that failed.
@@ -319,10 +411,11 @@ async fn finish_part(
         .waiters
         .lock()
         .insert((route.slot, route.ticket), sender);
-    channel.send_input(Input::Offer(Box::new(offer)));
+    channel.send_input(Input::Offer(Box::new(offer.clone())));
     let outcome = receiver
         .await
-        .map_err(|_| ControlError::Unavailable("the node is stopping".into()))?;
+        .map_err(|_| ControlError::Pending("the node is stopping".into()))?;
+    node.payment_history.record_outcome(&offer, outcome).await;
     let mut is_routed = backing == Backing::Payment;
     while is_routed && matches!(outcome, Outcome::Released(Evidence::Certified)) {
         let _guard = node.payments.book_lock.lock().await;

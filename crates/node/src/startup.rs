@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use crate::control;
 use crate::invoices::Invoices;
 use crate::node::{NodeHandle, NodeParts};
+use crate::payment_history::PaymentHistory;
 use crate::peer::MAX_HANDSHAKE_COUNT;
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -76,6 +77,8 @@ pub async fn run_node(
         .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
     let invoices = Invoices::open(&directory.data_directory)
         .map_err(|error| NodeError::new("cannot read the invoices", error))?;
+    let payment_history = PaymentHistory::open(&directory.data_directory)
+        .map_err(|error| NodeError::new("cannot read the payments", error))?;
     let token = control::create_token(path)
         .map_err(|error| NodeError::new("cannot write the control token", error))?;
     // Peers that dial during the recovery wait in the backlog.
@@ -87,6 +90,7 @@ pub async fn run_node(
         follower,
         limits: fit_descriptor_limit(config.limits),
         invoices,
+        payment_history,
         node_key: NodeKey::derive(&directory.identity),
     });
     let node = &handle.node;

@@ -273,7 +273,7 @@ impl ChannelTask {
                     is_dispatched: true,
                 },
             );
-            crate::invoices::receive_part(&self.node, source, htlc);
+            crate::invoices::receive_part(&self.node, &self.state, htlc);
         }
     }
 

@@ -49,11 +49,8 @@ pub(crate) async fn handle_request(
             })
         }
         Request::CreateInvoice { amount_msat } => {
-            let node = node.clone();
-            let result =
-                tokio::task::spawn_blocking(move || node.invoices.create_invoice(amount_msat))
-                    .await;
-            let result = result.unwrap_or_else(|error| Err(error.into()));
+            let preimage = node.client.generate_randomness();
+            let result = node.invoices.create_invoice(preimage, amount_msat).await;
             encode_answer(result.map_err(|error| {
                 ControlError::Unavailable(format!("cannot store the invoice: {error}"))
             })?)

@@ -1,0 +1,239 @@
+//! What became of each part of the node's own payments, so that no hash is paid twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_protocol::{Backing, Route, Slot, Ticket};
+use parking_lot::Mutex;
+
+use crate::append_log::{AppendLog, FileLog, append_records, read_records};
+use crate::channel::{Offer, Outcome};
+
+/// Each record is a [`Part`]. The last record of a part counts.
+const PAYMENT_FILE: &str = "payments-v1";
+const RECORD_SIZE: u64 = 90;
+
+/// The parts of the node's own payments.
+pub struct PaymentHistory {
+    log: Arc<dyn AppendLog>,
+    parts: Mutex<BTreeMap<PartKey, Part>>,
+    /// The hashes that a call is paying.
+    active_hashes: Mutex<BTreeSet<[u8; 32]>>,
+}
+
+type PartKey = ([u8; 32], Slot, Ticket);
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Part {
+    payment_hash: [u8; 32],
+    route: Route,
+    is_approved: bool,
+    status: PartStatus,
+    /// Zeros unless the part is fulfilled.
+    preimage: [u8; 32],
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+enum PartStatus {
+    Pending,
+    Failed,
+    Fulfilled,
+    /// The HTLC left its channel's state, and a crash lost its outcome.
+    Unknown,
+}
+
+/// Why a hash must not be paid now.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum RepeatedPayment {
+    #[error("the payment is paid or in flight: its preimage is {}", hex::encode(.0))]
+    Paid([u8; 32]),
+    #[error("the payment is paid or in flight: an earlier attempt has not ended")]
+    InFlight,
+    #[error(
+        "the payment is paid or in flight: the outcome of an earlier attempt is not on this node's \
+         disk; if the recipient confirms that it failed, pay with an approval"
+    )]
+    Unknown,
+}
+
+/// Excludes other calls for one hash until it is dropped.
+pub(crate) struct PaymentGuard<'a>(&'a PaymentHistory, [u8; 32]);
+
+impl Drop for PaymentGuard<'_> {
+    fn drop(&mut self) {
+        self.0.active_hashes.lock().remove(&self.1);
+    }
+}
+
+impl PaymentHistory {
+    /// Loads the history in `data_directory`.
+    pub fn open(data_directory: &Path) -> io::Result<Self> {
+        Self::load(FileLog::open(data_directory, PAYMENT_FILE, RECORD_SIZE)?)
+    }
+
+    /// Loads the history from `log`.
+    pub fn load(log: Arc<dyn AppendLog>) -> io::Result<Self> {
+        let mut parts = BTreeMap::new();
+        for part in read_records::<Part>(&*log)? {
+            parts.insert(part.get_key(), part);
+        }
+        Ok(Self {
+            log,
+            parts: Mutex::new(parts),
+            active_hashes: Mutex::default(),
+        })
+    }
+
+    /// Starts a payment unless an earlier part of `payment_hash` may have been paid. `certified_parts`
+    /// are those that the cluster's records name. An approval overrides an unknown outcome.
+    pub(crate) fn start_payment(
+        &self,
+        payment_hash: [u8; 32],
+        certified_parts: &[(Slot, Ticket)],
+        is_approved: bool,
+    ) -> Result<PaymentGuard<'_>, RepeatedPayment> {
+        if !self.active_hashes.lock().insert(payment_hash) {
+            return Err(RepeatedPayment::InFlight);
+        }
+        let (guard, parts) = (PaymentGuard(self, payment_hash), self.parts.lock());
+        let find_part = |status| {
+            (parts.range((payment_hash, 0, 0)..=(payment_hash, Slot::MAX, Ticket::MAX)))
+                .find(|(_, part)| part.status == status)
+        };
+        let is_unknown = find_part(PartStatus::Unknown).is_some()
+            || (certified_parts.iter())
+                .any(|&(slot, ticket)| !parts.contains_key(&(payment_hash, slot, ticket)));
+        if let Some((_, part)) = find_part(PartStatus::Fulfilled) {
+            Err(RepeatedPayment::Paid(part.preimage))
+        } else if find_part(PartStatus::Pending).is_some() {
+            Err(RepeatedPayment::InFlight)
+        } else if is_unknown && !is_approved {
+            Err(RepeatedPayment::Unknown)
+        } else {
+            Ok(guard)
+        }
+    }
+
+    /// Records `offer` durably. No channel may get it before.
+    pub(crate) async fn record_offer(&self, offer: &Offer) -> io::Result<()> {
+        let part = Part::from_offer(offer);
+        append_records(&*self.log, &[part]).await?;
+        self.parts.lock().insert(part.get_key(), part);
+        Ok(())
+    }
+
+    /// Records how `offer` ended. If the write fails, the next start asks the channel again.
+    pub(crate) async fn record_outcome(&self, offer: &Offer, outcome: Outcome) {
+        let mut part = Part::from_offer(offer);
+        (part.status, part.preimage) = match outcome {
+            Outcome::Fulfilled(preimage) => (PartStatus::Fulfilled, preimage),
+            Outcome::Released(_) => (PartStatus::Failed, [0; 32]),
+            Outcome::Forgotten => (PartStatus::Unknown, [0; 32]),
+        };
+        let known_status = self
+            .parts
+            .lock()
+            .get(&part.get_key())
+            .map(|known| known.status);
+        if known_status.is_some_and(|status| status != PartStatus::Pending) {
+            return;
+        }
+        if let Err(error) = append_records(&*self.log, &[part]).await {
+            tracing::error!("cannot store the outcome of a payment: {error}");
+        }
+        self.parts.lock().insert(part.get_key(), part);
+    }
+
+    /// Marks `offer`, which the cluster's records have, as pending unless the history knows it.
+    pub(crate) fn restore_offer(&self, offer: &Offer) {
+        let part = Part::from_offer(offer);
+        self.parts.lock().entry(part.get_key()).or_insert(part);
+    }
+
+    /// Lists the parts without an outcome. They have no payload, so no channel offers them anew.
+    pub(crate) fn list_pending_offers(&self) -> Vec<Offer> {
+        let parts = self.parts.lock();
+        (parts.values())
+            .filter(|part| part.status == PartStatus::Pending)
+            .map(|part| Offer {
+                route: part.route,
+                backing: match part.is_approved {
+                    true => Backing::Payment,
+                    false => Backing::Allowance,
+                },
+                payment_hash: part.payment_hash,
+                payload: None,
+            })
+            .collect()
+    }
+}
+
+impl Part {
+    fn from_offer(offer: &Offer) -> Self {
+        Self {
+            payment_hash: offer.payment_hash,
+            route: offer.route,
+            is_approved: offer.backing == Backing::Payment,
+            status: PartStatus::Pending,
+            preimage: [0; 32],
+        }
+    }
+
+    fn get_key(&self) -> PartKey {
+        (self.payment_hash, self.route.slot, self.route.ticket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_protocol::Evidence;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn hash_is_paid_again_only_after_every_part_has_failed() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let open = || PaymentHistory::open(directory.path()).unwrap();
+        let find_refusal = |certified_parts: &[_], is_approved| {
+            open()
+                .start_payment([1; 32], certified_parts, is_approved)
+                .err()
+        };
+        let build_offer = |ticket| Offer {
+            route: Route {
+                slot: 1,
+                ticket,
+                amount_msat: 5,
+                cltv_expiry: 6,
+            },
+            backing: Backing::Allowance,
+            payment_hash: [1; 32],
+            payload: None,
+        };
+        open().record_offer(&build_offer(0)).await?;
+        assert_eq!(find_refusal(&[], true), Some(RepeatedPayment::InFlight));
+        let failure = Outcome::Released(Evidence::Certified);
+        open().record_outcome(&build_offer(0), failure).await;
+        assert_eq!(find_refusal(&[(1, 0)], false), None);
+        assert_eq!(
+            find_refusal(&[(1, 1)], false),
+            Some(RepeatedPayment::Unknown)
+        );
+        open()
+            .record_outcome(&build_offer(1), Outcome::Forgotten)
+            .await;
+        assert_eq!(find_refusal(&[], false), Some(RepeatedPayment::Unknown));
+        assert_eq!(find_refusal(&[], true), None);
+        open()
+            .record_outcome(&build_offer(2), Outcome::Fulfilled([2; 32]))
+            .await;
+        assert_eq!(
+            find_refusal(&[], true),
+            Some(RepeatedPayment::Paid([2; 32]))
+        );
+        Ok(())
+    }
+}

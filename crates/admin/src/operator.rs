@@ -283,7 +283,7 @@ impl Operator {
         let Response::Report(report) = link.send_request(request).await? else {
             return Err(build_response_error("Report"));
         };
-        Settings::from_amendments(&self.cluster, &report.statement.amendments)
+        (self.cluster.verify_amendment_report(&report, 0))
             .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
         Ok(report)
     }

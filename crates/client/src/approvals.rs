@@ -191,7 +191,12 @@ impl Client {
             .collect();
         let mut reports = Vec::new();
         while let Some(response) = calls.next().await {
-            if let Some(Response::Report(report)) = response {
+            if let Some(Response::Report(report)) = response
+                && self
+                    .cluster()
+                    .verify_amendment_report(&report, version)
+                    .is_ok()
+            {
                 reports.push(report);
                 let recorded = list_recorded_amendments(self.cluster(), &reports, version);
                 if version + recorded.len() as u32 >= last_version {

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use futures::{Stream, StreamExt, stream};
-use lnquorum_protocol::{REPORT_SLOT_COUNT, Refusal, Request, Response, Slot, VoterIndex};
+use lnquorum_protocol::{
+    MAX_REPORT_BYTES, REPORT_SLOT_COUNT, Refusal, Request, Response, Slot, VoterIndex, check_size,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -177,7 +179,8 @@ impl Client {
             {
                 Response::ReportRequest(None) => return Some(()),
                 Response::ReportRequest(Some(request))
-                    if Some(request.first_slot) > previous_slot =>
+                    if Some(request.first_slot) > previous_slot
+                        && request.step_counts.len() <= REPORT_SLOT_COUNT as usize =>
                 {
                     request
                 }
@@ -188,6 +191,10 @@ impl Client {
             else {
                 return None;
             };
+            if let Err(refusal) = check_size("report", &report, MAX_REPORT_BYTES) {
+                self.report_fault(reporter, refusal);
+                return None;
+            }
             expected_slot = report.statement.next_slot;
             if let Response::Refused(refusal) =
                 self.call(voter, Request::DeliverReport(report)).await?

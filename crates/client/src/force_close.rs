@@ -1,9 +1,11 @@
 //! The force close, and the signatures on on-chain spends.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Transaction;
+use futures::future::{Either, select};
 use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
@@ -18,6 +20,7 @@ use crate::certification::VoteCollector;
 use crate::error::{ClientError, Result};
 use crate::exchange::{Exchange, Refusals};
 use crate::outputs::list_schnorr_signatures;
+use crate::records::find_certificate;
 
 /// How long a stored close certificate is tried before the close moves to the newest commitment.
 const STORED_CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,10 +63,21 @@ impl Client {
 
     /// Returns a close certificate for our commitment `number`, which has already confirmed.
     pub async fn certify_close(&self, slot: Slot, number: u64) -> Result<Arc<CloseCertificate>> {
-        let mut stored = self.read_record(slot).await?.close_certificates.into_iter();
-        if let Some(certificate) =
-            stored.find(|certificate| certificate.commitment.content.number == number)
-        {
+        // A split vote can leave too few voters to certify it again.
+        let search = pin!(self.find_close_certificate(slot, number));
+        match select(search, pin!(self.repeat_close_votes(slot, number))).await {
+            Either::Left((Some(certificate), _)) | Either::Right((Ok(certificate), _)) => {
+                Ok(certificate)
+            }
+            Either::Left((None, voting)) => voting.await,
+            Either::Right((Err(error), search)) => search.await.ok_or(error),
+        }
+    }
+
+    /// Returns the certificate for `number` that a close quorum reports, or else collects votes.
+    async fn repeat_close_votes(&self, slot: Slot, number: u64) -> Result<Arc<CloseCertificate>> {
+        let stored = self.read_record(slot).await?.close_certificates;
+        if let Some(certificate) = find_certificate(stored, number) {
             return Ok(certificate);
         }
         let commitment = self.require_state(slot)?.get_local_commitment(number);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::{OutputRequest, Request, Response, Slot, VoterIndex, VoterStatus};
@@ -59,6 +60,10 @@ pub(crate) struct Link {
     state: Mutex<LinkState>,
     /// Asks the supervisor to poll the status now.
     pub status_requested: Notify,
+    /// Held while a report is read after its quorum.
+    pub late_report: tokio::sync::Mutex<()>,
+    /// Held while an oversized step is fetched.
+    pub step_fetch: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    CertifiedState, CloseCertificate, CloseRequest, Slot, SlotState, StateSource, Step, StepHeader,
-    VoterIndex,
+    CertifiedState, CloseCertificate, CloseRequest, SignedStep, Slot, SlotState, StateSource, Step,
+    StepHeader, VoterIndex,
 };
 use parking_lot::{Mutex, RwLock};
 
@@ -37,6 +37,8 @@ pub(crate) struct SlotData {
     pub certified: Option<Arc<CertifiedState>>,
     /// Steps that voters may have voted for. Of those with one sequence number, the first is preferred.
     pub pending_steps: Vec<Step>,
+    /// What remains of the pending steps that were fetched apart from a record, with their sources.
+    pub oversized_steps: Vec<(VoterIndex, Arc<SignedStep>)>,
     /// The last logged step's header and note.
     pub note: Option<(StepHeader, Vec<u8>)>,
     /// The statements that came with our last signature on newly offered HTLCs.
@@ -118,6 +120,7 @@ impl SlotTable {
             data.pending_steps
                 .retain(|step| step.header.sequence >= step_count);
             data.pending_steps.shrink_to_fit();
+            data.oversized_steps = Vec::new();
             data.certified = Some(certified);
         }
         added_count > 0

@@ -171,7 +171,10 @@ impl Client {
         let transition = self.compute(peer_signature_count / 8, move |client| {
             let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
             let header = transition.header;
-            Ok::<_, ClientError>((Step { header, operations }, transition))
+            let step = Step { header, operations };
+            step.check_size()?;
+            transition.check_size()?;
+            Ok::<_, ClientError>((step, transition))
         });
         let (step, transition) = transition.await?;
         tracing::trace!(slot, "logging a step");

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Cluster, Request, VoterIndex};
+use lnquorum_protocol::{Cluster, MAX_REPORT_BYTES, Request, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_transport::{Connection, Endpoint, FrameReceiver, FrameSender, Listener};
+use lnquorum_transport::{
+    Connection, Endpoint, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::{ClientError, Result};
@@ -15,6 +17,8 @@ use crate::{Client, ClientOptions, RequestReceiver, ResponseSender, StoreLog, Vo
 
 /// The subdirectory of the node's data directory that holds the log.
 const LOG_DIRECTORY: &str = "client";
+
+const _: () = assert!(MAX_REPORT_BYTES < MAX_FRAME_BYTES);
 
 /// A frame is sent once it reaches this size.
 const TARGET_FRAME_BYTES: usize = 256 << 10;
@@ -155,10 +159,21 @@ async fn write_requests(client: Client, mut requests: RequestReceiver, sender: F
         while remaining.peek().is_some() {
             let (mut frame, mut request_count) = (vec![0; 4], 0u32);
             while frame.len() < TARGET_FRAME_BYTES
-                && let Some(request) = remaining.next()
+                && let Some(request) = remaining.peek()
             {
-                borsh::to_writer(&mut frame, &request).expect("writing to a vector cannot fail");
-                request_count += 1;
+                let start = frame.len();
+                borsh::to_writer(&mut frame, request).expect("writing to a vector cannot fail");
+                if frame.len() <= MAX_FRAME_BYTES {
+                    request_count += 1;
+                } else {
+                    frame.truncate(start);
+                    if request_count > 0 {
+                        break;
+                    }
+                    // Its call expires, and the other calls keep their connection.
+                    tracing::error!(id = request.0, "a request exceeds {MAX_FRAME_BYTES} bytes");
+                }
+                remaining.next();
             }
             frame[..4].copy_from_slice(&request_count.to_le_bytes());
             if sender.send(&frame).await.is_err() {

@@ -147,6 +147,7 @@ impl ShareBatch {
         let reporters = threshold.collect_signers(reports.iter().map(|(device, _)| *device))?;
         for (_, report) in &reports {
             check_length("share points", ids.len(), report.points.len())?;
+            check_length("MACs", threshold.n().into(), report.macs.len())?;
         }
         reports.sort_by_key(|(device, _)| *device);
         let basis: DeviceSet = reporters.iter().take(threshold.k().into()).collect();

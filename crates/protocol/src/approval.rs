@@ -201,11 +201,7 @@ impl Approval {
     /// Returns the act if K devices approved it. Expiry is a separate check, [`check_expiry`].
     pub fn verify(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
         cluster.verify_quorum(&cluster.hash_statement(&self.proposal), &self.votes, 0)?;
-        let device_count = self
-            .votes
-            .iter()
-            .filter(|vote| cluster.is_device(vote.voter))
-            .count();
+        let device_count = cluster.count_device_votes(&self.votes);
         let signer_count = usize::from(cluster.threshold().k());
         Rule::ConsoleApproval.require_at_least("device approvals", device_count, signer_count)?;
         Ok(&self.proposal.act)

@@ -14,8 +14,8 @@ use lnquorum_crypto::{
 use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, Certificate, CertifiedState, CloseCertificate, CloseRequest, Freeze,
-    Refusal, RemoteSecret, SignedStep, Slot, SlotStatement, Statement, Subject, TermStatement,
-    Vote, VoteRecord, VoterIndex,
+    Refusal, RemoteSecret, SignedStep, Slot, SlotStatement, Statement, StepHeader, Subject,
+    TermStatement, Vote, VoteRecord, VoterIndex,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -142,6 +142,8 @@ pub enum Request {
     GetSharePoints(Arc<Vec<PointId>>),
     /// Asks a device to check the share points of 2K-1 devices, and to endorse them. Node only.
     EndorsePoints(Arc<ShareBatch>),
+    /// Asks for a pending step that records list without its operations.
+    GetPendingStep(Box<StepHeader>),
 }
 
 impl Request {
@@ -152,6 +154,7 @@ impl Request {
             Self::Commit(certificate) | Self::Apply { certificate, .. } => {
                 Some(certificate.header.slot)
             }
+            Self::GetPendingStep(header) => Some(header.slot),
             Self::Adopt(certified) => Some(certified.state.slot),
             Self::GetTerms { slot, .. }
             | Self::GetClosingNonce { slot, .. }
@@ -219,6 +222,8 @@ pub enum Response {
     SharePoints(ShareReport),
     /// To `EndorsePoints`, in the order of the batch.
     Endorsements(Vec<EndorsementShare>),
+    /// To `GetPendingStep`; `None` if the voter is not locked on it.
+    PendingStep(Option<Arc<SignedStep>>),
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -338,7 +343,8 @@ pub struct SlotReport {
     pub slot: Slot,
     /// The latest certified state, unless the requester has it.
     pub certified: Option<Arc<CertifiedState>>,
-    /// The step that the voter is locked on, or two that conflict.
+    /// The step that the voter is locked on, or two that conflict, each as
+    /// [`SignedStep::abridge_if_oversized`] returns it.
     pub pending: Vec<Arc<SignedStep>>,
     /// The close request with the lowest commitment number.
     pub close_request: Option<Arc<CloseRequest>>,

@@ -49,6 +49,16 @@ pub enum Refusal {
     /// The request is malformed, or a signature in it does not verify.
     #[error("invalid request: {0}")]
     Invalid(String),
+    /// The voter could not send this again within one frame, so it does not record it.
+    #[error("the {name} has {size_bytes} bytes, above the limit of {limit_bytes}")]
+    TooLarge {
+        /// What is too large.
+        name: String,
+        /// The length of its encoding.
+        size_bytes: u64,
+        /// The limit.
+        limit_bytes: u64,
+    },
 }
 
 /// What a voter lacks before it can serve a request.

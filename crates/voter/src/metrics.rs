@@ -203,5 +203,6 @@ fn get_reason_label(refusal: &Refusal) -> &'static str {
         Refusal::Frozen => "frozen",
         Refusal::Unauthorized => "unauthorized",
         Refusal::Invalid(_) => "invalid",
+        Refusal::TooLarge { .. } => "too_large",
     }
 }

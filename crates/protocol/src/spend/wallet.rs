@@ -69,6 +69,10 @@ pub(super) fn draft_funding(
             // Without a certified commitment the peer could hold the funds forever.
             return Err(Missing::State(slot).into());
         }
+        // The check before the peer's commitment 0 does not suffice: `Ready` needs no proof of it.
+        if let Some(expires_at_s) = channel.setup.push_expires_at_s {
+            check_expiry(expires_at_s, facts.now_s)?;
+        }
         outputs.push(channel.setup.context.build_funding_output());
         outpoints.push(channel.parameters().funding_outpoint);
     }

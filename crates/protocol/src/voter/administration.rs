@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::PublicIdentity;
 
 use super::Voter;
-use super::records::RecordKey;
+use super::records::{RecordKey, Records};
 use crate::history::HistoryRequest;
 use crate::{
-    Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, Missing, RecoveryPlan, Refusal,
-    Report, Request, Response, Rule, Settings, Statement, Subject, check_expiry,
-    list_recorded_amendments,
+    Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, MAX_AMENDMENTS_BYTES, Missing,
+    RecoveryPlan, Refusal, Report, Request, Response, Rule, Settings, Statement, Subject,
+    check_expiry, check_size, list_recorded_amendments,
 };
 
 /// What a key may do. Each role includes the ones before it.
@@ -46,6 +46,7 @@ impl Role {
             | Request::VoteClose(_)
             | Request::SignClose(_)
             | Request::GetStepCounts { .. }
+            | Request::GetPendingStep(_)
             | Request::GetReportRequest(_)
             | Request::DeliverReport(_)
             | Request::History(_) => Self::Watchtower,
@@ -106,11 +107,6 @@ impl Administration {
             .collect()
     }
 
-    fn push_amendment(&mut self, settings: &Settings, approval: &Arc<Approval>) {
-        self.settings.push(Arc::new(settings.clone()));
-        self.amendments.push(approval.clone());
-    }
-
     pub(super) fn find_role(&self, cluster: &Cluster, key: &PublicIdentity) -> Option<Role> {
         let settings = &self.settings[self.amendments.len()];
         if settings.node_key == *key {
@@ -132,6 +128,17 @@ impl Administration {
         self.freeze
             .as_ref()
             .is_some_and(|freeze| freeze.coordinator_key == *key)
+    }
+}
+
+impl Records {
+    fn push_amendment(&mut self, cluster: &Cluster, settings: &Settings, approval: &Arc<Approval>) {
+        self.administration
+            .settings
+            .push(Arc::new(settings.clone()));
+        self.administration.amendments.push(approval.clone());
+        self.dirty_keys.insert(RecordKey::Administration);
+        self.restart.repeat_if_votes_are_unjudged(cluster);
     }
 }
 
@@ -182,8 +189,7 @@ impl Voter {
             if let Act::Amend(settings) = &approval.proposal.act
                 && settings.version as usize == records.administration.settings.len()
             {
-                records.administration.push_amendment(settings, &approval);
-                records.dirty_keys.insert(RecordKey::Administration);
+                records.push_amendment(&self.cluster, settings, &approval);
             }
         }
         Response::Recorded
@@ -196,8 +202,9 @@ impl Voter {
     ) -> Result<Response, Refusal> {
         let act = approval.verify(&self.cluster)?;
         let rule = Rule::ConsoleApproval;
-        let mut records = self.records.lock();
-        let administration = &mut records.administration;
+        let records = &mut *self.records.lock();
+        let (administration, orders) = (&mut records.administration, &mut records.approval_orders);
+        let proposal = &approval.proposal;
         match act {
             Act::Amend(settings) => {
                 let next_version = administration.settings.len() as u32;
@@ -213,7 +220,10 @@ impl Voter {
                     return Err(Missing::Settings(next_version).into());
                 }
                 check_expiry(approval.proposal.expires_at_s, now_s)?;
-                administration.push_amendment(settings, approval);
+                let amendments = (&administration.amendments, approval);
+                check_size("list of amendments", &amendments, MAX_AMENDMENTS_BYTES)?;
+                records.push_amendment(&self.cluster, settings, approval);
+                return Ok(Response::Recorded);
             }
             Act::Freeze(freeze) if administration.freeze.as_ref() != Some(freeze) => {
                 check_expiry(approval.proposal.expires_at_s, now_s)?;
@@ -231,6 +241,8 @@ impl Voter {
                     "a freeze that names this device, approved by all that it names",
                     "another one",
                 )?;
+                orders.freezes.check_proposal(proposal)?;
+                orders.freezes.record_proposal(proposal);
                 administration.freeze = Some(freeze.clone());
                 administration.recovery_plan = None;
             }
@@ -246,16 +258,20 @@ impl Voter {
                     "a plan of exactly the frozen devices",
                     "another one",
                 )?;
+                orders.recovery_plans.check_proposal(proposal)?;
+                orders.recovery_plans.record_proposal(proposal);
                 administration.recovery_plan = Some(Arc::new(plan.clone()));
             }
-            Act::Freeze(_) | Act::Recover(_) => return Ok(Response::Recorded),
+            // The current act, which may have been approved again.
+            Act::Freeze(_) => orders.freezes.record_proposal(proposal),
+            Act::Recover(_) => orders.recovery_plans.record_proposal(proposal),
             Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) | Act::ObsoleteWithdrawal(_) => {
                 return Err(Refusal::from_invalid(
                     "this approval belongs in the step or the transaction that it allows",
                 ));
             }
         }
-        records.dirty_keys.insert(RecordKey::Administration);
+        (records.dirty_keys).extend([RecordKey::Administration, RecordKey::ApprovalOrders]);
         Ok(Response::Recorded)
     }
 }

@@ -7,6 +7,7 @@
 
 mod administration;
 mod allowance;
+mod approval_order;
 mod archive;
 mod closing;
 mod nonces;
@@ -261,6 +262,9 @@ impl Voter {
                 Response::CloseShare(self.sign_close(certificate, context)?)
             }
             Request::GetRecord(slot) => Response::Record(Box::new(self.read_record(slot)?)),
+            Request::GetPendingStep(header) => {
+                Response::PendingStep(self.read_pending_step(&header))
+            }
             Request::GetOwnRecords(first_slot) => {
                 Response::OwnRecords(self.read_own_records(first_slot, &context.sender)?)
             }

@@ -11,17 +11,15 @@ use lnquorum_crypto::PublicIdentity;
 use super::Voter;
 use super::administration::Administration;
 use super::allowance::Allowance;
+use super::approval_order::ApprovalOrders;
 use super::restart::Restart;
-use super::slot_record::{SlotRecord, VoteRecord};
+use super::slot_record::{SlotRecord, VoteRecord, abridge_steps};
 use super::step_log::{CertifiedStep, StepLog};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
-    CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, REPORT_SLOT_COUNT, Refusal,
-    Settings, Slot, SlotState,
+    CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, PAGE_BYTES, REPORT_SLOT_COUNT,
+    Refusal, Settings, Slot, SlotState, StepHeader, count_encoded_bytes,
 };
-
-/// A page of own records ends with the slot that takes it past this size.
-const OWN_RECORD_PAGE_BYTES: usize = 6 << 20;
 
 /// The first byte of every stored value. Each version only adds variants to the one before.
 const RECORD_FORMAT_VERSION: u8 = 3;
@@ -101,6 +99,8 @@ pub enum StoredRecord {
     /// [`Self::Certified`], under its key, with the slot's votes at that time, which a stored
     /// [`Self::Votes`] overrides. One record takes one page write where two take two.
     Checkpoint(Arc<CertifiedState>, VoteRecord),
+    /// What keeps replaced freezes and recovery plans from being replayed.
+    ApprovalOrders(ApprovalOrders),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -116,6 +116,8 @@ pub enum RecordKey {
     Allowance,
     /// Of [`StoredRecord::Step`]. The sequence number is big-endian, so keys sort in replay order.
     Step(Slot, [u8; 8]),
+    /// Of [`StoredRecord::ApprovalOrders`].
+    ApprovalOrders,
 }
 
 impl StoredRecord {
@@ -133,7 +135,10 @@ impl StoredRecord {
             Self::Certified(certified) => (Some(certified), None),
             Self::Votes(_, votes) => (None, Some(votes)),
             Self::Checkpoint(certified, votes) => (Some(certified), Some(votes)),
-            Self::Administration(_) | Self::Allowance(_) | Self::Step(_) => (None, None),
+            Self::Administration(_)
+            | Self::Allowance(_)
+            | Self::Step(_)
+            | Self::ApprovalOrders(_) => (None, None),
         }
     }
 
@@ -146,6 +151,7 @@ impl StoredRecord {
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
             Self::Allowance(_) => RecordKey::Allowance,
+            Self::ApprovalOrders(_) => RecordKey::ApprovalOrders,
             Self::Step(step) => {
                 let header = &step.certificate.header;
                 RecordKey::Step(header.slot, header.sequence.to_be_bytes())
@@ -182,6 +188,7 @@ pub(super) struct Records {
     pub slots: BTreeMap<Slot, SlotRecord>,
     pub administration: Administration,
     pub allowance: Allowance,
+    pub approval_orders: ApprovalOrders,
     pub restart: Restart,
     /// The number of certified steps over all slots.
     pub step_count: u64,
@@ -201,6 +208,7 @@ impl Records {
             slots: BTreeMap::new(),
             administration: Administration::new(settings),
             allowance: Allowance::default(),
+            approval_orders: ApprovalOrders::default(),
             restart,
             step_count: 0,
             dirty_keys: BTreeSet::new(),
@@ -215,6 +223,10 @@ impl Records {
 
     pub fn count_steps(&self, slot: Slot) -> u64 {
         self.slots.get(&slot).map_or(0, SlotRecord::count_steps)
+    }
+
+    pub fn is_locked_on(&self, header: &StepHeader) -> bool {
+        (self.slots.get(&header.slot)).is_some_and(|record| record.votes.is_locked_on(header))
     }
 
     /// Returns the step counts of one report's slots from `first_slot` on, up to the last record.
@@ -241,12 +253,7 @@ impl Records {
             return false;
         }
         // Locking a step has appended its entry, and the parent's head was recorded before.
-        let header = &certified.certificate.header;
-        let was_locked = self.slots.get(&slot).is_some_and(|record| {
-            let mut pending = record.votes.pending.iter();
-            pending.any(|locked| locked.step.header == *header)
-        });
-        if !was_locked {
+        if !self.is_locked_on(&certified.certificate.header) {
             self.advance_history(&certified.state);
         }
         self.replace_state(certified);
@@ -323,6 +330,7 @@ impl Records {
             }
             RecordKey::Administration => StoredRecord::Administration(self.administration.clone()),
             RecordKey::Allowance => StoredRecord::Allowance(self.allowance.clone()),
+            RecordKey::ApprovalOrders => StoredRecord::ApprovalOrders(self.approval_orders.clone()),
             RecordKey::Step(..) => return None,
         })
     }
@@ -346,6 +354,7 @@ impl Voter {
             }
             StoredRecord::Administration(administration) => records.administration = administration,
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
+            StoredRecord::ApprovalOrders(orders) => records.approval_orders = orders,
             StoredRecord::Step(step) => {
                 drop(records);
                 return self.replay_step(step);
@@ -382,12 +391,13 @@ impl Voter {
             record.certified = Some(self.read_stored_state(record.slot)?);
         }
         let mut size_bytes = 0;
-        let is_past_size = |record: &OwnRecord| {
-            let is_full = size_bytes > OWN_RECORD_PAGE_BYTES;
-            size_bytes += borsh::object_length(record).unwrap_or(OWN_RECORD_PAGE_BYTES);
+        let is_past_size = |record: &mut OwnRecord| {
+            let is_full = size_bytes > PAGE_BYTES;
+            abridge_steps(&mut record.votes.pending);
+            size_bytes += count_encoded_bytes(record);
             is_full
         };
-        if let Some(index) = page.records.iter().position(is_past_size) {
+        if let Some(index) = page.records.iter_mut().position(is_past_size) {
             page.next_slot = Some(page.records[index].slot);
             page.records.truncate(index);
         }

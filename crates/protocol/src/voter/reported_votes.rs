@@ -41,12 +41,15 @@ impl Voter {
         })
     }
 
-    /// The checks that span slots can only say "not yet", so they are left for the vote.
+    /// The checks that span slots can only say "not yet", and reports lack the devices' offer
+    /// statements, so both are left for the vote.
     fn validate_step(&self, signed: &SignedStep) -> Result<Transition, Refusal> {
         let header = &signed.step.header;
         self.verify_coordinator_signature(&signed.signature, header)?;
+        signed.step.check_size()?;
         let transition =
             self.compute_transition(&signed.step, self.get_certified(header.slot).as_deref())?;
+        transition.check_size()?;
         self.check_own_evidence(&transition)?;
         self.check_peer_signatures(&transition)?;
         Ok(transition)
@@ -69,7 +72,7 @@ impl Records {
                     (votes.steps.iter()).any(|(_, other)| other.header == transition.header)
                 };
                 if self.count_steps(slot) == transition.header.sequence
-                    && !self.is_locked_on(signed)
+                    && !self.is_locked_on(&transition.header)
                     && (self.administration.is_coordinator(&signed.signature.key)
                         || reports.values().filter(has_step).count() >= required_count)
                 {
@@ -89,12 +92,5 @@ impl Records {
                 }
             }
         }
-    }
-
-    fn is_locked_on(&self, signed: &SignedStep) -> bool {
-        let header = &signed.step.header;
-        self.slots.get(&header.slot).is_some_and(|record| {
-            (record.votes.pending.iter()).any(|locked| locked.step.header == *header)
-        })
     }
 }

@@ -3,19 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lnquorum_crypto::hash_tagged;
 use rand::CryptoRng;
 use rayon::prelude::*;
 
 use super::reported_votes::{ReportedVotes, SlotVotes};
-use super::slot_record::SlotRecord;
+use super::slot_record::{SlotRecord, abridge_steps};
 use super::{Context, Reply, Voter};
 use crate::{
-    Attested, Cluster, REPORT_SLOT_COUNT, Refusal, Report, ReportRequest, Response, Slot,
-    SlotReport, VoterIndex,
+    Act, Approval, Attested, Cluster, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal, Report,
+    ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
+    count_encoded_bytes,
 };
-
-/// A report ends with the slot that takes it past this size.
-const REPORT_SIZE_BYTES: usize = 2 << 20;
 
 /// Reported slots that are worth a task of their own.
 const SLOTS_PER_TASK: usize = 64;
@@ -26,16 +25,34 @@ pub(super) struct Restart {
     /// For each reporter, the start of its next page, or `None` after its last.
     next_slots: BTreeMap<VoterIndex, Option<Slot>>,
     votes: ReportedVotes,
+    /// The latest page of each reporter that had an amendment which this voter could not apply.
+    amendment_reports: BTreeMap<VoterIndex, Arc<Attested<Report>>>,
+    /// Whether such a page had votes, which may be valid only under that amendment.
+    has_unjudged_votes: bool,
 }
 
 impl Restart {
     pub fn new(rng: &mut impl CryptoRng) -> Self {
         let mut challenge = [0; 32];
         rng.fill_bytes(&mut challenge);
+        Self::from_challenge(challenge)
+    }
+
+    fn from_challenge(challenge: [u8; 32]) -> Self {
         Self {
             challenge,
             next_slots: BTreeMap::new(),
             votes: ReportedVotes::new(),
+            amendment_reports: BTreeMap::new(),
+            has_unjudged_votes: false,
+        }
+    }
+
+    /// After an amendment, asks for all reports again if one had votes that may depend on it.
+    pub fn repeat_if_votes_are_unjudged(&mut self, cluster: &Cluster) {
+        if self.has_unjudged_votes && self.is_starting(cluster) {
+            *self =
+                Self::from_challenge(hash_tagged("lnquorum/next-challenge/v1", &self.challenge));
         }
     }
 
@@ -87,10 +104,17 @@ impl Voter {
             ..record.build_report(slot, 0)
         };
         drop(records);
+        abridge_steps(&mut report.pending);
         if is_archived {
             report.certified = Some(self.read_stored_state(slot)?);
         }
         Ok(report)
+    }
+
+    pub(super) fn read_pending_step(&self, header: &StepHeader) -> Option<Arc<SignedStep>> {
+        let records = self.records.lock();
+        let record = records.slots.get(&header.slot)?;
+        record.votes.find_pending_step(header).cloned()
     }
 
     /// Refuses if an archived state cannot be read, because a report without it would be false.
@@ -121,14 +145,15 @@ impl Voter {
 
         let (mut slots, mut size_bytes) = (Vec::new(), 0);
         for (mut report, is_later) in candidates {
-            if size_bytes > REPORT_SIZE_BYTES {
+            if size_bytes > PAGE_BYTES {
                 next_slot = Some(report.slot);
                 break;
             }
             if is_later && report.certified.is_none() {
                 report.certified = Some(self.read_stored_state(report.slot)?);
             }
-            size_bytes += borsh::object_length(&report).unwrap_or(REPORT_SIZE_BYTES);
+            abridge_steps(&mut report.pending);
+            size_bytes += count_encoded_bytes(&report);
             slots.push(report);
         }
         let report = Report {
@@ -165,7 +190,7 @@ impl Voter {
 
     pub(super) fn adopt_report(
         &self,
-        attested: &Attested<Report>,
+        attested: &Arc<Attested<Report>>,
         context: &Context,
     ) -> Result<Response, Refusal> {
         let (report, reporter) = (&attested.statement, attested.vote.voter);
@@ -173,11 +198,13 @@ impl Voter {
             return Ok(Response::Recorded);
         }
         self.cluster.verify_attested(attested)?;
-        for amendment in &report.amendments {
-            if matches!(amendment.proposal.act, crate::Act::Amend(_)) {
-                self.apply_approval(amendment, context.now_s)?;
-            }
-        }
+        self.adopt_reported_amendments(attested, context.now_s);
+        let version = self.get_settings().version;
+        let reported_version =
+            u64::from(report.request.settings_version) + report.amendments.len() as u64;
+        let has_unjudged_votes = reported_version > version.into()
+            && (report.slots.iter())
+                .any(|slot| !slot.pending.is_empty() || slot.close_request.is_some());
         let votes: Vec<_> = report
             .slots
             .par_iter()
@@ -186,12 +213,15 @@ impl Voter {
             .collect::<Result<_, _>>()?;
 
         let mut records = self.records.lock();
+        let is_amended = records.administration.get_current_settings().version != version;
         let restart = &mut records.restart;
         if restart.challenge == report.request.challenge
+            && !(has_unjudged_votes && is_amended)
             && restart.is_starting(&self.cluster)
             && restart.get_next_slot(reporter) == Some(report.request.first_slot)
         {
             restart.next_slots.insert(reporter, report.next_slot);
+            restart.has_unjudged_votes |= has_unjudged_votes;
             for (slot, votes) in votes {
                 restart
                     .votes
@@ -200,11 +230,33 @@ impl Voter {
                     .insert(reporter, votes);
             }
             if !restart.is_starting(&self.cluster) {
+                restart.amendment_reports.clear();
                 let votes = std::mem::take(&mut restart.votes);
                 records.adopt_reported_votes(&self.cluster, votes);
             }
         }
         Ok(Response::Recorded)
+    }
+
+    /// Applies the unexpired amendments of a report, and expired ones that K reporters have. An
+    /// honest reporter can have one that never spread, so the rest of its report still counts.
+    fn adopt_reported_amendments(&self, attested: &Arc<Attested<Report>>, now_s: u64) {
+        let apply_amendment = |approval: &Arc<Approval>| {
+            matches!(approval.proposal.act, Act::Amend(_))
+                && self.apply_approval(approval, now_s).is_ok()
+        };
+        let amendments = &attested.statement.amendments;
+        if amendments.iter().all(apply_amendment) {
+            return;
+        }
+        let reports = {
+            let reports = &mut self.records.lock().restart.amendment_reports;
+            reports.insert(attested.vote.voter, attested.clone());
+            Vec::from_iter(reports.values().cloned())
+        };
+        self.adopt_amendments(&reports);
+        // Unexpired amendments can follow the adopted ones.
+        amendments.iter().all(apply_amendment);
     }
 
     /// Tells whether `request` is for the reporter's next page. The coordinator could have changed

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, SignatureShare, Terms};
 
-use crate::{CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, Transition};
+use crate::{
+    CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, StepHeader, Transition,
+};
 
 /// Releases that the output log keeps. An earlier one precedes them, and is of a lower number.
 const LOGGED_RELEASE_COUNT: usize = 2;
@@ -101,7 +103,26 @@ impl SlotRecord {
     }
 }
 
+/// Makes `steps` fit in a page. It reads every operation, so the caller must not hold the records.
+pub(super) fn abridge_steps(steps: &mut [Arc<SignedStep>]) {
+    for signed in steps {
+        *signed = signed.abridge_if_oversized();
+    }
+}
+
 impl VoteRecord {
+    /// Returns the pending step with `header`.
+    pub(super) fn find_pending_step(&self, header: &StepHeader) -> Option<&Arc<SignedStep>> {
+        self.pending
+            .iter()
+            .find(|signed| signed.step.header == *header)
+    }
+
+    /// Tells whether the step with `header` is pending.
+    pub(super) fn is_locked_on(&self, header: &StepHeader) -> bool {
+        self.find_pending_step(header).is_some()
+    }
+
     /// A voter votes for at most one step a sequence number.
     pub(super) fn check_lock(&self, signed: &SignedStep) -> Result<(), Refusal> {
         if self

@@ -45,6 +45,7 @@ impl Voter {
             return Err(Refusal::Unauthorized);
         }
         signed.signature.verify(&self.cluster, &header)?;
+        signed.step.check_size()?;
         let (parent, validated) = {
             let records = self.lock_for_update()?;
             check_vote(&records, &signed)?;
@@ -61,6 +62,7 @@ impl Voter {
             Some(transition) => transition,
             None => {
                 let transition = self.compute_transition(&signed.step, parent.as_deref())?;
+                transition.check_size()?;
                 if let Some(offer) = &transition.effects.checked_offer {
                     offer.verify(&self.cluster, statements)?;
                 }
@@ -236,12 +238,8 @@ impl Voter {
             if header.sequence < record.count_steps() {
                 return Ok(Response::Recorded);
             }
-            let signed = record
-                .votes
-                .pending
-                .iter()
-                .chain(supplied)
-                .find(|signed| signed.step.header == *header);
+            let supplied = supplied.filter(|signed| signed.step.header == *header);
+            let signed = record.votes.find_pending_step(header).or(supplied);
             let signed = signed
                 .filter(|_| header.sequence == record.count_steps())
                 .ok_or(Missing::State(header.slot))?;
@@ -333,7 +331,7 @@ impl Records {
     fn mark_validated(&mut self, transition: &Arc<Transition>) {
         let header = &transition.header;
         if let Some(record) = self.slots.get_mut(&header.slot)
-            && (record.votes.pending.iter()).any(|signed| signed.step.header == *header)
+            && record.votes.is_locked_on(header)
         {
             record.validated = Some(transition.clone());
         }
@@ -345,12 +343,7 @@ impl Records {
         let votes = &mut self.modify_votes(slot).votes;
         votes.raise_revoke_watermark(transition.state.revoked_count);
         // Two conflicting steps already exclude every vote, so a third need not be kept.
-        if votes.pending.len() < 2
-            && votes
-                .pending
-                .iter()
-                .all(|locked| locked.step.header != transition.header)
-        {
+        if votes.pending.len() < 2 && !votes.is_locked_on(&transition.header) {
             votes.pending.push(signed);
         }
         self.append_history(transition);

@@ -1,18 +1,25 @@
 //! Reading the voters' records: the node's recovery at its start, and the watchtower's poll.
 
+mod oversized_steps;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{
     Attested, CertifiedState, CloseAuthority, CloseCertificate, CloseRequest, REPORT_SLOT_COUNT,
     Report, ReportRequest, Request, Response, SignedStep, Slot, SlotReport, SlotState, VoterIndex,
     hash_operations,
 };
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
@@ -20,6 +27,10 @@ use crate::exchange::{Exchange, compute_backoff};
 
 /// The most pending steps or close certificates that an honest voter reports for one slot.
 const MAX_ITEM_COUNT: usize = 2;
+
+/// How long a page waits for other voters to confirm an expired amendment in it. Silent voters
+/// must not hold the page up, and the supervisor goes on asking.
+const AMENDMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a quorum of voters holds for one slot. All signatures in it are verified.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +56,14 @@ struct ReportedItems {
     /// Each step with its number of reporters.
     steps: Vec<(Arc<SignedStep>, usize)>,
     close_certificates: Vec<Arc<CloseCertificate>>,
+}
+
+/// What the readers of one collection of reports share.
+#[derive(Default)]
+struct Collection {
+    ended: CancellationToken,
+    /// The voters that have sent a page since the collection last looked.
+    advancing_voters: Mutex<DeviceSet>,
 }
 
 impl ReportedItems {
@@ -141,11 +160,12 @@ impl Client {
     /// Merges the reports of a close quorum into what the log held, and finishes pending steps.
     /// That quorum shares an honest voter with the voters of every certified step.
     pub(crate) async fn recover_records(&self) {
+        // A collection without a timeout fails only at the shutdown.
         let Ok(reported) = self
             .collect_reports(self.cluster().quorums().close, false)
             .await
         else {
-            unreachable!("a collection without a timeout does not fail");
+            return;
         };
         for (slot, mut items) in reported {
             let entry = self.shared.slots.get_or_insert_entry(slot);
@@ -176,30 +196,62 @@ impl Client {
         }
     }
 
+    /// Asks every voter for a certificate under which it signed our commitment `number`. One honest
+    /// device may be its only holder, so no quorum of answers ends the search.
+    pub(crate) async fn find_close_certificate(
+        &self,
+        slot: Slot,
+        number: u64,
+    ) -> Option<Arc<CloseCertificate>> {
+        let mut calls: FuturesUnordered<_> = (self.list_voters().iter())
+            .map(async |voter| (voter, self.call(voter, Request::GetRecord(slot)).await))
+            .collect();
+        while let Some((voter, response)) = calls.next().await {
+            if let Some(Response::Record(report)) = response
+                && report.slot == slot
+                && let Some(report) = self.merge_slot_report(voter, *report)
+                && let Some(certificate) = find_certificate(report.close_certificates, number)
+            {
+                return Some(certificate);
+            }
+        }
+        None
+    }
+
     /// Reads all pages from `voter_count` voters. With `has_timeout`, fails once the client's
-    /// request timeout passes without a new slot or a finished voter.
+    /// request timeout passes without a new slot, a finished voter, or pages from enough voters.
     async fn collect_reports(
         &self,
         voter_count: usize,
         has_timeout: bool,
     ) -> Result<BTreeMap<Slot, ReportedItems>> {
-        let mut readers: FuturesUnordered<_> = self
-            .list_voters()
-            .iter()
-            .map(|voter| self.read_reports(voter))
-            .collect();
+        let collection = Arc::new(Collection::default());
+        let _end_on_return = collection.ended.drop_guard_ref();
+        let spawn_reader = |voter| {
+            let collection = collection.clone();
+            self.spawn(async move |client| client.run_report_reader(voter, &collection).await)
+        };
+        let mut readers: FuturesUnordered<_> =
+            self.list_voters().iter().map(spawn_reader).collect();
         let mut reported = BTreeMap::<Slot, ReportedItems>::new();
         let mut finished_count = 0;
         while finished_count < voter_count.min(self.list_voters().len()) {
             let slot_count = self.shared.slots.count_entries();
+            *collection.advancing_voters.lock() = DeviceSet::EMPTY;
             match timeout_at(self.compute_deadline(), readers.next()).await {
-                Ok(reports) => {
+                Ok(Some(Ok(Some(Some(reports))))) => {
                     finished_count += 1;
-                    for report in reports.into_iter().flatten() {
+                    for report in reports {
                         reported.entry(report.slot).or_default().add_report(report);
                     }
                 }
-                Err(_) if has_timeout && self.shared.slots.count_entries() == slot_count => {
+                Ok(_) => return Err(ClientError::from_shutdown()),
+                Err(_)
+                    if has_timeout
+                        && self.shared.slots.count_entries() == slot_count
+                        && finished_count + collection.advancing_voters.lock().len()
+                            < voter_count =>
+                {
                     return Err(ClientError::Unavailable(format!(
                         "{finished_count} voters reported, but {voter_count} are required"
                     )));
@@ -210,13 +262,36 @@ impl Client {
         Ok(reported)
     }
 
+    /// Returns the result of [`Self::read_reports`], or `None` if the collection ends first. A slow
+    /// voter may be the only honest holder of a certified state or a close request, so one read for
+    /// each voter goes on after that, and the next collection has what it merges.
+    async fn run_report_reader(
+        &self,
+        voter: VoterIndex,
+        collection: &Collection,
+    ) -> Option<Vec<SlotReport>> {
+        let mut reading = pin!(self.read_reports(voter, collection));
+        if let Some(reports) = collection.ended.run_until_cancelled(&mut reading).await {
+            return reports;
+        }
+        let _guard = (self.shared.links[usize::from(voter)].late_report.try_lock()).ok()?;
+        timeout_at(self.compute_deadline(), reading).await.ok()?
+    }
+
     /// Merges all pages of one voter, and returns its reports that have pending steps.
-    async fn read_reports(&self, voter: VoterIndex) -> Vec<SlotReport> {
+    async fn read_reports(
+        &self,
+        voter: VoterIndex,
+        collection: &Collection,
+    ) -> Option<Vec<SlotReport>> {
         let (mut reports, mut next_slot, mut retry_count) = (Vec::new(), Some(0), 0);
         while let Some(first_slot) = next_slot {
-            if let Some((page, next)) = self.read_page(voter, first_slot).await {
+            if let Some((page, next)) = self.read_page(voter, first_slot, collection).await {
+                collection.advancing_voters.lock().insert(voter);
                 reports.extend(page);
                 next_slot = next;
+            } else if collection.ended.is_cancelled() {
+                return None;
             } else {
                 // A link that is down costs nothing to poll, and at the start it is about to connect.
                 retry_count = if self.lock_link(voter).is_connected() {
@@ -227,13 +302,14 @@ impl Client {
                 sleep(compute_backoff(retry_count)).await;
             }
         }
-        reports
+        Some(reports)
     }
 
     async fn read_page(
         &self,
         voter: VoterIndex,
         first_slot: Slot,
+        collection: &Collection,
     ) -> Option<(Vec<SlotReport>, Option<Slot>)> {
         if !self.lock_link(voter).is_connected() {
             return None;
@@ -254,7 +330,9 @@ impl Client {
             return None;
         };
         let amendments = &report.statement.amendments;
-        (self.apply_amendments(voter, amendments).await).then_some(())?;
+        let are_valid = timeout(AMENDMENT_TIMEOUT, self.apply_amendments(voter, amendments));
+        are_valid.await.unwrap_or(true).then_some(())?;
+        let is_late = collection.ended.is_cancelled();
         self.compute(4 * report.statement.slots.len(), move |client| {
             if !client.is_valid_page(voter, &request, &report) {
                 client.report_fault(voter, "invalid report");
@@ -271,7 +349,10 @@ impl Client {
             let merged = slots
                 .into_par_iter()
                 .with_min_len(min_length)
-                .map(|report| client.merge_slot_report(voter, report));
+                .map(|mut report| {
+                    report.pending.retain(|_| !is_late);
+                    client.merge_slot_report(voter, report)
+                });
             let mut page = merged.collect::<Option<Vec<_>>>()?;
             page.retain(|report| !report.pending.is_empty());
             Some((page, next_slot))
@@ -332,7 +413,9 @@ impl Client {
         report.pending.retain(|signed| {
             let header = &signed.step.header;
             header.slot == slot
-                && header.operations == hash_operations(&signed.step.operations)
+                && signed.step.check_size().is_ok()
+                && (signed.step.operations.is_empty()
+                    || header.operations == hash_operations(&signed.step.operations))
                 && self
                     .shared
                     .approvals
@@ -340,6 +423,11 @@ impl Client {
                     .is_node_key_since(header.settings_version, &signed.signature.key)
                 && signed.signature.verify(cluster, header).is_ok()
         });
+        let complete_step = |signed: Arc<SignedStep>| match signed.step.operations.is_empty() {
+            true => self.complete_step(voter, signed),
+            false => Some(signed),
+        };
+        report.pending = Vec::from_iter(report.pending.into_iter().filter_map(complete_step));
         if !report.pending.is_empty() {
             self.shared.slots.get_or_insert_entry(slot);
         }
@@ -384,4 +472,12 @@ impl Client {
             close_certificates,
         }
     }
+}
+
+/// Returns the certificate for commitment `number` among `certificates`.
+pub(crate) fn find_certificate(
+    certificates: Vec<Arc<CloseCertificate>>,
+    number: u64,
+) -> Option<Arc<CloseCertificate>> {
+    (certificates.into_iter()).find(|certificate| certificate.commitment.content.number == number)
 }

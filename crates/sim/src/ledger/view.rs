@@ -2,10 +2,25 @@
 
 use std::sync::Arc;
 
-use bitcoin::OutPoint;
+use bitcoin::{BlockHash, OutPoint};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 
-use super::Ledger;
+use super::{Ledger, TransactionReport};
+
+impl Ledger {
+    /// Returns the hash of the best chain's block at `height`.
+    pub fn get_block_hash(&self, height: u32) -> Option<BlockHash> {
+        Some(self.state.read().chain.get_block(height)?.hash)
+    }
+
+    /// Returns the transactions of the blocks from `first_height` on, without the coinbases.
+    pub fn list_transactions_from(&self, first_height: u32) -> Vec<TransactionReport> {
+        let state = self.state.read();
+        let blocks = (first_height..).map_while(|height| state.chain.get_block(height));
+        let candidates = blocks.flat_map(|block| &block.candidates);
+        (candidates.filter_map(|candidate| state.get_report(candidate.txid))).collect()
+    }
+}
 
 impl LedgerView for Ledger {
     fn get_height(&self) -> Option<u32> {

@@ -43,13 +43,13 @@ impl World {
         self.reset_connections(voter);
     }
 
-    pub fn repair_voter(&self, voter: VoterIndex) {
+    pub fn repair_voter(self: &Rc<Self>, voter: VoterIndex) {
         self.restart_voter(voter);
         self.get_machine(voter).link_faults = LinkFaults::default();
     }
 
     /// Crashes every voter at once, and starts them again.
-    pub fn cut_power(&self) {
+    pub fn cut_power(self: &Rc<Self>) {
         self.count_event("faults/power losses of all voters");
         for voter in self.plan.list_voters() {
             self.crash_voter(voter);

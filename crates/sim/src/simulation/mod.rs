@@ -5,18 +5,19 @@
 //! what leaves the voters, and their disks at that moment.
 
 mod checker;
+mod commit;
 mod faults;
-mod honest;
 mod hostile;
 mod liar;
 mod network;
 mod plan;
+mod rpc;
+mod system;
 mod watchtower;
 mod world;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::rc::Rc;
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -167,16 +168,19 @@ impl SimulationReport {
 }
 
 fn run_plan(plan: Plan) -> Result<SeedOutcome, Violation> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    // The order of `select!` branches and of a `watch` channel's wakeups. See `.cargo/config.toml`.
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(
+        &plan.seed.to_le_bytes(),
+    ));
+    let runtime = builder.enable_time().start_paused(true).build();
     let runtime = runtime.map_err(|error| Property::Execution.build_violation(error))?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let world = Rc::new(World::new(plan)?);
+        let world = World::start(plan)?;
         let run = async {
             let result = match world.plan.mode {
-                Mode::Minority | Mode::Chaos => honest::run(&world).await,
+                Mode::Minority | Mode::Chaos => system::run(&world).await,
                 Mode::Hostile => hostile::run(&world).await,
             };
             world.record_result(result);

@@ -1,22 +1,21 @@
-//! The links between real clients and the voters, and the voters' group commit.
+//! The links between real clients and the voters.
 
-use std::mem;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_client::{Client, ClientOptions, ResponseSender, StepLog, VoterLink};
 use lnquorum_crypto::{IdentityKey, PublicIdentity};
-use lnquorum_protocol::{Reply, Request, VoterIndex};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Request, Response, VoterIndex};
+use lnquorum_transport::MAX_FRAME_BYTES;
 use rand::RngExt;
 use tokio_util::sync::CancellationToken;
 
 use super::world::World;
-use super::{Property, Violation, liar};
-use crate::script::ClusterKeys;
-
-/// The fraction of commits that replace a voter's stored steps with states.
-const CHECKPOINT_PROBABILITY: f64 = 0.05;
+use super::{Property, Violation};
 
 /// Short, because every virtual second of waiting costs status polls.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,14 +36,12 @@ pub(super) struct LinkFaults {
 
 /// A request, and the way back to its sender.
 #[derive(Clone)]
-struct Envelope {
+pub(super) struct Envelope {
     id: u64,
-    request: Request,
-    sender: PublicIdentity,
+    pub request: Request,
+    pub sender: PublicIdentity,
     responses: Weak<ResponseSender>,
 }
-
-pub(super) struct QueuedReply(Envelope, Reply);
 
 impl World {
     /// Starts a real client, which runs until `process` is cancelled.
@@ -52,20 +49,21 @@ impl World {
         self: &Rc<Self>,
         identity: &IdentityKey,
         log: Option<Arc<dyn StepLog>>,
+        ledger: Arc<dyn LedgerView>,
         process: &CancellationToken,
     ) -> Result<Client, Violation> {
         let has_log = log.is_some();
         let rng_seed = self.get_rng().random();
         let options = ClientOptions {
             log,
-            ledger: Arc::new(self.ledger.clone()),
+            ledger,
             rng_seed,
-            start_time_s: ClusterKeys::NOW_S,
+            start_time_s: self.get_time_s(),
             offload_computation: false,
             vote_locked_outputs: self.draw_bool(0.7),
             standby_steps_per_s: if rng_seed[0] < 100 { 0.0 } else { f64::MAX },
             request_timeout: REQUEST_TIMEOUT,
-            slot_pool_size: 1,
+            slot_pool_size: 4,
             // Filling the pools is a tenth of a run's cost, so some runs fetch nonces on demand.
             nonce_pool_size: if has_log && self.draw_bool(0.6) {
                 64
@@ -113,7 +111,10 @@ impl World {
                     .run_until_cancelled(requests.receive_batch())
                     .await
                 {
-                    for (id, request) in batch {
+                    for (id, request) in batch
+                        .iter()
+                        .filter_map(|message| self.encode_and_decode(message))
+                    {
                         let responses = Rc::downgrade(&responses);
                         let envelope = Envelope {
                             id,
@@ -179,64 +180,38 @@ impl World {
             .for_each(|deliver| deliver(self));
     }
 
-    fn receive_request(self: &Rc<Self>, voter: VoterIndex, envelope: Envelope) {
-        let mut machine = self.get_machine(voter);
-        if machine.host.is_down {
+    /// Sends `response` to the sender of `envelope`.
+    pub fn send_response(
+        self: &Rc<Self>,
+        voter: VoterIndex,
+        envelope: Envelope,
+        response: Response,
+    ) {
+        let Some(message) = self.encode_and_decode(&(envelope.id, response)) else {
             return;
-        }
-        let reply = machine
-            .host
-            .handle_request(envelope.sender, envelope.request.clone());
-        machine.queued_replies.push(QueuedReply(envelope, reply));
-        if machine.queued_replies.len() == 1 && machine.syncing_writes.is_none() {
-            self.spawn(&machine.process, self.clone().commit_groups(voter));
-        }
+        };
+        self.transmit(voter, move |_| {
+            if let Some(responses) = envelope.responses.upgrade() {
+                responses.deliver_batch(vec![message]);
+            }
+        });
     }
 
-    /// Takes the replies, takes the writes, syncs and releases, as the daemon does.
-    async fn commit_groups(self: Rc<Self>, voter: VoterIndex) {
-        while !self.get_machine(voter).queued_replies.is_empty() {
-            // A run has too few steps for a state to become due.
-            let is_checkpoint = self.draw_bool(CHECKPOINT_PROBABILITY);
-            let (queued, has_writes) = {
-                let mut machine = self.get_machine(voter);
-                if is_checkpoint {
-                    machine.host.core.checkpoint_states();
-                }
-                let writes = machine.host.core.take_writes();
-                let has_writes = !writes.records.is_empty();
-                machine.syncing_writes = Some(writes);
-                (mem::take(&mut machine.queued_replies), has_writes)
-            };
-            if has_writes {
-                self.sleep_between(1..=2).await;
-                let faults = self.get_machine(voter).link_faults;
-                if self.draw_bool(faults.sync_crash_probability) {
-                    return self.crash_voter(voter);
-                }
+    /// Passes `message` through the encoding of a frame. One that fits no frame is a violation,
+    /// because its sender can never deliver it.
+    fn encode_and_decode<T: BorshSerialize + BorshDeserialize>(&self, message: &T) -> Option<T> {
+        let decoded = borsh::to_vec(std::slice::from_ref(message)).and_then(|frame| {
+            if frame.len() > MAX_FRAME_BYTES {
+                return Err(io::Error::other(format!("it has {} bytes", frame.len())));
             }
-            let (envelopes, replies): (Vec<_>, Vec<_>) = queued
-                .into_iter()
-                .map(|queued| (queued.0, queued.1))
-                .unzip();
-            let responses = {
-                let mut machine = self.get_machine(voter);
-                let writes = machine.syncing_writes.take().unwrap_or_default();
-                let proof = machine.host.disk.apply_writes(writes);
-                machine.host.core.release_replies(replies, proof)
-            };
-            for (envelope, mut response) in envelopes.into_iter().zip(responses) {
-                self.capture_response(voter, &envelope.request, &response);
-                if self.get_machine(voter).is_lying
-                    && !liar::falsify_response(&self, voter, &envelope.request, &mut response)
-                {
-                    continue;
-                }
-                self.transmit(voter, move |_| {
-                    if let Some(responses) = envelope.responses.upgrade() {
-                        responses.deliver_batch(vec![(envelope.id, response)]);
-                    }
-                });
+            borsh::from_slice::<Vec<T>>(&frame)
+        });
+        match decoded {
+            Ok(mut messages) => messages.pop(),
+            Err(error) => {
+                let detail = format_args!("a message does not pass as a frame: {error}");
+                self.record_result(Err(Property::Execution.build_violation(detail)));
+                None
             }
         }
     }

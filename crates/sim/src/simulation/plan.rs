@@ -1,9 +1,12 @@
 //! The choices of a run that are made before it starts.
 
-use lnquorum_protocol::VoterIndex;
+use lnquorum_protocol::{Limits, VoterIndex};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+
+/// The daily spending limit of an honest node.
+pub(super) const DAILY_LIMIT_SAT: u64 = 700_000;
 
 /// K, N and the witness count. The default deployment is drawn most often.
 const SHAPES: [(u8, u8, u8); 10] = [
@@ -22,9 +25,9 @@ const SHAPES: [(u8, u8, u8); 10] = [
 /// Who misbehaves in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// The node is the real client. K-1 voters are slow, crashed or lying, and are never healed.
+    /// The node is the real one. K-1 voters are slow, crashed or lying, and are never healed.
     Minority,
-    /// The node is the real client. Every process crashes and every link fails, until the healing.
+    /// The node is the real one. Every process crashes and every link fails, until the healing.
     Chaos,
     /// The node, the peers and up to K-1 voters collude, and control the network.
     Hostile,
@@ -62,6 +65,22 @@ impl Plan {
             liars,
             unreliable_voters,
         }
+    }
+
+    pub fn build_limits(&self) -> Limits {
+        match self.mode {
+            Mode::Hostile => crate::build_test_limits(),
+            Mode::Minority | Mode::Chaos => Limits {
+                daily_spending_limit_sat: DAILY_LIMIT_SAT,
+                ..Limits::default()
+            },
+        }
+    }
+
+    /// Tells whether each voter follows the ledger over RPC. The hostile node's actions take no
+    /// time, so its voters read the ledger directly.
+    pub fn has_followers(&self) -> bool {
+        self.mode != Mode::Hostile
     }
 
     pub fn list_voters(&self) -> std::ops::Range<VoterIndex> {

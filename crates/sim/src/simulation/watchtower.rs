@@ -22,7 +22,12 @@ impl World {
         self.is_close_allowed.set(true);
         let process = self.stopped.child_token();
         let client = self
-            .start_client(&self.keys.watchtower, None, &process)
+            .start_client(
+                &self.keys.watchtower,
+                None,
+                std::sync::Arc::new(self.ledger.clone()),
+                &process,
+            )
             .await?;
         let _process_guard = process.drop_guard();
         let mut closes = Vec::new();

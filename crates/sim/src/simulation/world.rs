@@ -10,16 +10,21 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
 use futures::FutureExt;
+use lnquorum_chain::Follower;
 use lnquorum_protocol::{Limits, Request, Response, VoterIndex, Writes};
+use lnquorum_voter::ReplySchedule;
+use parking_lot::Mutex;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::checker::Checker;
-use super::network::{Delivery, LinkFaults, QueuedReply};
+use super::commit::QueuedReply;
+use super::network::{Delivery, LinkFaults};
 use super::plan::{Mode, Plan};
 use super::{Property, SeedOutcome, Violation};
 use crate::ledger::Ledger;
@@ -31,7 +36,11 @@ pub(super) struct Machine {
     /// An earlier content of the disk.
     pub backup: Disk,
     /// Replies that wait for the next sync.
-    pub queued_replies: Vec<QueuedReply>,
+    pub replies: ReplySchedule<QueuedReply>,
+    /// Wakes the commit task.
+    pub is_due_earlier: Rc<Notify>,
+    /// The voter's own ledger view, unless it reads the ledger directly.
+    pub follower: Option<Follower>,
     /// The writes of the sync in progress.
     pub syncing_writes: Option<Writes>,
     /// Cancelled when the process crashes.
@@ -42,10 +51,24 @@ pub(super) struct Machine {
     pub is_lying: bool,
 }
 
+impl Machine {
+    /// Takes the voter's changes, and watches new funding outputs.
+    pub fn take_writes(&mut self) -> Writes {
+        let writes = self.host.core.take_writes();
+        if let Some(follower) = &self.follower {
+            (writes.funding_outpoints.iter())
+                .for_each(|outpoint| follower.watch_outpoint(*outpoint));
+        }
+        writes
+    }
+}
+
 pub(super) struct World {
     pub plan: Plan,
     pub keys: ClusterKeys,
     pub ledger: Ledger,
+    /// The probability that a message between the ledger and one of our processes is lost.
+    pub rpc_loss_probability: Arc<Mutex<f64>>,
     pub checker: RefCell<Checker>,
     /// Cancelled at the first violation.
     pub stopped: CancellationToken,
@@ -62,16 +85,18 @@ pub(super) struct World {
 }
 
 impl World {
-    pub fn new(plan: Plan) -> Result<Self, Violation> {
+    pub fn start(plan: Plan) -> Result<Rc<Self>, Violation> {
         tracing::debug!("{plan:?}");
-        let keys = ClusterKeys::generate(plan.shape, crate::build_test_limits(), plan.seed)?;
-        let ledger = Ledger::new();
+        let keys = ClusterKeys::generate(plan.shape, plan.build_limits(), plan.seed)?;
+        let ledger = Ledger::new_deterministic();
         let create_machine = |voter| {
             let process = CancellationToken::new();
             RefCell::new(Machine {
                 host: VoterHost::new(&keys, voter, Arc::new(ledger.clone()), plan.seed),
                 backup: Disk::default(),
-                queued_replies: Vec::new(),
+                replies: ReplySchedule::new(Instant::now().into_std()),
+                is_due_earlier: Rc::default(),
+                follower: None,
                 syncing_writes: None,
                 connections: process.child_token(),
                 process,
@@ -79,7 +104,7 @@ impl World {
                 is_lying: false,
             })
         };
-        let world = Self {
+        let world = Rc::new(Self {
             machines: plan.list_voters().map(create_machine).collect(),
             checker: RefCell::new(Checker::new(&plan, &keys)?),
             stopped: CancellationToken::new(),
@@ -87,13 +112,15 @@ impl World {
             rng: RefCell::new(StdRng::seed_from_u64(!plan.seed)),
             started_at: Instant::now(),
             arrivals: RefCell::default(),
+            rpc_loss_probability: Arc::default(),
             trace: RefCell::default(),
             event_counts: RefCell::default(),
             violation: RefCell::default(),
             plan,
             keys,
             ledger,
-        };
+        });
+        (world.plan.list_voters()).for_each(|voter| world.start_voter_tasks(voter));
         let (k, n, witness_count) = world.plan.shape;
         world.count_event(&format!("seeds/{:?}", world.plan.mode).to_lowercase());
         world.count_event(&format!("seeds/{k}-of-{n} with {witness_count} witnesses"));
@@ -102,6 +129,11 @@ impl World {
 
     pub fn get_machine(&self, voter: VoterIndex) -> RefMut<'_, Machine> {
         self.machines[usize::from(voter)].borrow_mut()
+    }
+
+    /// Returns the Unix time.
+    pub fn get_time_s(&self) -> u64 {
+        ClusterKeys::NOW_S + self.started_at.elapsed().as_secs()
     }
 
     pub fn get_rng(&self) -> RefMut<'_, StdRng> {
@@ -118,6 +150,10 @@ impl World {
 
     pub fn draw_item<T: Clone>(&self, items: &[T]) -> Option<T> {
         items.choose(&mut self.get_rng()).cloned()
+    }
+
+    pub fn choose<T: Clone>(&self, items: &[T]) -> T {
+        self.draw_item(items).expect("`items` is not empty")
     }
 
     pub async fn sleep_between(&self, range_ms: RangeInclusive<u64>) {
@@ -209,17 +245,18 @@ impl World {
             }
         }
         machine.host.is_down = true;
-        machine.queued_replies.clear();
         machine.process.cancel();
     }
 
     /// Starts a voter if it is down.
-    pub fn restart_voter(&self, voter: VoterIndex) {
+    pub fn restart_voter(self: &Rc<Self>, voter: VoterIndex) {
         let mut machine = self.get_machine(voter);
         if machine.host.is_down {
             machine.host.reboot();
             machine.process = CancellationToken::new();
             machine.connections = machine.process.child_token();
+            drop(machine);
+            self.start_voter_tasks(voter);
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lnquorum_crypto::{Digest, Point};
 use lnquorum_protocol::{
     CommitmentId, Operation, RecordKey, Request, Response, SignedStep, Slot, SlotState, StepHeader,
-    StepVote, StoredRecord, Transition, VoterIndex,
+    StepVote, StoredRecord, Transition, Update, VoterIndex,
 };
 
 pub(super) use self::balance::BalanceChecker;
@@ -29,6 +29,8 @@ pub(super) struct Checker {
     /// The step that each voter voted for at each slot and sequence number.
     locks: BTreeMap<(VoterIndex, Slot, u64), StepHeader>,
     slots: BTreeMap<Slot, SlotHistory>,
+    /// The preimages of the HTLCs that a certified step fulfills.
+    pub fulfilled_preimages: Vec<[u8; 32]>,
 }
 
 /// What has crossed the wire for one slot.
@@ -57,6 +59,7 @@ impl Checker {
             ballots: BTreeMap::new(),
             locks: BTreeMap::new(),
             slots: BTreeMap::new(),
+            fulfilled_preimages: Vec::new(),
         })
     }
 
@@ -177,6 +180,12 @@ impl Checker {
         )?;
         for operation in operations {
             match operation {
+                Operation::SignRemote { updates, .. } => {
+                    self.fulfilled_preimages.extend(list_preimages(updates));
+                }
+                Operation::HoldLocal { updates, .. } => {
+                    self.fulfilled_preimages.extend(list_preimages(updates));
+                }
                 Operation::Open(opening) => history.peer_points.push(opening.remote_point),
                 Operation::Ready { remote_point } => history.peer_points.push(*remote_point),
                 Operation::StoreRemoteSecret {
@@ -217,6 +226,13 @@ impl Checker {
         (transition.state.points.last().into_iter())
             .try_for_each(|point| outputs::check_shamir_point(&self.keys.group_keys, slot, point))
     }
+}
+
+fn list_preimages<F>(updates: &[Update<F>]) -> impl Iterator<Item = [u8; 32]> {
+    updates.iter().filter_map(|update| match update {
+        Update::Fulfill { preimage, .. } => Some(*preimage),
+        _ => None,
+    })
 }
 
 fn read_record(key: RecordKey, disk: &Disk) -> Option<StoredRecord> {

@@ -1,0 +1,96 @@
+//! Runs of the whole product: the real node, resolver, watchtower and recovery, with simulated
+//! peers that follow the protocol until the channels close.
+//!
+//! A run opens channels, sends traffic under faults, heals, and closes every channel on the ledger
+//! under further faults. It ends with an account of our funds.
+
+mod account;
+mod closing;
+mod faults;
+mod nodes;
+mod opening;
+mod peers;
+mod traffic;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lnquorum_channel::wire::ChannelId;
+
+use self::account::Account;
+use self::nodes::Nodes;
+use self::peers::PeerDriver;
+use super::plan::Mode;
+use super::world::World;
+use super::{Property, Violation};
+
+/// The virtual time within which all updates must complete, once no more than K-1 voters are faulty.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+struct System {
+    world: Rc<World>,
+    nodes: Rc<Nodes>,
+    peers: Rc<PeerDriver>,
+    channels: RefCell<Vec<OpenChannel>>,
+    payments: RefCell<Vec<traffic::SentPayment>>,
+    account: RefCell<Account>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct OpenChannel {
+    id: ChannelId,
+    peer_index: u32,
+    is_funded_by_peer: bool,
+}
+
+pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
+    let account = Account::deposit_funds(world);
+    let nodes = Nodes::start(world).await?;
+    let system = Rc::new(System {
+        world: world.clone(),
+        peers: PeerDriver::start(world, &nodes),
+        nodes,
+        channels: RefCell::default(),
+        payments: RefCell::default(),
+        account: RefCell::new(account),
+    });
+    system.open_channels().await?;
+    world.back_up_disks();
+    system.send_traffic_under_faults().await?;
+    // A close that races the updates finds steps in flight.
+    if world.plan.mode == Mode::Minority || world.draw_bool(0.75) {
+        system.wait_until_settled().await?;
+    } else {
+        world.count_event("closes/that race an honest node's updates");
+    }
+    system.close_all_channels().await?;
+    system.check_funds()
+}
+
+impl System {
+    fn list_channels(&self) -> Vec<OpenChannel> {
+        self.channels.borrow().clone()
+    }
+
+    /// Polls `find_obstacle` until it returns `None`.
+    async fn wait_until(
+        &self,
+        mut find_obstacle: impl AsyncFnMut() -> Option<String>,
+    ) -> Result<(), Violation> {
+        let deadline = tokio::time::Instant::now() + CONVERGENCE_TIMEOUT;
+        while let Some(obstacle) = find_obstacle().await {
+            self.nodes.check_done_steps()?;
+            if tokio::time::Instant::now() >= deadline {
+                let property = match self.world.plan.mode {
+                    Mode::Minority => Property::P8,
+                    _ => Property::Convergence,
+                };
+                return Err(property.build_violation(obstacle));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

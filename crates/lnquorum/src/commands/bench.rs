@@ -1,5 +1,6 @@
 //! `lnquorum bench`: runs a workload file and checks its history.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -29,6 +30,9 @@ pub struct Args {
     /// With --node-dir: the directory of an operator key, to read the voters' records.
     #[arg(long, requires = "node_dir")]
     operator_dir: Option<PathBuf>,
+    /// With --node-dir: the peer address of a standby node, which the peers also try.
+    #[arg(long, requires = "node_dir")]
+    standby_address: Vec<SocketAddr>,
 }
 
 /// Prints progress to stderr and the result to stdout. Fails if a promise was broken.
@@ -39,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some((node_directory, operator_directory)) => TargetOptions::Deployed {
             node_directory,
             operator_directory,
+            standby_addresses: args.standby_address,
         },
         None => TargetOptions::Local {
             executable: std::env::current_exe()?,

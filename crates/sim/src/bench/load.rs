@@ -43,7 +43,7 @@ pub struct Load<'a> {
 
 impl Load<'_> {
     /// Runs the arrivals and the faults, drains, and ends all faults. Returns the times of each
-    /// `reconnect_all` and of each launch of a restarted node.
+    /// `reconnect_all` and of each launch of a node.
     pub async fn run(&mut self) -> Result<Vec<Timestamp>, BenchError> {
         let (heal, healed) = oneshot::channel();
         let injector = AbortOnDropHandle::new(tokio::spawn(inject_faults(
@@ -235,12 +235,12 @@ async fn inject_faults(
         } else if !kind.is_instantaneous() {
             report_progress(&progress, start, &format!("fault ended: {kind}"));
         }
-        if let (FaultKind::ReconnectAll, true) | (FaultKind::NodeRestart, false) =
-            (kind, transition.is_start)
+        if let (FaultKind::ReconnectAll | FaultKind::Failover, true)
+        | (FaultKind::NodeRestart, false) = (kind, transition.is_start)
         {
             reconnect_times.push(Timestamp::now());
         }
-        if kind.get_voters().is_some() || *kind == FaultKind::NodeRestart {
+        if kind.needs_testbed() {
             let launched_voters = testbed
                 .call(move |testbed| {
                     testbed.apply_transition(transition.fault_index, transition.is_start)

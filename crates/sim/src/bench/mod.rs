@@ -128,11 +128,7 @@ pub async fn run_benchmark(
 
     let (input_sender, inputs) = mpsc::channel(INPUT_QUEUE_CAPACITY);
     let (chain_requests, chain_receiver) = mpsc::unbounded_channel();
-    let (node, node_task) = NodeLink::new(
-        target.control_address,
-        target.node_directory.clone(),
-        input_sender.clone(),
-    );
+    let (node, node_task) = NodeLink::new(target.nodes.clone(), input_sender.clone());
     let _node_task = AbortOnDropHandle::new(tokio::spawn(node_task));
     let mut session = Session {
         peers,

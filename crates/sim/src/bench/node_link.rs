@@ -1,9 +1,11 @@
-//! A control connection to the node that survives the node's restarts.
+//! A control connection to the node that survives the node's restarts and failovers.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use lnquorum_node::control::{ChannelPhase, ControlClient, ControlError, Event, Request};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, watch};
@@ -14,39 +16,45 @@ use crate::clock::Timestamp;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The current control connection. Clones share it.
+/// The current control connection of each node. Clones share them.
 #[derive(Clone)]
 pub struct NodeLink {
-    client: watch::Receiver<Option<ControlClient>>,
+    clients: Vec<watch::Receiver<Option<ControlClient>>>,
 }
 
 impl NodeLink {
-    /// Returns the link and the task that maintains it. The task timestamps the node's events on
-    /// receipt, which needs no clock on the node's host and can only overstate a latency.
+    /// Returns the link to the control addresses and directories in `nodes`, and the task that
+    /// maintains it. The task timestamps the nodes' events on receipt, which needs no clock on a
+    /// node's host and can only overstate a latency.
     pub fn new(
-        address: SocketAddr,
-        directory: PathBuf,
+        nodes: Vec<(SocketAddr, PathBuf)>,
         inputs: mpsc::Sender<Input>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (sender, client) = watch::channel(None);
-        let task = async move {
-            loop {
-                let connection = ControlClient::connect(address, &directory).await;
-                if let Err(error) = relay_events(connection, &sender, &inputs).await {
-                    tracing::debug!(%error, "the control connection failed");
+        let start_link = |(address, directory): (_, PathBuf)| {
+            let ((sender, client), inputs) = (watch::channel(None), inputs.clone());
+            let task = async move {
+                loop {
+                    let connection = ControlClient::connect(address, &directory).await;
+                    if let Err(error) = relay_events(connection, &sender, &inputs).await {
+                        tracing::debug!(%error, "the control connection failed");
+                    }
+                    sender.send_replace(None);
+                    tokio::time::sleep(RETRY_INTERVAL).await;
                 }
-                sender.send_replace(None);
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
+            };
+            (client, task)
         };
-        (Self { client }, task)
+        let (clients, tasks): (_, Vec<_>) = nodes.into_iter().map(start_link).unzip();
+        (Self { clients }, join_all(tasks).map(drop))
     }
 
-    /// Sends `request` until the node answers it or refuses it for good.
+    /// Sends `request` until a node answers it or refuses it for good.
     pub async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, ControlError> {
         loop {
-            let client = self.client.borrow().clone();
-            if let Some(client) = client {
+            for client in &self.clients {
+                let Some(client) = client.borrow().clone() else {
+                    continue;
+                };
                 match client.call(request.clone()).await {
                     Err(ControlError::Unavailable(reason)) => {
                         tracing::debug!(reason, "retrying a request")

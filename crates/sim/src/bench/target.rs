@@ -18,7 +18,7 @@ use super::testbed::Testbed;
 use crate::cluster::{ClusterError, ClusterOptions, Process};
 use crate::ledger::LedgerClient;
 use crate::peers::{Dialer, PeerOptions, Peers, PeersConfig};
-use crate::workload::{FaultKind, Workload};
+use crate::workload::Workload;
 
 /// 300 BTC, which backs the forwards of the largest workload.
 pub const FEE_RESERVE_SAT: u64 = 30_000_000_000;
@@ -40,14 +40,16 @@ pub enum TargetOptions {
         node_directory: PathBuf,
         /// The directory of an operator key, with which the voters' records are read.
         operator_directory: PathBuf,
+        /// The peer addresses of standby nodes, which the peers try in turn with the node's.
+        standby_addresses: Vec<SocketAddr>,
     },
 }
 
 /// The addresses and handles of the cluster under test.
 pub struct Target {
     pub operator: CoordinatorDirectory,
-    pub node_directory: PathBuf,
-    pub control_address: SocketAddr,
+    /// The control address and the directory of the node, and of a local standby.
+    pub nodes: Vec<(SocketAddr, PathBuf)>,
     pub ledger: LedgerClient,
     pub testbed: TestbedHandle,
 }
@@ -63,6 +65,7 @@ impl Target {
         options: &TargetOptions,
         directory: PathBuf,
     ) -> Result<(Self, Peers), BenchError> {
+        let mut peer_addresses = Vec::new();
         let (node_directory, operator_directory, testbed) = match options.clone() {
             TargetOptions::Local {
                 executable,
@@ -91,7 +94,9 @@ impl Target {
             TargetOptions::Deployed {
                 node_directory,
                 operator_directory,
+                standby_addresses,
             } => {
+                peer_addresses = standby_addresses;
                 check_deployed_workload(workload)?;
                 (node_directory, operator_directory, None)
             }
@@ -116,10 +121,11 @@ impl Target {
             ))
         })?;
         let ledger = LedgerClient::new(&config.ledger)?;
+        peer_addresses.insert(0, node.peer_listen);
         let peers = match &testbed {
             Some(testbed) => connect_peers(testbed.get_peers_address()).await?,
             None => Peers::start(PeersConfig {
-                dialer: Dialer::for_addresses(vec![node.peer_listen]),
+                dialer: Dialer::for_addresses(peer_addresses),
                 node_id: NodeKey::derive(&KeyFile::load(&node_directory)?.identity).get_node_id(),
                 ledger: ledger.clone(),
                 peer_count: workload.get_peer_count(),
@@ -129,12 +135,16 @@ impl Target {
                 },
             }),
         };
+        let mut nodes = vec![(node.control_listen, node_directory)];
+        let standby = testbed.iter().flat_map(|testbed| &testbed.standby);
+        nodes.extend(
+            standby.map(|standby| (standby.config.control_listen, standby.directory.clone())),
+        );
         let testbed = TestbedHandle(testbed.map(|testbed| Arc::new(Mutex::new(testbed))));
         Ok((
             Self {
                 operator,
-                node_directory,
-                control_address: node.control_listen,
+                nodes,
                 ledger,
                 testbed,
             },
@@ -190,12 +200,10 @@ async fn connect_peers(address: SocketAddr) -> std::io::Result<Peers> {
 }
 
 fn check_deployed_workload(workload: &Workload) -> Result<(), BenchError> {
-    let needs_testbed =
-        |kind: &FaultKind| kind.get_voters().is_some() || *kind == FaultKind::NodeRestart;
     let has_process_fault = workload
         .faults
         .iter()
-        .any(|fault| needs_testbed(&fault.kind));
+        .any(|fault| fault.kind.needs_testbed());
     if has_process_fault
         || !workload.devices.is_empty()
         || !workload.witnesses.is_empty()

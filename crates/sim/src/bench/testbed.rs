@@ -10,7 +10,7 @@ use lnquorum_protocol::VoterIndex;
 use super::BenchError;
 use super::faults::{VoterFaults, affects_voter};
 use super::resources::ResourceUsage;
-use crate::cluster::{ClusterError, ClusterOptions, LocalCluster, Process, ReservedPort};
+use crate::cluster::{ClusterError, ClusterOptions, LocalCluster, Process, ReservedPort, Standby};
 use crate::faulty_voter::write_behavior_file;
 use crate::link::{LinkConditions, ShapedLink};
 use crate::workload::{FaultKind, VoterProfile, Workload};
@@ -25,6 +25,10 @@ pub struct Testbed {
     /// What killed incarnations of each process consumed.
     past_usage: BTreeMap<Process, ResourceUsage>,
     peers_port: ReservedPort,
+    /// Present if the workload has a failover.
+    pub standby: Option<Standby>,
+    /// The node that was started last.
+    active_node: Process,
 }
 
 struct VoterHarness {
@@ -46,13 +50,15 @@ impl Testbed {
             is_active: vec![false; workload.faults.len()],
             past_usage: BTreeMap::new(),
             peers_port: ReservedPort::reserve()?,
+            standby: None,
+            active_node: Process::Node,
         };
         for voter in 0..testbed.cluster.voter_count() {
             let harness = testbed.prepare_voter(voter)?;
             testbed.voters.push(harness);
         }
         testbed.cluster.start_all()?;
-        let arguments = [
+        let mut arguments = vec![
             "sim-peers".into(),
             format!("--listen={}", testbed.get_peers_address()),
             format!("--node={}", testbed.cluster.get_node_config().peer_listen),
@@ -65,6 +71,12 @@ impl Testbed {
             format!("--seed={}", workload.seed),
             "--no-close-on-error".into(),
         ];
+        if (workload.faults.iter()).any(|fault| fault.kind == FaultKind::Failover) {
+            let standby = testbed
+                .standby
+                .insert(Standby::create(&mut testbed.cluster)?);
+            arguments.push(format!("--node={}", standby.config.peer_listen));
+        }
         testbed.cluster.spawn("peers", arguments)?;
         Ok(testbed)
     }
@@ -130,13 +142,21 @@ impl Testbed {
                 }
             }
         }
+        if kind == FaultKind::Failover && is_start {
+            self.active_node = match self.active_node {
+                Process::Node => Standby::PROCESS,
+                _ => Process::Node,
+            };
+            self.kill_process(self.active_node);
+            self.cluster.start(self.active_node)?;
+        }
         if self
             .list_active_faults()
             .any(|kind| *kind == FaultKind::NodeRestart)
         {
-            self.kill_process(Process::Node);
+            self.kill_process(self.active_node);
         } else if kind == FaultKind::NodeRestart {
-            self.cluster.start(Process::Node)?;
+            self.cluster.start(self.active_node)?;
         }
         Ok(launched_voters)
     }
@@ -148,6 +168,7 @@ impl Testbed {
             .map(Process::Voter)
             .collect();
         self.kill_process(Process::Node);
+        self.kill_process(Standby::PROCESS);
         voters
             .iter()
             .for_each(|process| self.kill_process(*process));

@@ -12,6 +12,7 @@ mod directory;
 mod local_cluster;
 mod port;
 mod provision;
+mod standby;
 
 use std::io;
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ pub use directory::{copy_directory, stop_cluster_owner};
 use lnquorum_protocol::{Limits, VoterIndex};
 pub use local_cluster::LocalCluster;
 pub use port::ReservedPort;
+pub use standby::Standby;
 
 /// The shape of a [`LocalCluster`].
 #[derive(Clone, Debug)]

@@ -45,6 +45,8 @@ pub enum FaultKind {
     },
     /// SIGKILL of the node, and a restart at the end.
     NodeRestart,
+    /// Starts a new process on the other of two node directories, and leaves the active one running.
+    Failover,
     /// Every peer drops its connection and reconnects at once.
     ReconnectAll,
     /// The node force-closes channels.
@@ -101,6 +103,11 @@ impl FaultKind {
         }
     }
 
+    /// Returns whether the fault acts on processes or links, which only a local cluster allows.
+    pub fn needs_testbed(&self) -> bool {
+        self.get_voters().is_some() || matches!(self, Self::NodeRestart | Self::Failover)
+    }
+
     /// Returns how many channels the fault closes.
     pub fn get_closed_channel_count(&self) -> u32 {
         match self {
@@ -116,6 +123,7 @@ impl FaultKind {
         matches!(
             self,
             Self::Rollback(_)
+                | Self::Failover
                 | Self::ReconnectAll
                 | Self::ForceClose { .. }
                 | Self::PeerBreach { .. }
@@ -145,6 +153,7 @@ impl std::fmt::Display for FaultKind {
             Self::Rollback(voters) => write!(formatter, "{voters} rolled back"),
             Self::Lie { voters, behavior } => write!(formatter, "{voters} lying ({behavior:?})"),
             Self::NodeRestart => write!(formatter, "node killed"),
+            Self::Failover => write!(formatter, "failover to the other node"),
             Self::ReconnectAll => write!(formatter, "all peers reconnect"),
             Self::ForceClose { channel_count } => {
                 write!(formatter, "force close of {channel_count} channel(s)")
@@ -204,6 +213,7 @@ enum KindName {
     Rollback,
     Lie,
     NodeRestart,
+    Failover,
     ReconnectAll,
     ForceClose,
     PeerBreach,
@@ -255,6 +265,7 @@ impl TryFrom<FaultTable> for Fault {
                 behavior: take_value(&mut table.behavior, "behavior")?,
             },
             KindName::NodeRestart => FaultKind::NodeRestart,
+            KindName::Failover => FaultKind::Failover,
             KindName::ReconnectAll => FaultKind::ReconnectAll,
             KindName::ForceClose => FaultKind::ForceClose {
                 channel_count: take_value(&mut table.channel_count, "channel_count")?,

@@ -1,0 +1,49 @@
+//! A second node with the first one's key, as on a second host.
+
+use std::path::PathBuf;
+
+use lnquorum_setup::{
+    CONFIG_FILE, CoordinatorConfig, NodeConfig, create_backup, read_toml, restore_backup,
+    write_toml,
+};
+
+use super::{ClusterError, LocalCluster, Process, ReservedPort};
+
+/// The directory and the addresses of [`Standby::PROCESS`].
+pub struct Standby {
+    pub directory: PathBuf,
+    pub config: NodeConfig,
+    _ports: [ReservedPort; 2],
+}
+
+impl Standby {
+    /// Start it with [`LocalCluster::start`].
+    pub const PROCESS: Process = Process::Other("standby");
+
+    /// Restores the node's backup into a new directory, and gives it addresses of its own.
+    pub fn create(cluster: &mut LocalCluster) -> Result<Self, ClusterError> {
+        let directory = cluster.get_directory(Self::PROCESS);
+        let backup_path = directory.with_extension("backup");
+        create_backup(&cluster.get_directory(Process::Node), &backup_path)?;
+        restore_backup(&backup_path, &directory)?;
+        let ports = [ReservedPort::reserve()?, ReservedPort::reserve()?];
+        let config = NodeConfig {
+            peer_listen: ports[0].address(),
+            control_listen: ports[1].address(),
+            ..cluster.get_node_config()
+        };
+        let path = directory.join(CONFIG_FILE);
+        let restored = CoordinatorConfig {
+            node: Some(config.clone()),
+            ..read_toml(&path)?
+        };
+        write_toml(&path, &restored)?;
+        let arguments = ["node".into(), "--dir".into(), directory.clone()];
+        cluster.set_command(Self::PROCESS, arguments);
+        Ok(Self {
+            directory,
+            config,
+            _ports: ports,
+        })
+    }
+}

@@ -9,8 +9,8 @@ use lnquorum_protocol::{
     Slot, StoredRecord,
 };
 use lnquorum_setup::VoterDirectory;
-use lnquorum_storage::{StorageError, Store};
-use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY, VoterError, open_store};
+use lnquorum_storage::{RecordReader, StorageError};
+use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY, VoterError, open_records};
 
 use crate::link::build_response_error;
 use crate::{AdminError, VoterLink};
@@ -29,7 +29,7 @@ enum Source {
 }
 
 struct StoredSlots {
-    store: Store,
+    store: RecordReader,
     slots: BTreeSet<Slot>,
 }
 
@@ -48,7 +48,7 @@ impl OwnRecordReader {
                     )));
                 }
                 let stopped = directory.clone();
-                match run_blocking(move || StoredSlots::scan(open_store(&stopped)?)).await {
+                match run_blocking(move || StoredSlots::scan(open_records(&stopped)?)).await {
                     Err(AdminError::Voter(VoterError::Storage(StorageError::Locked(_)))) => {
                         return Err(AdminError::Unavailable(format!(
                             "{} is running, but {link_error}",
@@ -117,7 +117,7 @@ impl OwnRecordReader {
 }
 
 impl StoredSlots {
-    fn scan(store: Store) -> Result<Self, AdminError> {
+    fn scan(store: RecordReader) -> Result<Self, AdminError> {
         let mut slots = BTreeSet::new();
         store.scan(RECORD_TABLE, |key, _| {
             if let RecordKey::Certified(slot) | RecordKey::Votes(slot) =

@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::error::{Result, WithPath};
@@ -29,6 +30,34 @@ pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<C
         ))
         .with_path(path)?;
     Ok(connection)
+}
+
+/// Opens a database that no process writes to, without creating or changing a file.
+pub(crate) fn open_read_only_database(path: &Path) -> Result<Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY
+        | OpenFlags::SQLITE_OPEN_URI
+        | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    // SQLite would create a missing log unless the file is immutable, and ignores the log if it is.
+    // In the exclusive locking mode, the log's index is in memory instead of a file.
+    let has_log = path.with_extension("db-wal").exists();
+    let option = if has_log {
+        "vfs=unix-none"
+    } else {
+        "immutable=1"
+    };
+    let absolute_path = std::path::absolute(path).with_path(path)?;
+    let bytes = absolute_path.as_os_str().as_encoded_bytes();
+    let encoded_path = String::from_iter(bytes.iter().map(|byte| format!("%{byte:02x}")));
+    let open = || {
+        let connection =
+            Connection::open_with_flags(format!("file:{encoded_path}?{option}"), flags)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        connection.execute_batch(
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON;",
+        )?;
+        Ok::<_, rusqlite::Error>(connection)
+    };
+    open().with_path(path)
 }
 
 /// Returns a checksum that binds `value` to `key`.

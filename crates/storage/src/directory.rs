@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use crate::database::{decode_row, encode_row};
 use crate::error::{Result, StorageError, WithPath};
 
+const FORMAT_FILE: &str = "FORMAT";
+const WATERMARK_FILE: &str = "WATERMARK";
 const FORMAT: &str = "lnquorum-storage 2";
 /// Its files are valid in the current format, so an upgrade only replaces the marker.
 const PREVIOUS_FORMAT: &str = "lnquorum-storage 1";
@@ -29,27 +31,47 @@ pub(crate) fn prefetch_file(path: &Path) {
 /// result is dropped.
 pub(crate) fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     create_directory(directory)?;
-    let path = directory.join("FORMAT");
-    let mut file = open_or_create_file(&path)?;
-    match file.try_lock() {
+    let path = directory.join(FORMAT_FILE);
+    let file = open_or_create_file(&path)?;
+    if !lock_and_check_format(directory, &file, File::try_lock)? {
+        file.write_all_at(format!("{FORMAT}\n").as_bytes(), 0)
+            .and_then(|()| file.sync_all())
+            .with_path(&path)?;
+    }
+    Ok(DirectoryLock(file))
+}
+
+/// Like [`lock_directory`], but it writes nothing and admits other readers.
+pub(crate) fn lock_directory_for_reading(directory: &Path) -> Result<DirectoryLock> {
+    let path = directory.join(FORMAT_FILE);
+    let file = File::open(&path).with_path(&path)?;
+    lock_and_check_format(directory, &file, File::try_lock_shared)?;
+    Ok(DirectoryLock(file))
+}
+
+/// Returns whether `file`, the format marker of `directory`, is current and needs no upgrade.
+fn lock_and_check_format(
+    directory: &Path,
+    mut file: &File,
+    try_lock: fn(&File) -> Result<(), TryLockError>,
+) -> Result<bool> {
+    let path = directory.join(FORMAT_FILE);
+    match try_lock(file) {
         Ok(()) => {}
         Err(TryLockError::WouldBlock) => return Err(StorageError::Locked(directory.into())),
         Err(TryLockError::Error(error)) => return Err(error).with_path(&path),
     }
     let mut found = String::new();
     file.read_to_string(&mut found).with_path(&path)?;
-    if found.is_empty() || found.trim_end() == PREVIOUS_FORMAT {
-        file.write_all_at(format!("{FORMAT}\n").as_bytes(), 0)
-            .and_then(|()| file.sync_all())
-            .with_path(&path)?;
-    } else if found.trim_end() != FORMAT {
-        return Err(StorageError::UnsupportedFormat {
+    match found.trim_end() {
+        FORMAT => Ok(true),
+        "" | PREVIOUS_FORMAT => Ok(false),
+        _ => Err(StorageError::UnsupportedFormat {
             path,
             found,
             expected: FORMAT,
-        });
+        }),
     }
-    Ok(DirectoryLock(file))
 }
 
 /// The lock on a data directory.
@@ -108,19 +130,21 @@ impl Watermark {
 
     /// Opens the watermark and returns it with its commit count.
     pub fn open(directory: &Path) -> Result<(Self, i64)> {
-        let path = directory.join("WATERMARK");
-        let mut file = open_or_create_file(&path)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes).with_path(&path)?;
+        let path = directory.join(WATERMARK_FILE);
+        let file = open_or_create_file(&path)?;
+        let is_new = file.metadata().with_path(&path)?.len() == 0;
         let watermark = Self { file, path };
-        if bytes.is_empty() {
+        if is_new {
             watermark.write_commit_count(0)?;
             watermark.sync_file()?;
-            return Ok((watermark, 0));
         }
-        let commit_count = decode_row(Self::CHECKSUM_KEY, &bytes)
-            .ok_or_else(|| StorageError::new_corrupt(&watermark.path, "checksum mismatch"))?;
-        Ok((watermark, commit_count))
+        Ok((watermark, Self::read_commit_count(directory)?))
+    }
+
+    pub fn read_commit_count(directory: &Path) -> Result<i64> {
+        let path = directory.join(WATERMARK_FILE);
+        decode_row(Self::CHECKSUM_KEY, &std::fs::read(&path).with_path(&path)?)
+            .ok_or_else(|| StorageError::new_corrupt(&path, "checksum mismatch"))
     }
 
     /// Writes `commit_count` to the page cache. It fits one sector, so it cannot be torn.

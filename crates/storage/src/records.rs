@@ -10,9 +10,11 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OptionalExtension, Params};
 
-use crate::batch::{Batch, HistoryOperation, RecordChange, RecordWrite, Table};
+use crate::batch::{Batch, HistoryOperation, RecordChange, RecordWrite, Table, encode_key};
 use crate::checkpointer::Checkpointer;
-use crate::database::{compute_checksum, decode_row, encode_row, open_database};
+use crate::database::{
+    compute_checksum, decode_row, encode_row, open_database, open_read_only_database,
+};
 use crate::directory::prefetch_file;
 use crate::error::{Result, StorageError, WithPath};
 
@@ -76,10 +78,36 @@ impl RecordDatabase {
     /// Opens the database, which must hold at least `watermark` commits. Also returns the
     /// journal's operations, some of which may be applied already.
     pub fn open(directory: &Path, watermark: i64) -> Result<(Self, Vec<HistoryOperation>)> {
+        Self::load(directory, watermark, |path| {
+            open_database(path, LAYOUT, SCHEMA)
+        })
+    }
+
+    /// Like [`Self::open`], without a write. Reads need [`Self::take_unapplied_writes`] first.
+    pub fn open_read_only(directory: &Path, watermark: i64) -> Result<Self> {
+        Ok(Self::load(directory, watermark, open_read_only_database)?.0)
+    }
+
+    /// Returns the journal's writes that the table lacks, oldest first, instead of applying them.
+    pub fn take_unapplied_writes(&mut self) -> Result<Vec<RecordWrite>> {
+        let (unapplied_rows, mut writes) = (mem::take(&mut self.unapplied_rows), Vec::new());
+        for row in BTreeSet::from_iter(unapplied_rows.values()) {
+            let (_, (_, row_writes)) = self.read_row(*row)?;
+            let is_newest = |write: &RecordWrite| unapplied_rows.get(&write.key[..]) == Some(row);
+            writes.extend(row_writes.into_iter().filter(is_newest));
+        }
+        Ok(writes)
+    }
+
+    fn load(
+        directory: &Path,
+        watermark: i64,
+        connect: fn(&Path) -> Result<Connection>,
+    ) -> Result<(Self, Vec<HistoryOperation>)> {
         let path = directory.join("records.db");
         prefetch_file(&path);
         let mut database = Self {
-            connection: open_database(&path, LAYOUT, SCHEMA)?,
+            connection: connect(&path)?,
             path,
             commit_count: 0,
             row_sizes: VecDeque::new(),
@@ -359,6 +387,26 @@ impl RecordDatabase {
             .and_then(|mut statement| statement.execute(parameters))
             .map(drop)
             .with_path(&self.path)
+    }
+}
+
+/// Calls `visit` with each record of `table`, without the key's prefix. `read_page` returns the
+/// records from a key on, like [`RecordDatabase::read_records`].
+pub(crate) fn scan_pages<E: From<StorageError>>(
+    table: Table,
+    read_page: impl Fn(&[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut first_key = encode_key(table, &[]);
+    loop {
+        let page = read_page(&first_key)?;
+        let Some((last_key, _)) = page.last() else {
+            return Ok(());
+        };
+        first_key = [last_key, &[0][..]].concat();
+        for (key, value) in &page {
+            visit(&key[1..], value)?;
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::checkpointer::Checkpointer;
 use crate::directory::{DirectoryLock, Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::history::{HashedChunk, History, HistorySummary};
-use crate::records::RecordDatabase;
+use crate::records::{RecordDatabase, scan_pages};
 
 /// The period of the background thread, which syncs the watermark.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -123,23 +123,14 @@ impl Store {
     pub fn scan<E: From<StorageError>>(
         &self,
         table: Table,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+        visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut first_key = encode_key(table, &[]);
-        loop {
+        let read_page = |first_key: &[u8]| {
             let mut records = self.state.records.lock();
-            let page = self
-                .state
-                .poison_on_error(|| records.read_records(table, &first_key))?;
-            drop(records);
-            let Some((last_key, _)) = page.last() else {
-                return Ok(());
-            };
-            first_key = [last_key, &[0][..]].concat();
-            for (key, value) in &page {
-                visit(&key[1..], value)?;
-            }
-        }
+            self.state
+                .poison_on_error(|| records.read_records(table, first_key))
+        };
+        scan_pages(table, read_page, visit)
     }
 
     /// Reads secret `number` of `slot`. Returns `None` if it is not stored or is corrupt; as in

@@ -1,11 +1,11 @@
 //! The voter's records in its [`Store`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lnquorum_protocol::{Cluster, RecordError, RecordKey, Voter, VoterKeys, Writes};
 use lnquorum_setup::VoterDirectory;
-use lnquorum_storage::{Batch, Store, Table};
+use lnquorum_storage::{Batch, RecordReader, Store, Table};
 
 use crate::VoterError;
 
@@ -14,39 +14,53 @@ pub const STORE_DIRECTORY: &str = "store";
 /// The table of the voter's records, each a [`lnquorum_protocol::StoredRecord`].
 pub const RECORD_TABLE: Table = Table(0);
 
-/// Opens the store of a stopped voter for reading its records. It replaces the steps that a crash
-/// has left with their states, as a clean stop does, so each stored state is its slot's latest.
+/// Opens the records of a stopped voter without writing. Each state is its slot's latest.
+pub fn open_records(directory: &VoterDirectory) -> Result<RecordReader, VoterError> {
+    let mut reader = RecordReader::open(directory.data_directory.join(STORE_DIRECTORY))?;
+    reader.overlay_batch(replay_steps(directory, &reader)?);
+    Ok(reader)
+}
+
+/// Opens the store of a stopped voter for writing. Each stored state is its slot's latest.
 pub fn open_store(directory: &VoterDirectory) -> Result<Store, VoterError> {
-    let store = Store::open(directory.data_directory.join(STORE_DIRECTORY))?;
-    let (mut slots, mut values) = (BTreeSet::new(), Vec::new());
-    store.scan(RECORD_TABLE, |key, value| {
-        let key = borsh::from_slice(key).map_err(RecordError::from)?;
+    let path = directory.data_directory.join(STORE_DIRECTORY);
+    let batch = replay_steps(directory, &RecordReader::open(&path)?)?;
+    let store = Store::open(path)?;
+    store.commit(batch)?;
+    Ok(store)
+}
+
+/// Returns the writes that replace the steps that a crash has left with their states, as a clean
+/// stop does.
+fn replay_steps(directory: &VoterDirectory, reader: &RecordReader) -> Result<Batch, VoterError> {
+    let (mut slots, mut values) = (BTreeSet::new(), BTreeMap::new());
+    reader.scan(RECORD_TABLE, |encoded_key, value| {
+        let key = borsh::from_slice(encoded_key).map_err(RecordError::from)?;
         if let RecordKey::Step(slot, _) = key {
             slots.insert(slot);
         }
         if matches!(key, RecordKey::Step(..) | RecordKey::Administration) {
-            values.push(value.to_vec());
+            values.insert(encoded_key.to_vec(), value.to_vec());
         }
         Ok::<_, VoterError>(())
     })?;
     if slots.is_empty() {
-        return Ok(store);
+        return Ok(Batch::default());
     }
     let voter = create_voter(directory)?;
     for slot in slots {
         for key in [RecordKey::Certified(slot), RecordKey::Votes(slot)] {
             let key = borsh::to_vec(&key).map_err(RecordError::from)?;
-            if let Some(value) = store.get(RECORD_TABLE, key)? {
+            if let Some(value) = reader.get(RECORD_TABLE, key)? {
                 voter.load_record(&value)?;
             }
         }
     }
     values
-        .iter()
+        .values()
         .try_for_each(|value| voter.load_record(value))?;
     voter.checkpoint_states();
-    store.commit(build_batch(voter.take_writes()))?;
-    Ok(store)
+    Ok(build_batch(voter.take_writes()))
 }
 
 /// Creates the state machine of `directory`, without records.

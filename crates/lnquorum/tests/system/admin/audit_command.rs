@@ -138,7 +138,7 @@ async fn a_killed_voters_disk_gives_the_states_and_votes_that_it_reported() {
         scenario.cluster.kill(Process::Voter(device));
         assert!(has_stored_step());
         let stored = read_records().await;
-        assert!(!has_stored_step());
+        assert!(has_stored_step(), "reading must not change the store");
         assert_eq!(read_records().await, stored);
         for reported in reported {
             let stored = stored

@@ -15,10 +15,10 @@ use crate::node::fixture::Fixture;
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-1");
 
 /// A copy of the stored cluster of format 1, in which the keys of `device1` are encrypted.
-struct StoredCluster(TempDir);
+pub(super) struct StoredCluster(TempDir);
 
 impl StoredCluster {
-    fn copy() -> Self {
+    pub(super) fn copy() -> Self {
         let root = TempDir::new().unwrap();
         copy_directory(Path::new(FIXTURE_DIRECTORY), root.path()).unwrap();
         for name in ["device0", "device1", "node"] {
@@ -28,7 +28,7 @@ impl StoredCluster {
         Self(root)
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub(super) fn get_path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
@@ -39,7 +39,7 @@ impl StoredCluster {
     }
 
     #[track_caller]
-    fn run_command(&self, arguments: &str) -> String {
+    pub(super) fn run_command(&self, arguments: &str) -> String {
         run_successfully(&mut self.build_command(arguments))
     }
 }

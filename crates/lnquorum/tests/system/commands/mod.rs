@@ -3,6 +3,7 @@
 mod closing;
 mod files;
 mod pending;
+mod read_only;
 mod withdrawal;
 
 use std::path::Path;

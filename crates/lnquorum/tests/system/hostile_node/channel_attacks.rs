@@ -56,6 +56,20 @@ pub fn raise_commitment_feerate(testbed: &mut Testbed) -> AttackResult {
     testbed.send_update(1, Update::Fee { feerate_per_kw })
 }
 
+/// The peer spends its balance on a forward, and then broadcasts a revoked commitment that pays
+/// nearly all of that balance as its fee.
+pub fn breach_with_high_fee(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(2)?;
+    testbed.closing_indexes.insert(1, Some(1));
+    for feerate_per_kw in [5_000_000, 253] {
+        testbed.receive_update(1, Update::Fee { feerate_per_kw })?;
+    }
+    testbed.receive_htlc(INCOMING_EXPIRY)?;
+    testbed.forward_htlc(build_route(2))?;
+    testbed.fulfill_forward()?;
+    testbed.send_update(1, build_fulfill(0))
+}
+
 /// Leaves the operator without a commitment, and the peer never closes.
 pub fn revoke_only_commitment(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(1)?;

@@ -243,6 +243,7 @@ impl<'a> Pass<'a> {
                 .extend(preimages.map(|preimage| (compute_payment_hash(&preimage), preimage)));
         }
         self.report_offered_htlcs(record, &outputs, None).await;
+        tracing::info!(slot = self.slot, txid = %closing.txid, "an earlier breach is settled");
         self.memo.status = Some(ResolutionStatus {
             closing_txid: closing.txid,
             closing_type: ClosingType::Breach,

@@ -232,6 +232,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                     "bestblock": tip_hash,
                     "confirmations": tip_height - coin.height + 1,
                     "value": coin.output.value.to_btc(),
+                    "coinbase": coin.is_coinbase,
                     "scriptPubKey": {"hex": coin.output.script_pubkey},
                 })
             })
@@ -293,6 +294,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                     json!({
                         "txid": outpoint.txid, "vout": outpoint.vout, "scriptPubKey": script,
                         "amount": coin.output.value.to_btc(), "height": coin.height,
+                        "coinbase": coin.is_coinbase,
                     })
                 }));
             }

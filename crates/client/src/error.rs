@@ -1,11 +1,17 @@
-//! The client's error type.
+//! The client's error type, and the one decision between retrying, dropping and failing.
+
+use std::time::Duration;
 
 use lnquorum_crypto::CryptoError;
-use lnquorum_protocol::{Refusal, Slot, Violation};
+use lnquorum_protocol::{Refusal, Rule, Slot, Violation};
+use tokio::time::Instant;
 
 use crate::LogError;
 
-/// Why a call failed. [`ClientError::get_action`] tells what to do about it.
+/// How long the voters must keep refusing to advance a channel before it is failed.
+const REFUSAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// Why a call failed. [`ErrorPolicy::decide_action`] tells what to do about it.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ClientError {
     /// Too few voters respond. No step was logged by this call.
@@ -50,28 +56,89 @@ pub enum ClientError {
 pub enum Action {
     /// Keep the channel, and try again later.
     Retry,
-    /// Keep the channel without the update. A rejected message of the peer is its protocol error.
+    /// Keep the channel without the update.
     DropUpdate,
     /// Force close the channel.
     FailChannel,
 }
 
+/// What a failed call was for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A step with an update of ours, or an output of a step.
+    OwnUpdate,
+    /// A step with a message of the peer, which BOLT 2 cannot drop.
+    PeerMessage,
+    /// A request that no update waits for, such as a closing signature or a spend.
+    Request,
+}
+
+/// Decides what to do about the errors on one channel.
+#[derive(Debug, Default)]
+pub struct ErrorPolicy {
+    /// The sequence number of the state at which the voters last refused, and when they first did.
+    first_refusal: Option<(u64, Instant)>,
+}
+
+impl ErrorPolicy {
+    /// Returns what to do after `error` on the certified state `sequence`. A step cannot be
+    /// withdrawn, so a refusal by the voters fails the channel, but only once it has lasted.
+    pub fn decide_action(&mut self, error: &ClientError, origin: Origin, sequence: u64) -> Action {
+        let action = error.get_action_for(origin);
+        if action != Action::FailChannel || !matches!(error, ClientError::Refused(_)) {
+            return action;
+        }
+        self.first_refusal.take_if(|(known, _)| *known != sequence);
+        let (_, refused_at) = self.first_refusal.get_or_insert((sequence, Instant::now()));
+        match refused_at.elapsed() >= REFUSAL_GRACE_PERIOD {
+            true => Action::FailChannel,
+            false => Action::Retry,
+        }
+    }
+}
+
 pub(crate) type Result<T, E = ClientError> = std::result::Result<T, E>;
 
 impl ClientError {
-    /// Returns what the caller should do.
+    /// Returns [`Self::get_action_for`] an update of ours.
     pub fn get_action(&self) -> Action {
-        match self {
-            Self::Unavailable(_)
-            | Self::Superseded
-            | Self::Log(_)
-            | Self::Listen(_)
-            | Self::Rejected(Refusal::NotYet(_))
-            | Self::Refused(Refusal::Unauthorized | Refusal::Frozen) => Action::Retry,
-            Self::Rejected(_) | Self::SignCheck { .. } | Self::UnknownSlot(_) | Self::ReadOnly => {
-                Action::DropUpdate
+        self.get_action_for(Origin::OwnUpdate)
+    }
+
+    /// Returns what the caller should do if the error persists.
+    pub fn get_action_for(&self, origin: Origin) -> Action {
+        match (self, origin) {
+            (
+                Self::Unavailable(_)
+                | Self::Superseded
+                | Self::Log(_)
+                | Self::Listen(_)
+                | Self::Rejected(Refusal::NotYet(_))
+                | Self::Refused(
+                    Refusal::NotYet(_)
+                    | Refusal::Superseded(_)
+                    | Refusal::UnknownNonce
+                    | Refusal::Unauthorized
+                    | Refusal::Frozen,
+                ),
+                _,
+            )
+            // The check is on an HTLC of ours, and can turn true again.
+            | (Self::SignCheck { .. }, Origin::PeerMessage) => Action::Retry,
+            (Self::Closing, _)
+            | (Self::Refused(_), Origin::OwnUpdate | Origin::PeerMessage)
+            | (Self::Rejected(Refusal::Policy(_)), Origin::PeerMessage) => Action::FailChannel,
+            // Only the peer can break this rule, also in a step that has updates of ours.
+            (Self::Rejected(Refusal::Policy(violation)), Origin::OwnUpdate)
+                if violation.rule == Rule::PeerSignature =>
+            {
+                Action::FailChannel
             }
-            Self::Closing | Self::Refused(_) => Action::FailChannel,
+            (Self::Refused(_), Origin::Request)
+            | (
+                Self::Rejected(_) | Self::SignCheck { .. } | Self::UnknownSlot(_) | Self::ReadOnly,
+                _,
+            ) => Action::DropUpdate,
         }
     }
 
@@ -96,5 +163,47 @@ impl ClientError {
 impl From<CryptoError> for ClientError {
     fn from(error: CryptoError) -> Self {
         Self::Rejected(error.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_violation_by_the_peer_fails_the_channel_at_once() {
+        let decide = |error, origin| ErrorPolicy::default().decide_action(&error, origin, 0);
+        let build_error = |rule: Rule| ClientError::Rejected(rule.build_violation("a", "b").into());
+        for (rule, origin, expected) in [
+            (Rule::HtlcLimits, Origin::OwnUpdate, Action::DropUpdate),
+            (Rule::HtlcLimits, Origin::PeerMessage, Action::FailChannel),
+            (Rule::PeerSignature, Origin::OwnUpdate, Action::FailChannel),
+        ] {
+            assert_eq!(decide(build_error(rule), origin), expected);
+        }
+        let sign_check = ClientError::SignCheck {
+            htlc_id: 0,
+            violation: Rule::ExpiryMargin.build_violation("a", "b"),
+        };
+        assert_eq!(decide(sign_check, Origin::PeerMessage), Action::Retry);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_fails_the_channel_only_if_it_lasts_on_one_state() {
+        let (mut policy, refusal) = (
+            ErrorPolicy::default(),
+            ClientError::Refused(Refusal::Conflict),
+        );
+        let lost_nonce = ClientError::Refused(Refusal::UnknownNonce);
+        for (error, origin, sequence, expected) in [
+            (&refusal, Origin::OwnUpdate, 1, Action::Retry),
+            (&refusal, Origin::PeerMessage, 2, Action::Retry),
+            (&lost_nonce, Origin::OwnUpdate, 2, Action::Retry),
+            (&refusal, Origin::Request, 2, Action::DropUpdate),
+            (&refusal, Origin::OwnUpdate, 2, Action::FailChannel),
+        ] {
+            assert_eq!(policy.decide_action(error, origin, sequence), expected);
+            tokio::time::advance(REFUSAL_GRACE_PERIOD).await;
+        }
     }
 }

@@ -54,7 +54,7 @@ pub async fn run_watchtower(
     }
 }
 
-/// Passes every record to the resolver, and returns the number of channels.
+/// Passes every record and recorded preimage to the resolver, and returns the number of channels.
 async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnChainError> {
     let records = client
         .list_records()
@@ -66,5 +66,11 @@ async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnCha
         .collect();
     let channel_count = records.len();
     onchain.update_records(records);
+    let voter_count = client.cluster().quorums().close;
+    for (slot, preimages) in client.list_preimages_from(voter_count).await? {
+        for preimage in preimages {
+            onchain.add_preimage(slot, preimage);
+        }
+    }
     Ok(channel_count)
 }

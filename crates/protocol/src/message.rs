@@ -36,6 +36,12 @@ pub const MAX_SLOT_POINT_COUNT: u32 = 256;
 /// The most claims in one `CheckSecrets`.
 pub const MAX_CLAIM_COUNT: usize = 4096;
 
+/// The most preimages in one `RecordPreimages`, which exceeds the incoming HTLCs of one channel.
+pub const MAX_PREIMAGE_COUNT: usize = 4096;
+
+/// The most slots in one `GetPreimages`, so that the response fits in a frame.
+pub const MAX_PREIMAGE_SLOT_COUNT: usize = 64;
+
 /// The most slots that one report covers.
 pub const REPORT_SLOT_COUNT: u32 = 4096;
 
@@ -144,6 +150,17 @@ pub enum Request {
     EndorsePoints(Arc<ShareBatch>),
     /// Asks for a pending step that records list without its operations.
     GetPendingStep(Box<StepHeader>),
+    /// Stores preimages of incoming HTLCs, outside the slot's sequence.
+    RecordPreimages {
+        /// The channel.
+        slot: Slot,
+        /// The sequence number of a certified state that has the HTLCs.
+        sequence: u64,
+        /// At most [`MAX_PREIMAGE_COUNT`].
+        preimages: Vec<[u8; 32]>,
+    },
+    /// Asks for the stored preimages of at most [`MAX_PREIMAGE_SLOT_COUNT`] slots.
+    GetPreimages(Vec<Slot>),
 }
 
 impl Request {
@@ -158,6 +175,7 @@ impl Request {
             Self::Adopt(certified) => Some(certified.state.slot),
             Self::GetTerms { slot, .. }
             | Self::GetClosingNonce { slot, .. }
+            | Self::RecordPreimages { slot, .. }
             | Self::GetRecord(slot) => Some(*slot),
             Self::Sign { subject, .. } => subject.slot(),
             Self::VoteClose(request) => Some(request.commitment.slot),
@@ -172,7 +190,8 @@ impl Request {
 pub enum Response {
     /// The request was not served.
     Refused(Refusal),
-    /// To `Commit`, `Apply`, `Adopt`, `DeliverReport` and `SubmitApproval`: it is durable, or was known.
+    /// To `Commit`, `Apply`, `Adopt`, `DeliverReport`, `SubmitApproval` and `RecordPreimages`: it
+    /// is durable, or was known.
     Recorded,
     /// To `Propose`.
     StepVote(Box<StepVote>),
@@ -224,6 +243,8 @@ pub enum Response {
     Endorsements(Vec<EndorsementShare>),
     /// To `GetPendingStep`; `None` if the voter is not locked on it.
     PendingStep(Option<Arc<SignedStep>>),
+    /// To `GetPreimages`, in the order of the request.
+    Preimages(Vec<Vec<[u8; 32]>>),
 }
 
 /// The signers of a subject, and one device's nonces.

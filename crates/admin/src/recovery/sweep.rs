@@ -87,6 +87,12 @@ impl Recovery {
                 .filter_map(|record| convert_record(record, false)),
         );
 
+        for (slot, preimages) in self.client.list_preimages_from(self.devices.len()).await? {
+            for preimage in preimages {
+                onchain.add_preimage(slot, preimage);
+            }
+        }
+
         let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
         let mut unrequested = commitments;
         loop {

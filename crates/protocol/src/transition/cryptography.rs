@@ -58,6 +58,13 @@ impl Transition {
     }
 }
 
+impl LocalCommitment {
+    /// Checks the peer's signatures. `state` is any state of the open channel.
+    pub fn check_signatures(&self, state: &SlotState) -> Result<(), Refusal> {
+        check_peer_signatures(state, self)
+    }
+}
+
 fn check_peer_signatures(state: &SlotState, local: &LocalCommitment) -> Result<(), Refusal> {
     let (commitment, session) = local.build_session(state)?;
     let signatures = &local.signatures;

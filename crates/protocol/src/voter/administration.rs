@@ -44,6 +44,8 @@ impl Role {
             | Request::Adopt(_)
             | Request::GetNonces { .. }
             | Request::VoteClose(_)
+            | Request::RecordPreimages { .. }
+            | Request::GetPreimages(_)
             | Request::SignClose(_)
             | Request::GetStepCounts { .. }
             | Request::GetPendingStep(_)

@@ -13,6 +13,7 @@ mod closing;
 mod nonces;
 mod overview;
 mod points;
+mod preimages;
 mod records;
 mod reply;
 mod reported_votes;
@@ -284,6 +285,12 @@ impl Voter {
                     .administration
                     .list_amendments(after_version),
             ),
+            Request::RecordPreimages {
+                slot,
+                sequence,
+                preimages,
+            } => self.record_preimages(slot, sequence, &preimages)?,
+            Request::GetPreimages(slots) => self.list_preimages(&slots)?,
             Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
             Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
             Request::History(_) => {

@@ -101,6 +101,8 @@ pub enum StoredRecord {
     Checkpoint(Arc<CertifiedState>, VoteRecord),
     /// What keeps replaced freezes and recovery plans from being replayed.
     ApprovalOrders(ApprovalOrders),
+    /// A slot's preimages from [`crate::Request::RecordPreimages`].
+    Preimages(Slot, BTreeSet<[u8; 32]>),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -118,6 +120,8 @@ pub enum RecordKey {
     Step(Slot, [u8; 8]),
     /// Of [`StoredRecord::ApprovalOrders`].
     ApprovalOrders,
+    /// Of [`StoredRecord::Preimages`].
+    Preimages(Slot),
 }
 
 impl StoredRecord {
@@ -138,7 +142,8 @@ impl StoredRecord {
             Self::Administration(_)
             | Self::Allowance(_)
             | Self::Step(_)
-            | Self::ApprovalOrders(_) => (None, None),
+            | Self::ApprovalOrders(_)
+            | Self::Preimages(..) => (None, None),
         }
     }
 
@@ -151,6 +156,7 @@ impl StoredRecord {
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
             Self::Allowance(_) => RecordKey::Allowance,
+            Self::Preimages(slot, _) => RecordKey::Preimages(*slot),
             Self::ApprovalOrders(_) => RecordKey::ApprovalOrders,
             Self::Step(step) => {
                 let header = &step.certificate.header;
@@ -189,6 +195,7 @@ pub(super) struct Records {
     pub administration: Administration,
     pub allowance: Allowance,
     pub approval_orders: ApprovalOrders,
+    pub preimages: BTreeMap<Slot, BTreeSet<[u8; 32]>>,
     pub restart: Restart,
     /// The number of certified steps over all slots.
     pub step_count: u64,
@@ -209,6 +216,7 @@ impl Records {
             administration: Administration::new(settings),
             allowance: Allowance::default(),
             approval_orders: ApprovalOrders::default(),
+            preimages: BTreeMap::new(),
             restart,
             step_count: 0,
             dirty_keys: BTreeSet::new(),
@@ -331,6 +339,9 @@ impl Records {
             RecordKey::Administration => StoredRecord::Administration(self.administration.clone()),
             RecordKey::Allowance => StoredRecord::Allowance(self.allowance.clone()),
             RecordKey::ApprovalOrders => StoredRecord::ApprovalOrders(self.approval_orders.clone()),
+            RecordKey::Preimages(slot) => {
+                StoredRecord::Preimages(slot, self.preimages.get(&slot)?.clone())
+            }
             RecordKey::Step(..) => return None,
         })
     }
@@ -355,6 +366,9 @@ impl Voter {
             StoredRecord::Administration(administration) => records.administration = administration,
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
             StoredRecord::ApprovalOrders(orders) => records.approval_orders = orders,
+            StoredRecord::Preimages(slot, preimages) => {
+                drop(records.preimages.insert(slot, preimages))
+            }
             StoredRecord::Step(step) => {
                 drop(records);
                 return self.replay_step(step);

@@ -188,7 +188,10 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             StoredRecord::Votes(slot, votes) if slot == expected.slot => {
                 revoked_count = votes.revoked_count;
             }
-            StoredRecord::Votes(..) | StoredRecord::Step(_) | StoredRecord::Checkpoint(..) => {}
+            StoredRecord::Votes(..)
+            | StoredRecord::Step(_)
+            | StoredRecord::Preimages(..)
+            | StoredRecord::Checkpoint(..) => {}
             // The fields of these two are private.
             StoredRecord::Administration(record) => settings_text = Some(format!("{record:?}")),
             StoredRecord::Allowance(record) => charges = Some(format!("{record:?}")),

@@ -1,0 +1,73 @@
+//! The devices' checks that follow a step, made before it, so that a refusal changes nothing.
+
+use std::sync::Arc;
+
+use lnquorum_protocol::{
+    CertifiedState, Charge, Closing, Facts, LiveHtlc, Operation, Phase, Refusal, Slot, SlotState,
+    StateSource, run_sign_checks,
+};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+
+/// The known states, with one replaced by the result of a dry run.
+struct StateOverlay<'a> {
+    states: &'a dyn StateSource,
+    state: Arc<SlotState>,
+}
+
+impl StateSource for StateOverlay<'_> {
+    fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
+        let certified = self.states.get_certified(slot)?;
+        if slot != self.state.slot {
+            return Some(certified);
+        }
+        Some(Arc::new(CertifiedState {
+            certificate: certified.certificate.clone(),
+            state: self.state.clone(),
+        }))
+    }
+
+    fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>> {
+        self.states.list_pending_states(slot)
+    }
+}
+
+impl Client {
+    /// Checks `closing` as the devices would, after [`Operation::Shutdown`] if that is still due.
+    pub fn check_closing(&self, closing: &Closing) -> Result<()> {
+        let mut state = self.require_state(closing.slot)?;
+        if state.get_channel()?.phase != Phase::Shutdown {
+            state = self.dry_run(closing.slot, &[Operation::Shutdown])?.state;
+        }
+        self.with_facts(&self.get_settings(), |facts| {
+            let states = &StateOverlay {
+                states: facts.states,
+                state,
+            };
+            closing.build_job(&Facts { states, ..*facts })
+        })?;
+        Ok(())
+    }
+
+    /// Returns [`ClientError::SignCheck`] if a newly offered HTLC in `state`, the result of a
+    /// [`Self::dry_run`], fails a sign check in the client's view. The devices can still refuse:
+    /// they have their own views and clocks, and only they know the total under the daily limit.
+    pub fn check_offers(&self, state: &SlotState) -> Result<()> {
+        let result = self.with_facts(&self.get_settings(), |facts| {
+            let check_daily_limit = |live: &LiveHtlc| {
+                if let Some(charge) = Charge::from_htlc(state.slot, live, facts.now_s) {
+                    charge.check_total(charge.amount_msat, &facts.settings.limits)?;
+                }
+                Ok(())
+            };
+            run_sign_checks(state, facts, check_daily_limit)
+        });
+        match result {
+            Err(Refusal::SignCheck { htlc_id, violation }) => {
+                Err(ClientError::SignCheck { htlc_id, violation })
+            }
+            _ => Ok(()),
+        }
+    }
+}

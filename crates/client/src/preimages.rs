@@ -1,0 +1,160 @@
+//! Preimages that the voters keep outside a channel's sequence, for the claim on the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use lnquorum_channel::Side;
+use lnquorum_protocol::{
+    MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Request, Response, Rule, Slot, SlotState, Source,
+};
+use tokio::time::sleep;
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::exchange::Exchange;
+
+/// The requests for preimages that are in flight to each voter.
+const MAX_CONCURRENT_READ_COUNT: usize = 16;
+
+/// How long a fulfillment may take before its preimage is recorded separately.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The recorded preimages of each slot that has any.
+pub type RecordedPreimages = BTreeMap<Slot, BTreeSet<[u8; 32]>>;
+
+impl Client {
+    /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every
+    /// watchtower and every recovery then finds them. No step or close of the channel delays it.
+    pub async fn record_preimages(&self, slot: Slot, preimages: &[[u8; 32]]) -> Result<()> {
+        let state = self.require_state(slot)?;
+        let channel = state.get_channel()?;
+        let preimages = BTreeSet::from_iter(preimages.iter().copied());
+        Rule::HtlcPreimage
+            .require(
+                channel.select_incoming_preimages(preimages.clone()) == preimages,
+                "the preimage of an incoming HTLC",
+                "another value",
+            )
+            .map_err(|violation| ClientError::Rejected(violation.into()))?;
+        let request = Request::RecordPreimages {
+            slot,
+            sequence: state.sequence,
+            preimages: Vec::from_iter(preimages),
+        };
+        let mut exchange = Exchange::start(self, self.list_voters(), request);
+        let (deadline, mut missing_count) =
+            (self.compute_deadline(), self.cluster().quorums().update);
+        while missing_count > 0 {
+            let expected = "an update quorum to record the preimages";
+            match exchange.require_response(deadline, expected).await? {
+                (_, Response::Recorded) => missing_count -= 1,
+                (voter, _) => exchange.schedule_retry(voter),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns at once, and records `preimage` if no certified state has it after half a second.
+    /// A node calls it for each preimage that it learns; a timely fulfillment then costs no request.
+    pub fn record_preimage_if_unsettled(&self, source: Source, preimage: [u8; 32]) {
+        self.spawn(async move |client| {
+            loop {
+                sleep(SETTLEMENT_TIMEOUT).await;
+                if !client.is_awaiting_preimage(source) {
+                    return;
+                }
+                let result = client.record_preimages(source.slot, &[preimage]).await;
+                if !result.is_err_and(|error| error.is_retryable()) {
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Tells whether the incoming HTLC `source` is live, and neither it nor its forward is fulfilled.
+    fn is_awaiting_preimage(&self, source: Source) -> bool {
+        let state = self.get_state(source.slot);
+        let channel = state.as_ref().and_then(|state| state.channel.as_ref());
+        let live = channel.and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id));
+        live.is_some_and(|live| {
+            let outgoing = live
+                .get_route()
+                .and_then(|route| self.get_state(route.slot));
+            let mut fulfillments = (outgoing.iter().flat_map(|state| &state.channel))
+                .flat_map(|channel| &channel.tickets.fulfilled);
+            !live.is_fulfilled() && fulfillments.all(|fulfillment| fulfillment.source != source)
+        })
+    }
+
+    /// Returns the recorded preimages of the incoming HTLCs of `slot`, from a close quorum.
+    pub async fn read_preimages(&self, slot: Slot) -> Result<BTreeSet<[u8; 32]>> {
+        let states = [self.require_state(slot)?];
+        if !has_incoming_htlcs(&states[0]) {
+            return Ok(BTreeSet::new());
+        }
+        let read = self.collect_preimages(&states, self.cluster().quorums().close);
+        Ok(read.await?.remove(&slot).unwrap_or_default())
+    }
+
+    /// Returns the recorded preimages of the incoming HTLCs in all states that the client knows,
+    /// from the first `voter_count` voters that respond. Call it after [`Self::list_records`].
+    pub async fn list_preimages_from(&self, voter_count: usize) -> Result<RecordedPreimages> {
+        let mut states = self.list_states();
+        states.retain(|state| has_incoming_htlcs(state));
+        let reads: Vec<_> = (states.chunks(MAX_PREIMAGE_SLOT_COUNT))
+            .map(|states| self.collect_preimages(states, voter_count))
+            .collect();
+        let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
+        let mut recorded = RecordedPreimages::new();
+        while let Some(preimages) = reads.next().await {
+            recorded.extend(preimages?);
+        }
+        Ok(recorded)
+    }
+
+    /// Also gives each preimage to all voters again if one of them lacks it, as after a lost disk.
+    async fn collect_preimages(
+        &self,
+        states: &[Arc<SlotState>],
+        voter_count: usize,
+    ) -> Result<RecordedPreimages> {
+        let request = Request::GetPreimages(states.iter().map(|state| state.slot).collect());
+        let mut exchange = Exchange::start(self, self.list_voters(), request);
+        let (deadline, mut reporter_count) = (self.compute_deadline(), 0);
+        let mut recorded = RecordedPreimages::new();
+        let mut report_counts = BTreeMap::<Slot, usize>::new();
+        while reporter_count < voter_count {
+            let expected = "the preimages of a close quorum";
+            let (voter, response) = exchange.require_response(deadline, expected).await?;
+            let Response::Preimages(lists) = response else {
+                exchange.schedule_retry(voter);
+                continue;
+            };
+            reporter_count += 1;
+            for (state, list) in states.iter().zip(lists) {
+                let channel = state.get_channel()?;
+                let valid =
+                    channel.select_incoming_preimages(list.into_iter().take(MAX_PREIMAGE_COUNT));
+                if !valid.is_empty() {
+                    *report_counts.entry(state.slot).or_default() += valid.len();
+                    recorded.entry(state.slot).or_default().extend(valid);
+                }
+            }
+        }
+        for (&slot, preimages) in &recorded {
+            if report_counts[&slot] < preimages.len() * reporter_count {
+                let preimages = Vec::from_iter(preimages.iter().copied());
+                self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
+            }
+        }
+        Ok(recorded)
+    }
+}
+
+fn has_incoming_htlcs(state: &SlotState) -> bool {
+    (state.channel.iter())
+        .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
+        .any(|live| live.htlc.offerer == Side::Remote)
+}

@@ -4,8 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use lnquorum_chain::RpcError;
-use lnquorum_client::{Action, ClientError};
-use lnquorum_protocol::{Missing, Refusal};
+use lnquorum_client::{Action, ClientError, Origin};
+use lnquorum_protocol::{ManifestError, Missing, Refusal, Ticket, Violation};
 use lnquorum_setup::SetupError;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -16,6 +16,9 @@ pub enum GatewayError {
     /// The node's directory is unusable.
     #[error(transparent)]
     Setup(#[from] SetupError),
+    /// The manifest is inconsistent.
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
     /// The ledger's configuration is invalid.
     #[error(transparent)]
     Ledger(#[from] RpcError),
@@ -50,32 +53,19 @@ impl CallError {
         Self(Status::invalid_argument(message))
     }
 
-    /// Turns a refusal of what the peer sent into "fail the channel": BOLT 2 cannot drop its update.
-    pub fn blame_peer(self) -> Self {
-        match self.0.code() {
-            Code::FailedPrecondition => Self(Status::with_metadata(
-                Code::Aborted,
-                self.0.message(),
-                self.0.metadata().clone(),
-            )),
-            _ => self,
-        }
-    }
-}
-
-impl From<ClientError> for CallError {
-    fn from(error: ClientError) -> Self {
-        let code = match error.get_action() {
+    /// Returns the status that tells the caller `action`, with the trailers that `error` has.
+    pub fn from_action(error: &ClientError, action: Action) -> Self {
+        let code = match action {
             Action::Retry => Code::Unavailable,
             Action::DropUpdate => Code::FailedPrecondition,
             Action::FailChannel => Code::Aborted,
         };
         let mut status = Status::new(code, error.to_string());
-        let rule = match &error {
+        let rule = match error {
             ClientError::SignCheck { htlc_id, violation } => {
-                status
-                    .metadata_mut()
-                    .insert("lnquorum-htlc-id", (*htlc_id).into());
+                if action == Action::DropUpdate {
+                    (status.metadata_mut()).insert("lnquorum-htlc-id", (*htlc_id).into());
+                }
                 Some(violation.rule)
             }
             ClientError::Rejected(refusal) | ClientError::Refused(refusal) => match refusal {
@@ -91,6 +81,27 @@ impl From<ClientError> for CallError {
                 .insert("lnquorum-rule", MetadataValue::from_static(rule.name()));
         }
         Self(status)
+    }
+
+    /// Names the offered HTLC that was refused.
+    pub fn with_ticket(mut self, ticket: Option<Ticket>) -> Self {
+        if let Some(ticket) = ticket {
+            (self.0.metadata_mut()).insert("lnquorum-ticket", ticket.into());
+        }
+        self
+    }
+}
+
+/// For a request that has changed nothing, and that no update waits for.
+impl From<ClientError> for CallError {
+    fn from(error: ClientError) -> Self {
+        Self::from_action(&error, error.get_action_for(Origin::Request))
+    }
+}
+
+impl From<Violation> for CallError {
+    fn from(violation: Violation) -> Self {
+        Refusal::from(violation).into()
     }
 }
 

@@ -2,26 +2,49 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Transaction, consensus};
-use lnquorum_channel::Side;
-use lnquorum_protocol::{Channel, LiveHtlc, Refusal, Route, SlotState, get_party_keys};
+use lnquorum_channel::{PartyConfig, PartyKeys, Side};
+use lnquorum_crypto::Point;
+use lnquorum_protocol::{
+    Backing, Channel, LiveHtlc, LocalUpdate, Outcome, Phase, Refusal, Route, SlotState, Stage,
+    Ticket, Update, get_party_keys,
+};
 
 use crate::error::CallResult;
-use crate::proto;
+use crate::proto::{self, backing, update};
+use crate::service::list_local_updates;
 
 pub fn format_channel_keys(state: &SlotState) -> CallResult<proto::ChannelKeys> {
-    let keys = get_party_keys(&state.keys);
     Ok(proto::ChannelKeys {
         slot: state.slot,
-        keys: Some(proto::PartyKeys {
-            funding_key: keys.funding_key.to_compressed().into(),
-            revocation_basepoint: keys.revocation_basepoint.to_compressed().into(),
-            payment_basepoint: keys.payment_basepoint.to_compressed().into(),
-            delayed_payment_basepoint: keys.delayed_payment_basepoint.to_compressed().into(),
-            htlc_basepoint: keys.htlc_basepoint.to_compressed().into(),
-        }),
+        keys: Some(format_keys(&get_party_keys(&state.keys))),
         first: format_commitment_point(state, 0)?,
         second: format_commitment_point(state, 1)?,
     })
+}
+
+fn format_keys(keys: &PartyKeys) -> proto::PartyKeys {
+    proto::PartyKeys {
+        funding_key: format_point(&keys.funding_key),
+        revocation_basepoint: format_point(&keys.revocation_basepoint),
+        payment_basepoint: format_point(&keys.payment_basepoint),
+        delayed_payment_basepoint: format_point(&keys.delayed_payment_basepoint),
+        htlc_basepoint: format_point(&keys.htlc_basepoint),
+    }
+}
+
+fn format_point(point: &Point) -> Vec<u8> {
+    point.to_compressed().into()
+}
+
+fn format_config(config: &PartyConfig) -> proto::PartyConfig {
+    proto::PartyConfig {
+        dust_limit_sat: config.dust_limit_sat,
+        to_self_delay: config.to_self_delay.into(),
+        channel_reserve_sat: config.channel_reserve_sat,
+        max_accepted_htlcs: config.max_accepted_htlcs.into(),
+        max_htlc_value_in_flight_msat: config.max_htlc_value_in_flight_msat,
+        htlc_minimum_msat: config.htlc_minimum_msat,
+    }
 }
 
 /// Returns our point and nonce for commitment `number`, if the state has that point.
@@ -38,21 +61,38 @@ pub fn format_commitment_point(
         .compute_verification_nonce(&state.nonce_salt, number)
         .map_err(Refusal::from)?;
     Ok(Some(proto::CommitmentPoint {
-        per_commitment_point: point.point.to_compressed().into(),
+        per_commitment_point: format_point(&point.point),
         nonce: nonce.to_bytes().into(),
     }))
 }
 
+/// Fills the fields that follow from the certified state.
 pub fn format_channel(state: &SlotState, channel: &Channel) -> CallResult<proto::Channel> {
-    let tickets = &channel.tickets;
+    let (tickets, parameters) = (&channel.tickets, channel.parameters());
     let preimages = tickets.fulfilled.iter().map(|fulfillment| proto::Preimage {
         ticket: fulfillment.ticket,
         preimage: fulfillment.preimage.into(),
+        source_slot: fulfillment.source.slot,
+        source_htlc_id: fulfillment.source.htlc_id,
     });
+    let format_htlcs = |htlcs: &[LiveHtlc]| {
+        let htlcs = htlcs.iter();
+        htlcs.map(|live| format_htlc(channel, live)).collect()
+    };
+    let holder_points = (state.points.iter()).filter(|point| point.number >= state.revoked_count);
+    let format_fee_update = |&(feerate_per_kw, stage)| proto::FeeUpdate {
+        feerate_per_kw,
+        stage: format_stage(stage),
+    };
+    let phase = match channel.phase {
+        Phase::Opening => proto::channel::Phase::Opening,
+        Phase::Ready => proto::channel::Phase::Ready,
+        Phase::Shutdown => proto::channel::Phase::Shutdown,
+    };
     Ok(proto::Channel {
         slot: state.slot,
         counterparty_node_id: channel.setup.peer_id.into(),
-        funding_outpoint: Some(format_outpoint(channel.parameters().funding_outpoint)),
+        funding_outpoint: Some(format_outpoint(parameters.funding_outpoint)),
         funding_script: channel
             .setup
             .context
@@ -66,11 +106,7 @@ pub fn format_channel(state: &SlotState, channel: &Channel) -> CallResult<proto:
         next_holder_commitment: format_commitment_point(state, state.get_next_local_number())?,
         revoked_after_signing: channel.revoked_after_signing,
         holder_balance_msat: channel.local_balance_msat,
-        htlcs: channel
-            .htlcs
-            .iter()
-            .map(|live| format_htlc(channel, live))
-            .collect(),
+        htlcs: format_htlcs(&channel.htlcs),
         next_offered_htlc_id: channel.next_local_htlc_id,
         next_ticket: tickets
             .used
@@ -80,6 +116,25 @@ pub fn format_channel(state: &SlotState, channel: &Channel) -> CallResult<proto:
         released_tickets: tickets.released.clone(),
         preimages: preimages.collect(),
         last_counterparty_secret: channel.last_remote_secret.0.into(),
+        phase: phase.into(),
+        is_funder: parameters.funder == Side::Local,
+        funding_sat: parameters.funding_sat,
+        open_height: channel.setup.open_height,
+        holder_config: Some(format_config(&parameters.local_config)),
+        counterparty_config: Some(format_config(&parameters.remote_config)),
+        holder_keys: Some(format_keys(&parameters.local_keys)),
+        counterparty_keys: Some(format_keys(&parameters.remote_keys)),
+        holder_points: (holder_points.map(|point| format_point(&point.point))).collect(),
+        counterparty_points: channel.remote_points.iter().map(format_point).collect(),
+        feerate_per_kw: channel.feerate_per_kw,
+        fee_updates: channel.fee_updates.iter().map(format_fee_update).collect(),
+        next_incoming_htlc_id: channel.next_remote_htlc_id,
+        unacknowledged_updates: (list_local_updates(channel).into_iter())
+            .map(format_update)
+            .collect(),
+        replaced_htlcs: format_htlcs(&channel.replaced_htlcs),
+        has_sent_shutdown: channel.extension.has_sent_shutdown || channel.phase == Phase::Shutdown,
+        ..Default::default()
     })
 }
 
@@ -94,7 +149,64 @@ fn format_htlc(channel: &Channel, live: &LiveHtlc) -> proto::Htlc {
         is_being_removed: live.removal.is_some(),
         ticket: live.get_backing().map(|(ticket, _)| ticket),
         route: live.get_route().map(format_route),
+        stage: format_stage(live.stage),
+        removal: live.removal.map(|(outcome, stage)| proto::Removal {
+            stage: format_stage(stage),
+            preimage: match outcome {
+                Outcome::Fulfilled(preimage) => preimage.into(),
+                Outcome::Failed => Vec::new(),
+            },
+        }),
+        backing: live.get_backing().map(format_backing),
+        recorded_preimage: Vec::new(),
     }
+}
+
+fn format_stage(stage: Stage) -> i32 {
+    i32::from(match stage {
+        Stage::Proposed => proto::Stage::Proposed,
+        Stage::Acknowledged => proto::Stage::Acknowledged,
+        Stage::Returned => proto::Stage::Returned,
+        Stage::Committed => proto::Stage::Committed,
+    })
+}
+
+fn format_backing((ticket, backing): (Ticket, Backing)) -> proto::Backing {
+    let (kind, source) = match backing {
+        Backing::Forward(source) => (backing::Kind::Forward, Some(source)),
+        Backing::Payment => (backing::Kind::Payment, None),
+        Backing::Allowance => (backing::Kind::Allowance, None),
+        Backing::Probe => (backing::Kind::Probe, None),
+    };
+    proto::Backing {
+        kind: kind.into(),
+        ticket,
+        source_slot: source.map_or(0, |source| source.slot),
+        source_htlc_id: source.map_or(0, |source| source.htlc_id),
+    }
+}
+
+fn format_update(update: LocalUpdate) -> proto::Update {
+    let kind = match update {
+        Update::Add {
+            amount_msat,
+            payment_hash,
+            cltv_expiry,
+            funding,
+        } => update::Kind::Add(proto::AddHtlc {
+            amount_msat,
+            payment_hash: payment_hash.into(),
+            cltv_expiry,
+            backing: Some(format_backing(funding)),
+        }),
+        Update::Fulfill { htlc_id, preimage } => update::Kind::Fulfill(proto::FulfillHtlc {
+            htlc_id,
+            preimage: preimage.into(),
+        }),
+        Update::Fail { htlc_id } => update::Kind::Fail(htlc_id),
+        Update::Fee { feerate_per_kw } => update::Kind::FeeratePerKw(feerate_per_kw),
+    };
+    proto::Update { kind: Some(kind) }
 }
 
 pub fn format_route(route: Route) -> proto::Route {

@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
+use lnquorum_protocol::Cluster;
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;
 use tokio::net::TcpListener;
 use tonic::transport::server::TcpIncoming;
@@ -41,13 +43,11 @@ impl Gateway {
     /// Opens the node's directory at `path`, and creates the credentials in it at the first start.
     pub async fn open(path: &Path) -> Result<Self, GatewayError> {
         let directory = CoordinatorDirectory::load(path)?;
+        let cluster = Cluster::new(directory.manifest.clone())?;
         let follower = Follower::start(
             RpcClient::new(&directory.config.ledger)?,
-            FollowerConfig {
-                chain_hash: Some(directory.manifest.roster.chain_hash),
-                ..FollowerConfig::default()
-            }
-            .with_data_directory(&directory.data_directory),
+            FollowerConfig::for_accounts(&cluster, &[Account::FeeReserve])
+                .with_data_directory(&directory.data_directory),
         );
         let client = Client::open(&directory, Arc::new(follower.clone())).await?;
         Ok(Self {

@@ -2,12 +2,23 @@
 
 use bitcoin::{ScriptBuf, consensus};
 use lnquorum_channel::{ClosingProposal, ClosingVariant, Side};
-use lnquorum_protocol::{Closing, Operation, Phase};
+use lnquorum_client::{Action, ClosingNonce, Origin};
+use lnquorum_protocol::{Closing, Operation, Phase, Rule};
 
 use super::Service;
 use crate::error::{CallError, CallResult};
-use crate::parse::{parse_nonce, require_field};
+use crate::parse::parse_nonce;
 use crate::proto::{self, sign_mutual_close_request::Outputs};
+
+/// A channel's closee nonce, which signs one transaction.
+#[derive(Default)]
+pub(super) enum Closee {
+    #[default]
+    Absent,
+    Unused(ClosingNonce),
+    /// What the nonce has signed, for a replay.
+    Used(Box<Closing>, proto::ClosingSignature),
+}
 
 impl Service {
     pub(super) async fn create_closing_nonce(
@@ -15,12 +26,16 @@ impl Service {
         request: proto::ChannelRequest,
     ) -> CallResult<proto::ClosingNonce> {
         let mut slot = self.lock_slot(request.slot).await?;
-        let created = slot
-            .closing_nonce
-            .insert(self.client.create_closing_nonce(request.slot).await?);
-        Ok(proto::ClosingNonce {
-            nonce: created.nonce.to_bytes().into(),
-        })
+        let has_sent_shutdown = slot.get_channel()?.extension.has_sent_shutdown;
+        let created = self.client.create_closing_nonce(request.slot).await?;
+        let nonce = created.nonce.to_bytes().into();
+        slot.memory.closee = Closee::Unused(created);
+        slot.mark_changed();
+        if !has_sent_shutdown {
+            slot.submit_step(vec![Operation::BeginShutdown], None, Origin::OwnUpdate)
+                .await?;
+        }
+        Ok(proto::ClosingNonce { nonce })
     }
 
     pub(super) async fn sign_mutual_close(
@@ -36,9 +51,6 @@ impl Service {
             Outputs::CloseeOnly => ClosingVariant::CloseeOnly,
         };
         let mut slot = self.lock_slot(request.slot).await?;
-        if slot.get_channel()?.phase != Phase::Shutdown {
-            slot.submit_step(vec![Operation::Shutdown], None).await?;
-        }
         let channel = slot.get_channel()?;
         let closer = if request.is_closer {
             Side::Local
@@ -59,26 +71,48 @@ impl Service {
             fee_sat: request.fee_sat,
             lock_time: request.lock_time,
         };
-        let nonce = (!request.is_closer)
-            .then(|| require_field("the nonce of CreateClosingNonce", slot.closing_nonce.take()))
-            .transpose()?;
-        let signature = self
-            .client
-            .sign_closing(
-                Closing {
-                    slot: request.slot,
-                    proposal,
-                    variant,
-                    peer_nonce,
-                },
-                nonce,
-            )
-            .await?;
-        Ok(proto::ClosingSignature {
+        let (phase, closing) = (
+            channel.phase,
+            Closing {
+                slot: request.slot,
+                proposal,
+                variant,
+                peer_nonce,
+            },
+        );
+        if let Closee::Used(signed, signature) = &slot.memory.closee
+            && **signed == closing
+        {
+            return Ok(signature.clone());
+        }
+        self.client.check_closing(&closing)?;
+        if !request.is_closer && !matches!(slot.memory.closee, Closee::Unused(_)) {
+            return Err(CallError::from_argument(
+                "the channel has no unused closee nonce; call CreateClosingNonce first",
+            ));
+        }
+        if phase != Phase::Shutdown {
+            slot.submit_step(vec![Operation::Shutdown], None, Origin::OwnUpdate)
+                .await?;
+        }
+        let mut nonce = None;
+        if !request.is_closer
+            && let Closee::Unused(unused) = std::mem::take(&mut slot.memory.closee)
+        {
+            nonce = Some(unused);
+            slot.mark_changed();
+        }
+        let signature = self.client.sign_closing(closing.clone(), nonce).await;
+        let signature = slot.check_result(signature, Origin::Request)?;
+        let signature = proto::ClosingSignature {
             partial_signature: signature.partial_signature.0.into(),
             nonce: signature.nonce.to_bytes().into(),
             unsigned_transaction: consensus::serialize(&signature.closing.transaction),
-        })
+        };
+        if !request.is_closer {
+            slot.memory.closee = Closee::Used(Box::new(closing), signature.clone());
+        }
+        Ok(signature)
     }
 
     /// Takes no lock, because a step with a split vote must not block the close.
@@ -86,10 +120,17 @@ impl Service {
         &self,
         request: proto::ChannelRequest,
     ) -> CallResult<proto::SignedTransaction> {
+        let state = self.require_state(request.slot)?;
+        Rule::CommitmentOrder.require(
+            state.get_newest_local_commitment().is_some(),
+            "a validated commitment",
+            "none",
+        )?;
+        // From here on, some voters may have recorded the request.
+        let close = self.client.force_close(request.slot).await;
+        let close = close.map_err(|error| CallError::from_action(&error, Action::Retry))?;
         Ok(proto::SignedTransaction {
-            transaction: consensus::serialize(
-                &self.client.force_close(request.slot).await?.transaction,
-            ),
+            transaction: consensus::serialize(&close.transaction),
         })
     }
 }

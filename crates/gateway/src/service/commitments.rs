@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use lnquorum_channel::Side;
+use lnquorum_client::{Action, ClientError, Origin};
 use lnquorum_protocol::{
-    Channel, Generation, Link, LocalUpdate, Operation, Outcome, RemoteSecret, SecretClaim, Update,
-    Verdict,
+    Channel, LiveHtlc, LocalCommitment, LocalUpdate, Operation, Phase, RemoteSecret, Rule,
+    SecretClaim, Ticket, Update, Verdict,
 };
 
 use super::Service;
+use super::replay::{Call, CallKind, has_local_updates, has_remote_updates, sort_updates};
+use super::slot::LockedSlot;
 use crate::error::{CallError, CallResult};
 use crate::format::format_commitment_point;
 use crate::parse::*;
@@ -26,36 +29,39 @@ impl Service {
         let peer_nonce = parse_nonce("counterparty_nonce", &request.counterparty_nonce)?;
         let mut slot = self.lock_slot(request.slot).await?;
         let channel = slot.get_channel()?;
-        let offered = channel.htlcs.iter().filter(|live| {
-            live.get_backing()
-                .is_some_and(|(ticket, _)| request.dropped_tickets.contains(&ticket))
-        });
-        let dropped_htlc_ids: Vec<_> = offered.map(|live| live.htlc.id).collect();
-        let is_repeated = channel.next_remote_number.checked_sub(1) == Some(number)
-            && dropped_htlc_ids.is_empty()
-            && has_updates(channel, &updates);
+        let mut dropped_tickets = request.dropped_tickets;
+        dropped_tickets.sort_unstable();
+        let sorted_updates = sort_updates(&updates);
+        let call = Call::new(
+            CallKind::Signing,
+            &(number, &sorted_updates, &dropped_tickets),
+        );
+        let is_replay = channel.next_remote_number.checked_sub(1) == Some(number)
+            && (slot.has_call(call)
+                || (dropped_tickets.is_empty() && has_local_updates(channel, &sorted_updates)));
         let mut output = None;
-        if !is_repeated {
-            output = slot
-                .submit_step(
-                    vec![Operation::SignRemote {
-                        number,
-                        updates,
-                        dropped_htlc_ids,
-                    }],
-                    Some(peer_nonce),
-                )
-                .await?
-                .signatures;
+        if !is_replay {
+            let dropped_htlc_ids = find_htlc_ids(channel, &dropped_tickets)?;
+            if number == channel.next_remote_number && channel.is_awaiting_revocation() {
+                self.record_unsigned_preimages(&slot, &updates).await?;
+            }
+            let operations = vec![Operation::SignRemote {
+                number,
+                updates,
+                dropped_htlc_ids,
+            }];
+            self.check_offers(&mut slot, &operations).await?;
+            slot.add_call(call);
+            let step = slot.submit_step(operations, Some(peer_nonce), Origin::OwnUpdate);
+            output = step.await?.signatures;
         }
         let signatures = match output {
-            Some(output) => output.await?,
-            None => {
-                self.client
-                    .sign_remote_commitment(request.slot, peer_nonce)
-                    .await?
-            }
+            Some(output) => output.await,
+            None => (self.client.sign_remote_commitment(request.slot, peer_nonce)).await,
         };
+        let ticket = find_refused_ticket(slot.get_channel()?, signatures.as_ref().err());
+        let signatures = (slot.check_result(signatures, Origin::OwnUpdate))
+            .map_err(|error| error.with_ticket(ticket))?;
         Ok(proto::CommitmentSignatures {
             partial_signature: signatures.partial_signature.0.into(),
             nonce: signatures.nonce.to_bytes().into(),
@@ -65,6 +71,59 @@ impl Service {
                 .map(|signature| signature.0.into())
                 .collect(),
         })
+    }
+
+    /// Makes the devices' sign checks before the commitment is recorded.
+    async fn check_offers(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        operations: &[Operation],
+    ) -> CallResult<()> {
+        let is_offer = |update: &LocalUpdate| matches!(update, Update::Add { .. });
+        if !matches!(operations, [Operation::SignRemote { updates, .. }] if updates.iter().any(is_offer))
+        {
+            return Ok(());
+        }
+        let transition = self.client.dry_run(slot.state.slot, operations);
+        let state = slot.check_result(transition, Origin::OwnUpdate)?.state;
+        let mut result = self.client.check_offers(&state);
+        // The devices decide with their own views, which may be ahead.
+        if result.is_err() && self.wait_for_ledger().await {
+            result = self.client.check_offers(&state);
+        }
+        let ticket = find_refused_ticket(state.get_channel()?, result.as_ref().err());
+        match result {
+            Err(ClientError::SignCheck { violation, .. }) => {
+                Err(CallError::from(violation).with_ticket(ticket))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps the preimages in `updates`, which cannot be signed while the peer owes a revocation.
+    /// That is a change, so the caller is told to retry if one of them is new.
+    async fn record_unsigned_preimages(
+        &self,
+        slot: &LockedSlot<'_>,
+        updates: &[LocalUpdate],
+    ) -> CallResult<()> {
+        let preimages = updates.iter().filter_map(|update| match update {
+            Update::Fulfill { preimage, .. } => Some(*preimage),
+            _ => None,
+        });
+        let preimages = slot.get_channel()?.select_incoming_preimages(preimages);
+        let slot = slot.state.slot;
+        if preimages.is_empty() || preimages.is_subset(&self.client.read_preimages(slot).await?) {
+            return Ok(());
+        }
+        let preimages = Vec::from_iter(preimages);
+        let error = match self.client.record_preimages(slot, &preimages).await {
+            Ok(()) => ClientError::Unavailable(
+                "the peer owes a revocation; the preimages are recorded".into(),
+            ),
+            Err(error) => error,
+        };
+        Err(CallError::from_action(&error, Action::Retry))
     }
 
     pub(super) async fn validate_counterparty_revocation(
@@ -82,19 +141,24 @@ impl Service {
         )?;
         let mut slot = self.lock_slot(request.slot).await?;
         let channel = slot.get_channel()?;
-        let is_repeated = channel.history.count.checked_sub(1) == Some(number)
+        let is_replay = channel.history.count.checked_sub(1) == Some(number)
             && channel.last_remote_secret == secret
             && channel.remote_points.last() == Some(&next_point);
-        if !is_repeated {
+        if !is_replay {
+            // The number is the caller's, so a wrong one is no fault of the peer.
+            Rule::CommitmentOrder.require_equal(
+                "commitment_number",
+                number,
+                channel.history.count,
+            )?;
             let operation = Operation::StoreRemoteSecret {
                 number,
                 secret,
                 next_point,
                 proof: None,
             };
-            slot.submit_step(vec![operation], None)
-                .await
-                .map_err(CallError::blame_peer)?;
+            slot.submit_step(vec![operation], None, Origin::PeerMessage)
+                .await?;
         }
         slot.describe_channel()
     }
@@ -112,22 +176,35 @@ impl Service {
             request.signatures.as_ref(),
         )?)?);
         let mut slot = self.lock_slot(request.slot).await?;
-        if slot
-            .state
-            .get_local_commitment(number)
-            .is_none_or(|held| held.signatures != signatures)
-        {
-            slot.submit_step(
-                vec![Operation::HoldLocal {
-                    number,
-                    updates,
-                    signatures,
-                }],
-                None,
-            )
-            .await
-            .map_err(CallError::blame_peer)?;
+        let (channel, sorted_updates) = (slot.get_channel()?, sort_updates(&updates));
+        let call = Call::new(CallKind::for_validation(number), &(number, &sorted_updates));
+        if let Some(held) = slot.state.get_local_commitment(number) {
+            Rule::CommitmentOrder.require(
+                slot.has_call(call) || has_remote_updates(&slot.state, number, &sorted_updates),
+                format_args!("the updates of the held commitment {number}"),
+                "other updates",
+            )?;
+            if held.signatures != signatures {
+                LocalCommitment { signatures, ..held }.check_signatures(&slot.state)?;
+            }
+            return slot.describe_channel();
         }
+        // The number and the order of the calls are the caller's, so they are no fault of the peer.
+        let (rule, next_number) = (Rule::CommitmentOrder, slot.state.get_next_local_number());
+        rule.require_equal("commitment_number", number, next_number)?;
+        rule.require(
+            channel.local_versions.len() < 2 && (number == 0 || channel.phase != Phase::Opening),
+            "ActivateChannel or RevokeHolderCommitment before the next commitment",
+            "no such call",
+        )?;
+        let operation = Operation::HoldLocal {
+            number,
+            updates,
+            signatures,
+        };
+        slot.add_call(call);
+        slot.submit_step(vec![operation], None, Origin::PeerMessage)
+            .await?;
         slot.describe_channel()
     }
 
@@ -139,23 +216,21 @@ impl Service {
         let mut slot = self.lock_slot(request.slot).await?;
         let revoked_count = slot.state.revoked_count;
         let mut output = None;
-        if number == revoked_count {
-            output = slot
-                .submit_step(
-                    vec![self.client.prepare_revocation(request.slot).await?],
-                    None,
-                )
-                .await?
+        if revoked_count.checked_sub(1) != Some(number) {
+            slot.get_channel()?;
+            Rule::CommitmentOrder.require_equal("commitment_number", number, revoked_count)?;
+            let operation = self.client.prepare_revocation(request.slot).await;
+            let operation = slot.check_result(operation, Origin::OwnUpdate)?;
+            output = (slot
+                .submit_step(vec![operation], None, Origin::OwnUpdate)
+                .await?)
                 .secret;
-        } else if revoked_count.checked_sub(1) != Some(number) {
-            return Err(CallError::from_argument(format!(
-                "commitment_number: expected {revoked_count} or the one before it, got {number}"
-            )));
         }
         let revocation = match output {
-            Some(output) => output.await?,
-            None => self.client.fetch_last_secret(request.slot).await?,
+            Some(output) => output.await,
+            None => self.client.fetch_last_secret(request.slot).await,
         };
+        let revocation = slot.check_result(revocation, Origin::OwnUpdate)?;
         Ok(proto::Revocation {
             per_commitment_secret: revocation.secret.into(),
             next: format_commitment_point(&slot.state, number + 2)?,
@@ -191,35 +266,24 @@ impl Service {
     }
 }
 
-/// Tells whether the peer's newest commitment already has the effect of all `updates`.
-fn has_updates(channel: &Channel, updates: &[LocalUpdate]) -> bool {
-    let get_outcome = |htlc_id| {
-        channel
-            .find_htlc(Side::Remote, htlc_id)?
-            .get_outcome(Side::Remote, Generation::Newest)
+/// Returns the ids of the offered HTLCs with `tickets`.
+fn find_htlc_ids(channel: &Channel, tickets: &[Ticket]) -> CallResult<Vec<u64>> {
+    let find_id = |&ticket: &Ticket| {
+        let mut htlcs = channel.htlcs.iter();
+        let live = htlcs.find(|live| live.get_backing().is_some_and(|(used, _)| used == ticket));
+        let live = live.ok_or_else(|| {
+            let actual = format_args!("ticket {ticket}");
+            Rule::CommitmentOrder.build_violation("offered HTLCs in dropped_tickets", actual)
+        })?;
+        Ok(live.htlc.id)
     };
-    let last_feerate = updates.iter().rev().find_map(|update| match update {
-        Update::Fee { feerate_per_kw } => Some(*feerate_per_kw),
-        _ => None,
-    });
-    updates.iter().all(|update| match *update {
-        Update::Add {
-            amount_msat,
-            payment_hash,
-            cltv_expiry,
-            funding: (ticket, backing),
-        } => channel.htlcs.iter().any(|live| {
-            let htlc = &live.htlc;
-            live.link == Link::Offered { ticket, backing }
-                && (htlc.amount_msat, htlc.payment_hash, htlc.cltv_expiry)
-                    == (amount_msat, payment_hash, cltv_expiry)
-        }),
-        Update::Fulfill { htlc_id, preimage } => {
-            get_outcome(htlc_id) == Some(Outcome::Fulfilled(preimage))
-        }
-        Update::Fail { htlc_id } => get_outcome(htlc_id) == Some(Outcome::Failed),
-        Update::Fee { .. } => {
-            last_feerate == Some(channel.get_feerate(Side::Remote, Generation::Newest))
-        }
-    })
+    tickets.iter().map(find_id).collect()
+}
+
+fn find_refused_ticket(channel: &Channel, error: Option<&ClientError>) -> Option<Ticket> {
+    let ClientError::SignCheck { htlc_id, .. } = error? else {
+        return None;
+    };
+    let backing = (channel.find_htlc(Side::Local, *htlc_id)).and_then(LiveHtlc::get_backing);
+    backing.map(|(ticket, _)| ticket)
 }

@@ -1,40 +1,36 @@
-//! The calls. Each locks its slot, finishes the slot's pending steps, and submits only what the
-//! certified state lacks, which makes it idempotent.
+//! The calls. Each locks its slot, finishes the slot's pending steps, makes its checks, and submits
+//! a step only if it is no replay.
 
+mod channel;
 mod closing;
 mod commitments;
 mod opening;
+mod replay;
 mod routes;
+mod slot;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use lnquorum_chain::Follower;
-use lnquorum_client::{CertifiedStep, Client, ClosingNonce, StepRequest};
-use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Channel, Operation, Slot, SlotState};
+use lnquorum_client::Client;
+use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedMutexGuard};
+use tokio::sync::OnceCell;
 use tonic::{Request, Response, Status};
 
-use crate::error::{CallError, CallResult};
-use crate::format::format_channel;
+pub(crate) use self::replay::list_local_updates;
+use self::slot::SlotMemory;
+use crate::error::CallResult;
 use crate::proto::{self, signer_server::Signer};
 
 pub(crate) struct Service {
     client: Client,
     follower: Follower,
-    /// One lock for each slot, around its closee nonce.
-    slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<Option<ClosingNonce>>>>>,
+    /// One lock for each slot.
+    slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<SlotMemory>>>>,
     /// The slots without a channel, by the `request_id` that reserved them.
     reservations: Mutex<HashMap<Vec<u8>, Arc<OnceCell<Slot>>>>,
-}
-
-/// Exclusive access to one slot, with no step pending.
-struct LockedSlot<'a> {
-    client: &'a Client,
-    state: Arc<SlotState>,
-    closing_nonce: OwnedMutexGuard<Option<ClosingNonce>>,
 }
 
 impl Service {
@@ -55,20 +51,6 @@ impl Service {
         }
     }
 
-    async fn lock_slot(&self, slot: Slot) -> CallResult<LockedSlot<'_>> {
-        self.client
-            .get_state(slot)
-            .ok_or_else(|| CallError::from_argument(format!("slot {slot} is not reserved")))?;
-        let lock = self.slots.lock().entry(slot).or_default().clone();
-        let closing_nonce = lock.lock_owned().await;
-        let state = self.client.resume_slot(slot).await?.state;
-        Ok(LockedSlot {
-            client: &self.client,
-            state,
-            closing_nonce,
-        })
-    }
-
     async fn get_info(&self, _: proto::GetInfoRequest) -> CallResult<proto::Info> {
         let cluster = self.client.cluster();
         Ok(proto::Info {
@@ -78,10 +60,6 @@ impl Service {
             confirmation_depth: self.client.get_settings().limits.confirmation_depth,
             is_available: self.client.is_available(),
         })
-    }
-
-    async fn get_channel(&self, request: proto::ChannelRequest) -> CallResult<proto::Channel> {
-        self.lock_slot(request.slot).await?.describe_channel()
     }
 
     async fn list_channels(
@@ -96,39 +74,6 @@ impl Service {
                 .map(|state| state.slot)
                 .collect(),
         })
-    }
-}
-
-impl LockedSlot<'_> {
-    fn get_channel(&self) -> CallResult<&Channel> {
-        let slot = self.state.slot;
-        self.state.channel.as_ref().ok_or_else(|| {
-            CallError::from_argument(format!(
-                "slot {slot} has no channel; call SetupChannel first"
-            ))
-        })
-    }
-
-    fn describe_channel(&self) -> CallResult<proto::Channel> {
-        format_channel(&self.state, self.get_channel()?)
-    }
-
-    async fn submit_step(
-        &mut self,
-        operations: Vec<Operation>,
-        peer_nonce: Option<PublicNonce>,
-    ) -> CallResult<CertifiedStep> {
-        let step = self
-            .client
-            .submit(StepRequest {
-                slot: self.state.slot,
-                operations,
-                note: Vec::new(),
-                peer_nonce,
-            })
-            .await?;
-        self.state = step.state.clone();
-        Ok(step)
     }
 }
 
@@ -162,4 +107,6 @@ implement_signer! {
     create_closing_nonce(ChannelRequest) -> ClosingNonce,
     sign_mutual_close(SignMutualCloseRequest) -> ClosingSignature,
     force_close(ChannelRequest) -> SignedTransaction,
+    record_preimage(RecordPreimageRequest) -> RecordPreimageResponse,
+    request_allowance(RequestAllowanceRequest) -> RequestAllowanceResponse,
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bitcoin::{Amount, TxOut};
 use lnquorum_channel::{FundingKey, Side};
-use lnquorum_client::ClientError;
+use lnquorum_client::{ClientError, Origin};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, build_funding_transaction};
-use lnquorum_protocol::{Missing, Opening, Operation, Phase, Refusal, get_party_keys};
+use lnquorum_protocol::{Missing, Opening, Operation, Phase, Refusal, Rule, get_party_keys};
 
 use super::Service;
+use super::replay::{Call, CallKind, has_opening, has_second_point};
 use crate::error::{CallError, CallResult};
 use crate::format::{format_channel_keys, format_funding};
 use crate::parse::*;
@@ -100,31 +101,30 @@ impl Service {
                 "counterparty_first_point",
                 &request.counterparty_first_point,
             )?,
-            open_height: self
-                .follower
-                .get_height()
-                .ok_or(Refusal::NotYet(Missing::Ledger))?,
+            open_height: 0,
         };
+        let (call, outpoint) = (
+            Call::new(CallKind::Setup, &opening),
+            opening.funding_outpoint,
+        );
         let mut slot = self.lock_slot(request.slot).await?;
-        let is_repeated = slot
-            .state
-            .channel
-            .as_ref()
-            .map(|channel| channel.parameters())
-            .is_some_and(|known| {
-                (known.funding_outpoint, known.funding_sat, known.remote_keys)
-                    == (
-                        opening.funding_outpoint,
-                        opening.funding_sat,
-                        opening.remote_keys,
-                    )
-            });
-        if !is_repeated {
-            let outpoint = opening.funding_outpoint;
-            slot.submit_step(vec![Operation::Open(Box::new(opening))], None)
+        if let Some(channel) = &slot.state.channel {
+            Rule::KeySlot.require(
+                slot.has_call(call) || has_opening(channel, &opening),
+                "a slot without a channel, or the terms of its channel",
+                "other terms",
+            )?;
+        } else {
+            let open_height = self.follower.get_height();
+            let operation = Operation::Open(Box::new(Opening {
+                open_height: open_height.ok_or(Refusal::NotYet(Missing::Ledger))?,
+                ..opening
+            }));
+            slot.add_call(call);
+            slot.submit_step(vec![operation], None, Origin::OwnUpdate)
                 .await?;
-            self.follower.watch_outpoint(outpoint);
         }
+        self.follower.watch_outpoint(outpoint);
         self.reservations
             .lock()
             .retain(|_, reserved| reserved.get() != Some(&request.slot));
@@ -154,9 +154,21 @@ impl Service {
             &request.counterparty_second_point,
         )?;
         let mut slot = self.lock_slot(request.slot).await?;
-        if slot.get_channel()?.phase == Phase::Opening {
-            slot.submit_step(vec![Operation::Ready { remote_point }], None)
+        let (channel, call) = (
+            slot.get_channel()?,
+            Call::new(CallKind::Activation, &remote_point),
+        );
+        if channel.phase == Phase::Opening {
+            slot.add_call(call);
+            let operation = Operation::Ready { remote_point };
+            slot.submit_step(vec![operation], None, Origin::OwnUpdate)
                 .await?;
+        } else {
+            Rule::CommitmentOrder.require(
+                slot.has_call(call) || has_second_point(channel, remote_point),
+                "an inactive channel, or the point that activated it",
+                "another point",
+            )?;
         }
         slot.describe_channel()
     }

@@ -1,13 +1,34 @@
 //! The calls that tie HTLCs to what pays for them.
 
+use std::collections::HashMap;
+
 use lnquorum_channel::Side;
-use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT};
+use lnquorum_client::Origin;
+use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT, Route, Rule, Ticket};
 
 use super::Service;
+use super::slot::{LockedSlot, require_channel};
 use crate::error::{CallError, CallResult};
 use crate::format::format_route;
 use crate::parse::*;
 use crate::proto::{self, route_change, update_payment_request};
+
+/// What a route change acts on.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Target {
+    Htlc(u64),
+    Ticket(Ticket),
+    Preimage(Ticket),
+    TicketFloor(Ticket),
+}
+
+/// One change of `UpdateRoutes`.
+struct PlannedChange {
+    operation: Operation,
+    target: Target,
+    /// Whether the channel has the change's effect before the call.
+    is_applied: bool,
+}
 
 impl Service {
     pub(super) async fn update_routes(
@@ -16,14 +37,9 @@ impl Service {
     ) -> CallResult<proto::Channel> {
         let mut slot = self.lock_slot(request.slot).await?;
         let channel = slot.get_channel()?;
-        let operations = request
-            .changes
-            .iter()
-            .filter_map(|change| plan_route_change(channel, change).transpose());
-        let operations: Vec<_> = operations.collect::<CallResult<_>>()?;
-        if !operations.is_empty() {
-            slot.submit_step(operations, None).await?;
-        }
+        let changes = (request.changes.iter()).map(|change| plan_route_change(channel, change));
+        let operations = select_operations(changes.collect::<CallResult<_>>()?);
+        self.submit_routing(&mut slot, operations).await?;
         slot.describe_channel()
     }
 
@@ -33,38 +49,47 @@ impl Service {
     ) -> CallResult<proto::UpdatePaymentResponse> {
         use update_payment_request::Kind;
         let payment_hash = parse_bytes("payment_hash", &request.payment_hash)?;
-        self.client.reserve_payment_slot().await?;
-        let mut slot = self.lock_slot(PAYMENT_SLOT).await?;
-        let entry = slot.state.payments.find_entry(&payment_hash);
-        let has_part = |route| entry.is_some_and(|entry| entry.parts.contains(&parse_route(route)));
+        let (mut payment, mut is_removal) = (None, false);
         let operation = match require_field("kind", request.kind)? {
             Kind::Approval(file) => {
                 let approval = parse_approval("approval", &file)?;
-                if !matches!(approval.proposal.act, Act::Pay(payment) if payment.payment_hash == payment_hash)
-                {
-                    return Err(CallError::from_argument(
-                        "approval: expected a payment of payment_hash",
-                    ));
+                match approval.proposal.act {
+                    Act::Pay(approved) if approved.payment_hash == payment_hash => {
+                        payment = Some((approved, approval.proposal.expires_at_s));
+                    }
+                    _ => {
+                        return Err(CallError::from_argument(
+                            "approval: expected a payment of payment_hash",
+                        ));
+                    }
                 }
-                entry
-                    .is_none()
-                    .then(|| Operation::AddPayment(Box::new(approval)))
+                Operation::AddPayment(Box::new(approval))
             }
-            Kind::AddPart(route) => (!has_part(route)).then(|| Operation::RoutePayment {
+            Kind::AddPart(route) => Operation::RoutePayment {
                 payment_hash,
                 route: parse_route(route),
-            }),
-            Kind::RemovePart(route) => has_part(route).then(|| Operation::UnroutePayment {
+            },
+            Kind::RemovePart(route) => Operation::UnroutePayment {
                 payment_hash,
                 route: parse_route(route),
-            }),
+            },
             Kind::RemovePayment(is_set) => {
-                (is_set && entry.is_some()).then_some(Operation::RemovePayment { payment_hash })
+                is_removal = is_set;
+                Operation::RemovePayment { payment_hash }
             }
         };
-        if let Some(operation) = operation {
-            slot.submit_step(vec![operation], None).await?;
-        }
+        self.client.reserve_payment_slot().await?;
+        let mut slot = self.lock_slot(PAYMENT_SLOT).await?;
+        let entry = slot.state.payments.find_entry(&payment_hash);
+        let has_part = |route| entry.is_some_and(|entry| entry.parts.contains(route));
+        let is_applied = match &operation {
+            Operation::RoutePayment { route, .. } => has_part(route),
+            Operation::UnroutePayment { route, .. } => !has_part(route),
+            Operation::RemovePayment { .. } => !is_removal || entry.is_none(),
+            _ => entry.map(|entry| (entry.payment, entry.expires_at_s)) == payment,
+        };
+        let operations = Vec::from_iter((!is_applied).then_some(operation));
+        self.submit_routing(&mut slot, operations).await?;
         let parts = slot
             .state
             .payments
@@ -75,13 +100,77 @@ impl Service {
             parts: parts.copied().map(format_route).collect(),
         })
     }
+
+    pub(super) async fn request_allowance(
+        &self,
+        request: proto::RequestAllowanceRequest,
+    ) -> CallResult<proto::RequestAllowanceResponse> {
+        let (state, htlc_id) = (self.require_state(request.slot)?, request.htlc_id);
+        let live = require_channel(&state)?.find_htlc(Side::Remote, htlc_id);
+        let live = live.ok_or_else(|| {
+            Rule::FeeReserve
+                .build_violation("an incoming HTLC", format_args!("unknown id {htlc_id}"))
+        })?;
+        // The view may lack a recent deposit.
+        if self.client.request_allowance(&state, &live.htlc).is_err() {
+            self.wait_for_ledger().await;
+            self.client.request_allowance(&state, &live.htlc)?;
+        }
+        Ok(proto::RequestAllowanceResponse {})
+    }
+
+    async fn submit_routing(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        operations: Vec<Operation>,
+    ) -> CallResult<()> {
+        for operation in &operations {
+            if let Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. } =
+                operation
+            {
+                self.check_ticket(route)?;
+            }
+        }
+        if !operations.is_empty() {
+            slot.submit_step(operations, None, Origin::OwnUpdate)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// A used ticket can never be offered, and its release may be forgotten. A replay that routed
+    /// to it again could leave an HTLC that can never be failed.
+    fn check_ticket(&self, route: &Route) -> CallResult<()> {
+        let state = self.client.get_state(route.slot);
+        let channel = state.as_ref().and_then(|state| state.channel.as_ref());
+        Ok(Rule::ForwardOnce.require(
+            channel.is_none_or(|channel| channel.tickets.is_unused(route.ticket)),
+            "an unused ticket",
+            format_args!("used ticket {} of slot {}", route.ticket, route.slot),
+        )?)
+    }
 }
 
-/// Returns the operation for `change`, or `None` if the channel already has its effect.
-fn plan_route_change(
-    channel: &Channel,
-    change: &proto::RouteChange,
-) -> CallResult<Option<Operation>> {
+/// Leaves out all changes to a target that has the effect of the last of them, and for the other
+/// targets the first change if it is applied.
+fn select_operations(changes: Vec<PlannedChange>) -> Vec<Operation> {
+    let mut index_ranges = HashMap::new();
+    for (index, change) in changes.iter().enumerate() {
+        index_ranges
+            .entry(change.target)
+            .or_insert((index, index))
+            .1 = index;
+    }
+    let is_needed = |(index, change): &(usize, &PlannedChange)| {
+        let (first_index, last_index) = index_ranges[&change.target];
+        !(changes[last_index].is_applied || (change.is_applied && *index == first_index))
+    };
+    (changes.iter().enumerate().filter(is_needed))
+        .map(|(_, change)| change.operation.clone())
+        .collect()
+}
+
+fn plan_route_change(channel: &Channel, change: &proto::RouteChange) -> CallResult<PlannedChange> {
     use route_change::Kind;
     let get_route = |htlc_id| {
         channel
@@ -89,41 +178,51 @@ fn plan_route_change(
             .and_then(LiveHtlc::get_route)
     };
     let tickets = &channel.tickets;
-    Ok(
+    let (operation, target, is_applied) =
         match require_field("kind of a change", change.kind.as_ref())? {
             &Kind::RouteHtlc(proto::RouteHtlc { htlc_id, route }) => {
                 let route = parse_route(require_field("route", route)?);
-                (get_route(htlc_id) != Some(route))
-                    .then_some(Operation::RouteHtlc { htlc_id, route })
+                (
+                    Operation::RouteHtlc { htlc_id, route },
+                    Target::Htlc(htlc_id),
+                    get_route(htlc_id) == Some(route),
+                )
             }
             Kind::UnrouteHtlc(resolution) => {
-                let operation = Operation::UnrouteHtlc {
-                    htlc_id: resolution.id,
-                    evidence: parse_evidence(resolution)?,
-                };
-                get_route(resolution.id).map(|_| operation)
+                let (htlc_id, evidence) = (resolution.id, parse_evidence(resolution)?);
+                (
+                    Operation::UnrouteHtlc { htlc_id, evidence },
+                    Target::Htlc(htlc_id),
+                    get_route(htlc_id).is_none(),
+                )
             }
-            &Kind::CancelTicket(ticket) => {
-                (!tickets.released.contains(&ticket)).then_some(Operation::CancelTicket(ticket))
-            }
-            &Kind::RaiseTicketFloor(floor) => {
-                (floor > tickets.floor).then_some(Operation::RaiseTicketFloor(floor))
-            }
-            &Kind::ForgetRelease(ticket) => tickets
-                .released
-                .contains(&ticket)
-                .then_some(Operation::ForgetRelease(ticket)),
+            &Kind::CancelTicket(ticket) => (
+                Operation::CancelTicket(ticket),
+                Target::Ticket(ticket),
+                tickets.released.contains(&ticket),
+            ),
+            &Kind::RaiseTicketFloor(floor) => (
+                Operation::RaiseTicketFloor(floor),
+                Target::TicketFloor(floor),
+                floor <= tickets.floor,
+            ),
+            &Kind::ForgetRelease(ticket) => (
+                Operation::ForgetRelease(ticket),
+                Target::Ticket(ticket),
+                !tickets.is_unused(ticket) && !tickets.released.contains(&ticket),
+            ),
             Kind::ForgetPreimage(resolution) => {
-                let operation = Operation::ForgetPreimage {
-                    ticket: resolution.id,
-                    evidence: parse_evidence(resolution)?,
-                };
-                tickets
-                    .fulfilled
-                    .iter()
-                    .any(|fulfillment| fulfillment.ticket == resolution.id)
-                    .then_some(operation)
+                let (ticket, evidence) = (resolution.id, parse_evidence(resolution)?);
+                (
+                    Operation::ForgetPreimage { ticket, evidence },
+                    Target::Preimage(ticket),
+                    (tickets.fulfilled.iter()).all(|fulfillment| fulfillment.ticket != ticket),
+                )
             }
-        },
-    )
+        };
+    Ok(PlannedChange {
+        operation,
+        target,
+        is_applied,
+    })
 }

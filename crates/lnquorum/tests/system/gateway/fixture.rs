@@ -1,5 +1,8 @@
 //! A gateway on a running cluster, and one channel with a scripted peer.
 
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
 use super::*;
 
 pub struct Fixture {
@@ -11,33 +14,27 @@ pub struct Fixture {
     pub ledger: LedgerClient,
     pub peer: Counterparty,
     pub slot: u32,
+    /// The request that opened the channel.
+    pub setup: proto::SetupChannelRequest,
+    /// Stops the gateway.
+    server: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     _directory: tempfile::TempDir,
 }
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_with(|_| {}).await
+    }
+
+    pub async fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let cluster = LocalCluster::launch(ClusterOptions {
-            starts_node: false,
-            ..ClusterOptions::new(EXECUTABLE, directory.path())
-        })
-        .unwrap();
-        let node_directory = cluster.get_directory(Process::Node);
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint =
-            Endpoint::new(format!("https://{}", listener.local_addr().unwrap())).unwrap();
-        let gateway = Gateway::open(&node_directory).await.unwrap();
-        tokio::spawn(gateway.serve(listener, std::future::pending()));
-        let tls_config =
-            build_client_tls_config(&node_directory.join(CREDENTIALS_DIRECTORY)).unwrap();
-        Self {
-            signer: SignerClient::new(
-                endpoint
-                    .clone()
-                    .tls_config(tls_config)
-                    .unwrap()
-                    .connect_lazy(),
-            ),
+        let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
+        options.starts_node = false;
+        configure(&mut options);
+        let cluster = LocalCluster::launch(options).unwrap();
+        let endpoint = Endpoint::from_static("https://127.0.0.1");
+        let mut fixture = Self {
+            signer: SignerClient::new(endpoint.connect_lazy()),
             observer: Client::connect(&CoordinatorDirectory::load(directory.path()).unwrap())
                 .await
                 .unwrap(),
@@ -46,8 +43,49 @@ impl Fixture {
             slot: 0,
             endpoint,
             cluster,
+            setup: Default::default(),
+            server: None,
             _directory: directory,
+        };
+        fixture.start_gateway().await;
+        fixture
+    }
+
+    /// Starts a cluster, and opens the channel.
+    pub async fn start_with_channel() -> Self {
+        let mut fixture = Self::start().await;
+        fixture.open_channel().await;
+        fixture
+    }
+
+    async fn start_gateway(&mut self) {
+        let node_directory = self.cluster.get_directory(Process::Node);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        self.endpoint =
+            Endpoint::new(format!("https://{}", listener.local_addr().unwrap())).unwrap();
+        let gateway = Gateway::open(&node_directory).await.unwrap();
+        let (stop, stopped) = oneshot::channel();
+        let server = gateway.serve(listener, async { drop(stopped.await) });
+        self.server = Some((stop, tokio::spawn(async { server.await.unwrap() })));
+        let tls_config =
+            build_client_tls_config(&node_directory.join(CREDENTIALS_DIRECTORY)).unwrap();
+        let endpoint = self.endpoint.clone().tls_config(tls_config).unwrap();
+        self.signer = SignerClient::new(endpoint.connect_lazy());
+    }
+
+    /// Restarts the gateway, with an empty disk unless `keeps_log`.
+    pub async fn restart_gateway(&mut self, keeps_log: bool) {
+        let (stop, server) = self.server.take().unwrap();
+        drop(stop);
+        server.await.unwrap();
+        if !keeps_log {
+            self.cluster.wipe(Process::Node).unwrap();
         }
+        self.start_gateway().await;
+    }
+
+    pub async fn get_channel(&self) -> proto::Channel {
+        call_twice!(self, get_channel, proto::ChannelRequest { slot: self.slot }).unwrap()
     }
 
     pub async fn read_state(&self) -> Arc<SlotState> {
@@ -106,7 +144,7 @@ impl Fixture {
             max_htlc_value_in_flight_msat: config.max_htlc_value_in_flight_msat,
             htlc_minimum_msat: config.htlc_minimum_msat,
         });
-        let request = proto::SetupChannelRequest {
+        self.setup = proto::SetupChannelRequest {
             slot: self.slot,
             counterparty_node_id: opening.peer_id.into(),
             funding_outpoint: Some(proto::OutPoint {
@@ -128,7 +166,7 @@ impl Fixture {
             counterparty_first_point: opening.remote_point.to_compressed().into(),
             ..Default::default()
         };
-        call_twice!(self, setup_channel, request).unwrap();
+        call_twice!(self, setup_channel, self.setup.clone()).unwrap();
         self.validate_commitment(Vec::new(), Vec::new()).await;
         self.sign_commitment(Vec::new()).await.unwrap();
         let counterparty_second_point = self.peer.derive_point(1).to_compressed().into();
@@ -143,11 +181,12 @@ impl Fixture {
         .unwrap();
     }
 
-    pub async fn validate_commitment(
+    /// Has the peer sign our next commitment.
+    pub async fn build_validation(
         &mut self,
         updates: Vec<RemoteUpdate>,
         encoded: Vec<update::Kind>,
-    ) {
+    ) -> proto::ValidateHolderCommitmentRequest {
         let state = self.read_state().await;
         let hold = self
             .peer
@@ -164,7 +203,7 @@ impl Fixture {
         else {
             panic!("expected HoldLocal")
         };
-        let request = proto::ValidateHolderCommitmentRequest {
+        proto::ValidateHolderCommitmentRequest {
             slot: self.slot,
             commitment_number: number,
             updates: wrap_updates(encoded),
@@ -177,8 +216,19 @@ impl Fixture {
                     .map(|signature| signature.0.into())
                     .collect(),
             }),
-        };
-        call_twice!(self, validate_holder_commitment, request).unwrap();
+        }
+    }
+
+    /// Validates our next commitment and revokes the one before it. Returns the first request.
+    pub async fn validate_commitment(
+        &mut self,
+        updates: Vec<RemoteUpdate>,
+        encoded: Vec<update::Kind>,
+    ) -> proto::ValidateHolderCommitmentRequest {
+        let state = self.read_state().await;
+        let request = self.build_validation(updates, encoded).await;
+        let number = request.commitment_number;
+        call_twice!(self, validate_holder_commitment, request.clone()).unwrap();
         if let Some(commitment_number) = number.checked_sub(1) {
             let revocation = call_twice!(
                 self,
@@ -197,9 +247,14 @@ impl Fixture {
                     .matches_secret(&revocation.per_commitment_secret.try_into().unwrap())
             );
         }
+        request
     }
 
-    pub async fn sign_commitment(&mut self, updates: Vec<update::Kind>) -> Result<(), Status> {
+    /// Returns the request that signs the peer's next commitment.
+    pub async fn build_signing(
+        &mut self,
+        updates: Vec<update::Kind>,
+    ) -> proto::SignCounterpartyCommitmentRequest {
         let number = self
             .read_state()
             .await
@@ -207,13 +262,21 @@ impl Fixture {
             .unwrap()
             .next_remote_number;
         let peer_nonce = self.peer.generate_nonce().unwrap();
-        let request = proto::SignCounterpartyCommitmentRequest {
+        proto::SignCounterpartyCommitmentRequest {
             slot: self.slot,
             commitment_number: number,
             updates: wrap_updates(updates),
             counterparty_nonce: peer_nonce.to_bytes().into(),
             dropped_tickets: Vec::new(),
-        };
+        }
+    }
+
+    /// Signs the peer's next commitment, and validates its revocation of the one before it.
+    pub async fn sign_commitment(&mut self, updates: Vec<update::Kind>) -> Result<(), Status> {
+        let request = self.build_signing(updates).await;
+        let number = request.commitment_number;
+        let peer_nonce = request.counterparty_nonce[..].try_into().unwrap();
+        let peer_nonce = PublicNonce::from_bytes(peer_nonce).unwrap();
         let signed = call_twice!(self, sign_counterparty_commitment, request)?;
         let signatures = CommitmentSignatures {
             proof: build_proof(signed.partial_signature, signed.nonce, peer_nonce),

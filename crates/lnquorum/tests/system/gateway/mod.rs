@@ -11,7 +11,7 @@ use lnquorum_gateway::proto::signer_client::SignerClient;
 use lnquorum_gateway::proto::{self, route_change, update};
 use lnquorum_gateway::{CREDENTIALS_DIRECTORY, Gateway, build_client_tls_config};
 use lnquorum_protocol::{Operation, RemoteUpdate, SignatureProof, SlotState, Update};
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::{CoordinatorDirectory, Name};
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_sim::ledger::LedgerClient;
 use lnquorum_sim::script::{ChannelTerms, CommitmentSignatures, Counterparty};
@@ -22,6 +22,7 @@ use tonic::{Code, Status};
 use crate::command::EXECUTABLE;
 
 const AMOUNT_MSAT: u64 = 5_000_000;
+const INCOMING_EXPIRY: u32 = 400;
 const PREIMAGE: [u8; 32] = [7; 32];
 
 /// Calls until the result is not `UNAVAILABLE`, then once more, and returns the second result.
@@ -49,8 +50,11 @@ macro_rules! call_twice {
     }};
 }
 
-// Declared after the macro, which it uses.
+// Declared after the macro, which they use.
+mod contract;
 mod fixture;
+mod replays;
+mod resuming;
 
 use fixture::Fixture;
 
@@ -59,6 +63,41 @@ fn wrap_updates(kinds: Vec<update::Kind>) -> Vec<proto::Update> {
         .into_iter()
         .map(|kind| proto::Update { kind: Some(kind) })
         .collect()
+}
+
+/// Returns the peer's offer of `amount_msat` on the hash of `preimage`, in both forms.
+fn build_addition(amount_msat: u64, preimage: [u8; 32]) -> (RemoteUpdate, update::Kind) {
+    let (payment_hash, cltv_expiry) = (compute_payment_hash(&preimage), INCOMING_EXPIRY);
+    let update = Update::Add {
+        amount_msat,
+        payment_hash,
+        cltv_expiry,
+        funding: (),
+    };
+    let encoded = update::Kind::Add(proto::AddHtlc {
+        amount_msat,
+        payment_hash: payment_hash.into(),
+        cltv_expiry,
+        backing: None,
+    });
+    (update, encoded)
+}
+
+/// Commits an incoming HTLC of [`AMOUNT_MSAT`] on the hash of `preimage`.
+async fn receive_htlc(fixture: &mut Fixture, preimage: [u8; 32]) {
+    let (update, encoded) = build_addition(AMOUNT_MSAT, preimage);
+    fixture.receive_update(update, encoded).await;
+}
+
+fn build_fulfillment(htlc_id: u64, preimage: [u8; 32]) -> update::Kind {
+    let preimage = preimage.into();
+    update::Kind::Fulfill(proto::FulfillHtlc { htlc_id, preimage })
+}
+
+#[track_caller]
+fn assert_code<T: std::fmt::Debug>(result: Result<T, Status>, expected: Code) {
+    let status = result.unwrap_err();
+    assert_eq!(status.code(), expected, "{}", status.message());
 }
 
 fn build_proof(
@@ -96,18 +135,9 @@ async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
             backing,
         })
     };
-    let fulfill = update::Kind::Fulfill(proto::FulfillHtlc {
-        htlc_id: 0,
-        preimage: PREIMAGE.into(),
-    });
+    let fulfill = build_fulfillment(0, PREIMAGE);
 
-    let add = Update::Add {
-        amount_msat: AMOUNT_MSAT,
-        payment_hash,
-        cltv_expiry: 400,
-        funding: (),
-    };
-    fixture.receive_update(add, build_add(400, None)).await;
+    receive_htlc(&mut fixture, PREIMAGE).await;
     let route = Some(proto::Route {
         slot,
         ticket: 5,

@@ -5,6 +5,8 @@ mod balance;
 mod breach;
 mod force_close;
 mod hidden_step;
+pub mod ledger_account;
+pub mod preimages;
 pub mod scenario;
 mod spend_policy;
 mod wallet;

@@ -1,18 +1,18 @@
 //! This release must resume the two snapshots of a 2-of-3 cluster in `fixtures/format-2`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use bitcoin::{Address, OutPoint, Script, ScriptBuf};
+use bitcoin::{Address, ScriptBuf};
 use lnquorum_admin::audit::AuditReport;
+use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Sharing, StoredRecord};
 use lnquorum_setup::{DATA_DIRECTORY, MANIFEST_FILE, ManifestFile};
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
-use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
+use lnquorum_sim::ledger::LedgerClient;
 use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store};
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
@@ -23,11 +23,11 @@ use super::{EXPECTED_FILE, PAYMENT_MSAT};
 use crate::admin::run_command;
 use crate::command::EXECUTABLE;
 use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+use crate::onchain::ledger_account::*;
 
 /// The destination of the recovery plan.
 pub const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-2");
-const ANCHOR_SAT: u64 = 330;
 
 fn get_path(name: &str) -> PathBuf {
     Path::new(FIXTURE_DIRECTORY).join(name)
@@ -195,7 +195,7 @@ async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force
     assert!(incoming.local_number > expected.incoming.revoked_count + 2);
     assert!(outgoing.local_number > expected.outgoing.revoked_count + 2);
     let scripts = list_account_scripts();
-    let gross_sat = sum_gross_balance_sat(&ledger, &scripts).await;
+    let gross_sat = sum_gross_balance_sat(&ledger, &scripts, FUNDING_SAT).await;
     assert_eq!(gross_sat, sum_deposits_sat() - FUNDING_SAT + closing_sat);
     let output = run_command(fixture.cluster.directory(), "audit --dir . --json");
     let report: AuditReport = serde_json::from_str(&output).unwrap();
@@ -242,7 +242,7 @@ async fn frozen_devices_finish_the_recovery_under_the_stored_plan() {
     let channels = [&expected.incoming, &expected.outgoing, &expected.closing];
     let channels_msat: u64 = channels.iter().map(|channel| channel.balance_msat).sum();
     assert_eq!(
-        sum_gross_balance_sat(&ledger, &scripts).await,
+        sum_gross_balance_sat(&ledger, &scripts, FUNDING_SAT).await,
         sum_deposits_sat() + channels_msat / 1000 - commitment_cost_sat
     );
 }
@@ -262,62 +262,4 @@ fn list_account_scripts() -> Vec<ScriptBuf> {
 
 fn sum_deposits_sat() -> u64 {
     DEPOSITS_SAT.iter().sum::<u64>() + FEE_RESERVE_SAT
-}
-
-/// Mines a block, and gives the cluster time to act on it.
-async fn mine_block(ledger: &LedgerClient) {
-    ledger.mine(1).await.unwrap();
-    tokio::time::sleep(Duration::from_millis(100)).await;
-}
-
-/// Waits for a spend of `outpoint`, and mines until one is confirmed.
-async fn confirm_spend(ledger: &LedgerClient, outpoint: OutPoint) -> TransactionReport {
-    wait_until("a confirmed spend", async || {
-        let spend = ledger.get_spends(&[outpoint]).await.unwrap().remove(0)?;
-        if spend.height.is_none() {
-            mine_block(ledger).await;
-        }
-        spend.height.map(|_| spend)
-    })
-    .await
-}
-
-#[track_caller]
-fn find_output(report: &TransactionReport, amount_sat: u64) -> OutPoint {
-    let mut outputs = report.transaction.output.iter();
-    let index = outputs.position(|output| output.value.to_sat() == amount_sat);
-    OutPoint::new(report.txid, index.unwrap() as u32)
-}
-
-/// Returns the balance of `scripts`, plus the fees of our transactions, less the
-/// anchors that those spend. Ours are the transactions with a taproot input but the commitments.
-async fn sum_gross_balance_sat(ledger: &LedgerClient, scripts: &[ScriptBuf]) -> u64 {
-    let mut total_sat = 0;
-    for script in scripts {
-        total_sat += ledger.get_balance(script).await.unwrap().to_sat();
-    }
-    let mut outputs = HashMap::new();
-    for block in list_blocks(ledger, 0).await {
-        for transaction in block {
-            let txid = transaction.compute_txid();
-            let spent: Vec<(u64, bool)> = (transaction.input.iter())
-                .filter_map(|input| outputs.get(&input.previous_output).copied())
-                .collect();
-            let is_commitment = spent.iter().any(|(sat, _)| *sat == FUNDING_SAT);
-            let is_ours = !is_commitment && spent.iter().any(|(_, is_taproot)| *is_taproot);
-            if is_ours {
-                let report = ledger.get_transaction(txid).await.unwrap().unwrap();
-                let anchor_count = spent.iter().filter(|(sat, _)| *sat == ANCHOR_SAT).count();
-                total_sat = total_sat + report.fee.to_sat() - anchor_count as u64 * ANCHOR_SAT;
-            }
-            for (index, output) in (0..).zip(&transaction.output) {
-                let entry = (
-                    output.value.to_sat(),
-                    Script::is_p2tr(&output.script_pubkey),
-                );
-                outputs.insert(OutPoint::new(txid, index), entry);
-            }
-        }
-    }
-    total_sat
 }

@@ -4,14 +4,16 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use bitcoin::Txid;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{Transaction, Txid};
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, KEY_FILE, Name, VoterConfig};
 use lnquorum_setup::{read_toml, write_toml};
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
 use lnquorum_sim::ledger::LedgerClient;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::onchain::ledger_account::list_blocks;
 
 pub const RUNNING_DIRECTORY: &str = "running";
 pub const RECOVERY_DIRECTORY: &str = "recovery";
@@ -90,16 +92,6 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> T {
 
 pub fn write_json(path: &Path, value: &impl Serialize) {
     fs::write(path, serde_json::to_string_pretty(value).unwrap() + "\n").unwrap();
-}
-
-/// Returns the transactions of each block above `height`, without the coinbase.
-pub async fn list_blocks(ledger: &LedgerClient, height: u32) -> Vec<Vec<Transaction>> {
-    let (rpc, mut blocks) = (ledger.get_rpc(), Vec::new());
-    for height in height + 1..=ledger.mine(0).await.unwrap() {
-        let hash = rpc.get_block_hash(height).await.unwrap();
-        blocks.push(rpc.get_block(hash).await.unwrap().txdata.split_off(1));
-    }
-    blocks
 }
 
 /// Copies the directories `names` of the stopped `cluster`, and its blocks above `start_height`.

@@ -1,0 +1,94 @@
+//! The calls that work in every state of a channel: reading it, and recording a preimage.
+
+use std::time::Duration;
+
+use bitcoin::{OutPoint, consensus};
+use lnquorum_channel::compute_payment_hash;
+use lnquorum_client::{Action, ClientError};
+use lnquorum_protocol::ledger::LedgerView;
+
+use super::Service;
+use super::slot::require_channel;
+use crate::error::{CallError, CallResult};
+use crate::format::format_channel;
+use crate::parse::parse_bytes;
+use crate::proto;
+
+/// How long a call waits for the ledger view to catch up.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Service {
+    pub(super) async fn get_channel(
+        &self,
+        request: proto::ChannelRequest,
+    ) -> CallResult<proto::Channel> {
+        let slot = request.slot;
+        self.require_state(slot)?;
+        // A watchtower closes without the gateway, so only the voters know.
+        let is_force_closing = self.client.read_record(slot).await?.close_request.is_some();
+        let state = match is_force_closing {
+            // A close can block a pending step for good.
+            true => self.require_state(slot)?,
+            false => self.lock_slot(slot).await?.state,
+        };
+        let channel = require_channel(&state)?;
+        let outpoint = channel.parameters().funding_outpoint;
+        let is_ledger_stale = !self.look_up_outpoint(outpoint).await;
+        let mut description = proto::Channel {
+            is_force_closing,
+            is_ledger_stale,
+            ..format_channel(&state, channel)?
+        };
+        if let Some(spend) = self.follower.get_spend(&outpoint) {
+            description.closing_transaction = consensus::serialize(&*spend.transaction);
+            description.closing_depth = spend.depth;
+        }
+        for preimage in self.client.read_preimages(slot).await? {
+            let payment_hash = compute_payment_hash(&preimage);
+            (description
+                .htlcs
+                .iter_mut()
+                .chain(&mut description.replaced_htlcs))
+            .filter(|htlc| !htlc.is_offered && htlc.payment_hash == payment_hash)
+            .for_each(|htlc| htlc.recorded_preimage = preimage.into());
+        }
+        Ok(description)
+    }
+
+    /// Takes no lock, because no step may delay it.
+    pub(super) async fn record_preimage(
+        &self,
+        request: proto::RecordPreimageRequest,
+    ) -> CallResult<proto::RecordPreimageResponse> {
+        let preimage = parse_bytes("preimage", &request.preimage)?;
+        require_channel(&*self.require_state(request.slot)?)?;
+        match self
+            .client
+            .record_preimages(request.slot, &[preimage])
+            .await
+        {
+            Ok(()) => Ok(proto::RecordPreimageResponse {}),
+            Err(error @ ClientError::Rejected(_)) => Err(error.into()),
+            // Some voters may have recorded it.
+            Err(error) => Err(CallError::from_action(&error, Action::Retry)),
+        }
+    }
+
+    /// Returns whether the view has caught up with the ledger within [`LEDGER_TIMEOUT`].
+    pub(super) async fn wait_for_ledger(&self) -> bool {
+        let synchronization = self.follower.wait_until_synced();
+        (tokio::time::timeout(LEDGER_TIMEOUT, synchronization).await).is_ok()
+    }
+
+    /// Returns whether the view is current for the funding `outpoint`.
+    async fn look_up_outpoint(&self, outpoint: OutPoint) -> bool {
+        let follower = &self.follower;
+        follower.watch_outpoint(outpoint);
+        let is_known = || {
+            follower.get_height().is_some()
+                && (follower.get_unspent_output(&outpoint).is_some()
+                    || follower.get_spend(&outpoint).is_some())
+        };
+        is_known() || self.wait_for_ledger().await || is_known()
+    }
+}

@@ -1,0 +1,176 @@
+//! Tells a replay from a call with other arguments.
+//!
+//! A step's note has the digest of the last call of each kind. With an empty or old log there is
+//! none, and a call is a replay only while the certified state still shows all its arguments.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::Side;
+use lnquorum_client::Note;
+use lnquorum_crypto::{Digest, Point, hash_tagged};
+use lnquorum_protocol::{
+    Channel, LiveHtlc, LocalUpdate, Opening, Outcome, RemoteUpdate, SlotState, Stage, Update,
+};
+
+/// The first byte of the gateway's notes. Those of the reference node start with a lower one.
+const NOTE_VERSION: u8 = 0x81;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum CallKind {
+    Setup,
+    Activation,
+    Signing,
+    /// At most two commitments of ours are unrevoked, and their numbers differ in parity.
+    Validation {
+        is_odd: bool,
+    },
+}
+
+/// The arguments of a call that determine its effect.
+#[derive(Clone, Copy)]
+pub(super) struct Call {
+    kind: CallKind,
+    digest: Digest,
+}
+
+/// The last call of each kind that took effect on a slot.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct CallLog(BTreeMap<CallKind, Digest>);
+
+impl CallKind {
+    pub fn for_validation(number: u64) -> Self {
+        let is_odd = number % 2 == 1;
+        Self::Validation { is_odd }
+    }
+}
+
+impl Call {
+    pub fn new(kind: CallKind, arguments: &impl BorshSerialize) -> Self {
+        let digest = hash_tagged("lnquorum/gateway/call/v1", arguments);
+        Self { kind, digest }
+    }
+}
+
+impl CallLog {
+    /// A note that is not current may belong to a step that failed, or lack later calls.
+    pub fn from_note(note: Option<Note>) -> Self {
+        let decode = |note: Note| borsh::from_slice(note.bytes.strip_prefix(&[NOTE_VERSION])?).ok();
+        (note.filter(|note| note.is_current).and_then(decode)).unwrap_or_default()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(&(NOTE_VERSION, self)).expect("writing to a vector cannot fail")
+    }
+
+    pub fn contains(&self, call: Call) -> bool {
+        self.0.get(&call.kind) == Some(&call.digest)
+    }
+
+    pub fn insert(&mut self, call: Call) {
+        self.0.insert(call.kind, call.digest);
+    }
+}
+
+/// Returns the one order of all lists with the effect of `updates`: the removals by id, the
+/// additions as given, and the last feerate.
+pub(super) fn sort_updates<F: Copy>(updates: &[Update<F>]) -> Vec<Update<F>> {
+    let is_fee = |update: &&Update<F>| matches!(update, Update::Fee { .. });
+    let mut sorted: Vec<_> = (updates.iter().filter(|update| !is_fee(update)).copied()).collect();
+    sorted.sort_by_key(|update| match *update {
+        Update::Fulfill { htlc_id, .. } | Update::Fail { htlc_id } => htlc_id,
+        _ => u64::MAX,
+    });
+    sorted.extend(updates.iter().rfind(is_fee));
+    sorted
+}
+
+/// Lists our updates that the peer has not acknowledged, as [`sort_updates`] orders them.
+pub(crate) fn list_local_updates(channel: &Channel) -> Vec<LocalUpdate> {
+    list_proposed_updates(channel, Side::Local, LiveHtlc::get_backing)
+}
+
+/// Tells whether the state shows that the peer's newest commitment has exactly `sorted_updates`.
+pub(super) fn has_local_updates(channel: &Channel, sorted_updates: &[LocalUpdate]) -> bool {
+    (channel.is_awaiting_revocation() || channel.next_remote_number == 1)
+        && list_local_updates(channel) == sorted_updates
+}
+
+/// Tells whether `state` shows that our held commitment `number` has exactly `sorted_updates`.
+pub(super) fn has_remote_updates(
+    state: &SlotState,
+    number: u64,
+    sorted_updates: &[RemoteUpdate],
+) -> bool {
+    match &state.channel {
+        _ if number == 0 => sorted_updates.is_empty(),
+        Some(channel) if number > state.revoked_count => {
+            list_proposed_updates(channel, Side::Remote, |_| Some(())) == sorted_updates
+        }
+        _ => false,
+    }
+}
+
+/// Tells whether the state shows that `opening` opened `channel`. Until the peer's first
+/// revocation, the balance, the feerate and its point are the first ones.
+pub(super) fn has_opening(channel: &Channel, opening: &Opening) -> bool {
+    let known = channel.parameters();
+    let remote_balance_msat = known.funding_sat * 1000 - channel.local_balance_msat;
+    let push_expires_at_s = (opening.push_approval.as_ref())
+        .filter(|_| opening.funder == Side::Local && opening.push_msat > 0)
+        .map(|approval| approval.proposal.expires_at_s);
+    let recorded = Opening {
+        peer_id: channel.setup.peer_id,
+        open_height: opening.open_height,
+        funder: known.funder,
+        funding_outpoint: known.funding_outpoint,
+        funding_sat: known.funding_sat,
+        push_msat: (known.funder).select(remote_balance_msat, channel.local_balance_msat),
+        push_approval: opening.push_approval.clone(),
+        feerate_per_kw: channel.feerate_per_kw,
+        local_config: known.local_config,
+        remote_config: known.remote_config,
+        remote_keys: known.remote_keys,
+        remote_point: channel.remote_points[0],
+    };
+    channel.history.count == 0
+        && channel.setup.push_expires_at_s == push_expires_at_s
+        && recorded == *opening
+}
+
+/// Tells whether the state shows that `point` is that of the peer's commitment 1.
+pub(super) fn has_second_point(channel: &Channel, point: Point) -> bool {
+    let index = 1u64.checked_sub(channel.history.count);
+    index.and_then(|index| channel.remote_points.get(index as usize)) == Some(&point)
+}
+
+fn list_proposed_updates<F: Copy>(
+    channel: &Channel,
+    sender: Side,
+    get_funding: impl Fn(&LiveHtlc) -> Option<F>,
+) -> Vec<Update<F>> {
+    let convert_htlc = |live: &LiveHtlc| {
+        let (htlc, is_offered) = (live.htlc, live.htlc.offerer == sender);
+        match live.removal {
+            None if is_offered && live.stage == Stage::Proposed => Some(Update::Add {
+                amount_msat: htlc.amount_msat,
+                payment_hash: htlc.payment_hash,
+                cltv_expiry: htlc.cltv_expiry,
+                funding: get_funding(live)?,
+            }),
+            Some((outcome, Stage::Proposed)) if !is_offered => {
+                let htlc_id = htlc.id;
+                Some(match outcome {
+                    Outcome::Fulfilled(preimage) => Update::Fulfill { htlc_id, preimage },
+                    Outcome::Failed => Update::Fail { htlc_id },
+                })
+            }
+            _ => None,
+        }
+    };
+    let fee_updates = (channel.fee_updates.iter())
+        .filter(|(_, stage)| *stage == Stage::Proposed && channel.parameters().funder == sender)
+        .map(|&(feerate_per_kw, _)| Update::Fee { feerate_per_kw });
+    let updates = channel.htlcs.iter().filter_map(convert_htlc);
+    sort_updates(&updates.chain(fee_updates).collect::<Vec<_>>())
+}

@@ -1,0 +1,126 @@
+//! Exclusive access to one slot for one call, and the status code of that call's errors.
+
+use std::sync::Arc;
+
+use lnquorum_client::{
+    Action, CertifiedStep, Client, ClientError, ErrorPolicy, Origin, StepRequest,
+};
+use lnquorum_crypto::PublicNonce;
+use lnquorum_protocol::{Channel, Operation, Slot, SlotState};
+use tokio::sync::OwnedMutexGuard;
+
+use super::Service;
+use super::closing::Closee;
+use super::replay::{Call, CallLog};
+use crate::error::{CallError, CallResult};
+use crate::format::format_channel;
+use crate::proto;
+
+/// What the gateway keeps about a slot between calls.
+#[derive(Default)]
+pub(super) struct SlotMemory {
+    pub closee: Closee,
+    policy: ErrorPolicy,
+}
+
+/// A slot with no step pending.
+pub(super) struct LockedSlot<'a> {
+    client: &'a Client,
+    pub state: Arc<SlotState>,
+    pub memory: OwnedMutexGuard<SlotMemory>,
+    calls: CallLog,
+    /// Whether this call has had an effect.
+    has_changed: bool,
+}
+
+impl Service {
+    pub(super) fn require_state(&self, slot: Slot) -> CallResult<Arc<SlotState>> {
+        (self.client.get_state(slot))
+            .ok_or_else(|| CallError::from_argument(format!("slot {slot} is not reserved")))
+    }
+
+    pub(super) async fn lock_slot(&self, slot: Slot) -> CallResult<LockedSlot<'_>> {
+        self.require_state(slot)?;
+        let lock = self.slots.lock().entry(slot).or_default().clone();
+        let mut locked = LockedSlot {
+            memory: lock.lock_owned().await,
+            state: self.require_state(slot)?,
+            client: &self.client,
+            calls: CallLog::default(),
+            has_changed: false,
+        };
+        let resumed =
+            locked.check_result(self.client.resume_slot(slot).await, Origin::OwnUpdate)?;
+        locked.state = resumed.state;
+        locked.calls = CallLog::from_note(resumed.note);
+        Ok(locked)
+    }
+}
+
+pub(super) fn require_channel(state: &SlotState) -> CallResult<&Channel> {
+    state.channel.as_ref().ok_or_else(|| {
+        CallError::from_argument(format!(
+            "slot {} has no channel; call SetupChannel first",
+            state.slot
+        ))
+    })
+}
+
+impl LockedSlot<'_> {
+    pub fn get_channel(&self) -> CallResult<&Channel> {
+        require_channel(&self.state)
+    }
+
+    pub fn describe_channel(&self) -> CallResult<proto::Channel> {
+        format_channel(&self.state, self.get_channel()?)
+    }
+
+    /// Tells whether `call` was the last of its kind to take effect.
+    pub fn has_call(&self, call: Call) -> bool {
+        self.calls.contains(call)
+    }
+
+    /// Logs `call` with the next step.
+    pub fn add_call(&mut self, call: Call) {
+        self.calls.insert(call);
+    }
+
+    pub fn mark_changed(&mut self) {
+        self.has_changed = true;
+    }
+
+    /// Gives an error the status of the client's decision. After a change, "drop the update" would
+    /// claim that nothing changed, so the caller is told to retry, and the replay gets that status.
+    pub fn check_result<T>(
+        &mut self,
+        result: Result<T, ClientError>,
+        origin: Origin,
+    ) -> CallResult<T> {
+        result.map_err(|error| {
+            let policy = &mut self.memory.policy;
+            let action = match policy.decide_action(&error, origin, self.state.sequence) {
+                Action::DropUpdate if self.has_changed => Action::Retry,
+                action => action,
+            };
+            CallError::from_action(&error, action)
+        })
+    }
+
+    pub async fn submit_step(
+        &mut self,
+        operations: Vec<Operation>,
+        peer_nonce: Option<PublicNonce>,
+        origin: Origin,
+    ) -> CallResult<CertifiedStep> {
+        let request = StepRequest {
+            slot: self.state.slot,
+            operations,
+            note: self.calls.encode(),
+            peer_nonce,
+        };
+        let step = self.check_result(self.client.submit(request).await, origin)?;
+        self.state = step.state.clone();
+        self.mark_changed();
+        Ok(step)
+    }
+}

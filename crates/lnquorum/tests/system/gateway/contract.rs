@@ -1,0 +1,218 @@
+//! A refused call changes nothing, and only the peer's own fault fails the channel.
+
+use super::*;
+use crate::onchain::preimages::{DEPOSIT_SAT, ExpectedClaim};
+
+/// Returns an offer of [`AMOUNT_MSAT`] under the daily limit.
+pub fn build_offer(ticket: u64, cltv_expiry: u32) -> update::Kind {
+    update::Kind::Add(proto::AddHtlc {
+        amount_msat: AMOUNT_MSAT,
+        payment_hash: vec![ticket as u8; 32],
+        cltv_expiry,
+        backing: Some(proto::Backing {
+            kind: proto::backing::Kind::Allowance.into(),
+            ticket,
+            ..Default::default()
+        }),
+    })
+}
+
+pub fn build_closing(
+    fixture: &mut Fixture,
+    is_closer: bool,
+    fee_sat: u64,
+) -> proto::SignMutualCloseRequest {
+    proto::SignMutualCloseRequest {
+        slot: fixture.slot,
+        is_closer,
+        counterparty_script: fixture.peer.build_payout_script().into_bytes(),
+        fee_sat,
+        counterparty_nonce: fixture.peer.generate_nonce().unwrap().to_bytes().into(),
+        ..Default::default()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_mutual_close_leaves_the_channel_open() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let before = fixture.read_state().await;
+    let without_nonce = build_closing(&mut fixture, false, 500);
+    let too_expensive = build_closing(&mut fixture, true, 1_000_000);
+    for (request, code) in [
+        (without_nonce, Code::InvalidArgument),
+        (too_expensive, Code::FailedPrecondition),
+    ] {
+        assert_code(call_twice!(fixture, sign_mutual_close, request), code);
+        assert_eq!(fixture.read_state().await.sequence, before.sequence);
+    }
+    receive_htlc(&mut fixture, PREIMAGE).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_closing_proposal_keeps_the_closee_nonce() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let request = proto::ChannelRequest { slot: fixture.slot };
+    let nonce = call_twice!(fixture, create_closing_nonce, request).unwrap();
+    let mut request = build_closing(&mut fixture, false, 500);
+    request.set_outputs(proto::sign_mutual_close_request::Outputs::CloserOnly);
+    let result = call_twice!(fixture, sign_mutual_close, request);
+    assert_code(result, Code::FailedPrecondition);
+    let request = build_closing(&mut fixture, false, 500);
+    let signature = call_twice!(fixture, sign_mutual_close, request).unwrap();
+    assert_eq!(signature.nonce, nonce.nonce);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offer_that_fails_a_sign_check_is_not_recorded() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let before = fixture.get_channel().await;
+    let height = fixture.ledger.mine(0).await.unwrap();
+    // The first expires too soon, and the second exceeds the daily limit of 0.
+    for cltv_expiry in [height + 1, height + 100] {
+        let request = fixture
+            .build_signing(vec![build_offer(0, cltv_expiry)])
+            .await;
+        let status = call_twice!(fixture, sign_counterparty_commitment, request).unwrap_err();
+        assert_eq!(status.code(), Code::FailedPrecondition);
+        assert_eq!(status.metadata().get("lnquorum-ticket").unwrap(), "0");
+        assert_eq!(fixture.get_channel().await, before);
+    }
+    receive_htlc(&mut fixture, PREIMAGE).await;
+}
+
+/// The gateway's own check passes, because only the devices know the total under the daily limit.
+#[tokio::test(flavor = "multi_thread")]
+async fn offer_that_only_the_devices_refuse_is_reported_by_the_replay() {
+    let mut fixture = Fixture::start_with(|options| {
+        options.limits.daily_spending_limit_sat = AMOUNT_MSAT / 1000;
+    })
+    .await;
+    fixture.open_channel().await;
+    let expiry = fixture.ledger.mine(0).await.unwrap() + 100;
+    let offers = vec![build_offer(0, expiry), build_offer(1, expiry)];
+    let request = fixture.build_signing(offers).await;
+    let first = fixture.signer.sign_counterparty_commitment(request.clone());
+    assert_code(first.await, Code::Unavailable);
+    let status = call_twice!(fixture, sign_counterparty_commitment, request.clone()).unwrap_err();
+    assert_eq!(status.code(), Code::FailedPrecondition);
+    for trailer in ["lnquorum-ticket", "lnquorum-htlc-id"] {
+        assert_eq!(status.metadata().get(trailer).unwrap(), "1");
+    }
+    let replacement = proto::SignCounterpartyCommitmentRequest {
+        updates: Vec::new(),
+        dropped_tickets: vec![1],
+        ..request.clone()
+    };
+    let signatures = call_twice!(fixture, sign_counterparty_commitment, replacement).unwrap();
+    assert_eq!(signatures.htlc_signatures.len(), 1);
+    // The signatures of the replacement are not those of the first version.
+    let result = call_twice!(fixture, sign_counterparty_commitment, request);
+    assert_code(result, Code::FailedPrecondition);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_out_of_order_do_not_fail_the_channel_but_an_invalid_signature_does() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let (update, encoded) = build_addition(AMOUNT_MSAT, PREIMAGE);
+    let request = fixture.build_validation(vec![update], vec![encoded]).await;
+    let (mut early, mut invalid) = (request.clone(), request);
+    early.commitment_number += 1;
+    let result = call_twice!(fixture, validate_holder_commitment, early);
+    assert_code(result, Code::FailedPrecondition);
+    let result = (fixture.validate_revocation(1, fixture.peer.derive_secret(1))).await;
+    assert_code(result, Code::FailedPrecondition);
+    invalid.signatures.as_mut().unwrap().partial_signature[31] ^= 1;
+    let result = call_twice!(fixture, validate_holder_commitment, invalid);
+    assert_code(result, Code::Aborted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
+    let mut fixture = Fixture::start_with(|options| options.limits = Default::default()).await;
+    fixture.open_channel().await;
+    receive_htlc(&mut fixture, PREIMAGE).await;
+    let (slot, htlc_id) = (fixture.slot, 0);
+    let request = proto::RequestAllowanceRequest { slot, htlc_id };
+    let cluster = fixture.observer.cluster();
+    let reserve_script = cluster.get_script(lnquorum_protocol::spend::Account::FeeReserve);
+    let status = call_twice!(fixture, request_allowance, request).unwrap_err();
+    assert_eq!(
+        (status.code(), get_rule(&status)),
+        (Code::FailedPrecondition, "fee_reserve")
+    );
+    let deposit = bitcoin::TxOut {
+        value: bitcoin::Amount::from_sat(cluster.manifest().settings.limits.fee_reserve_sat),
+        script_pubkey: reserve_script.clone(),
+    };
+    fixture.ledger.fund(&[deposit]).await.unwrap();
+    fixture.ledger.mine(1).await.unwrap();
+    call_twice!(fixture, request_allowance, request).unwrap();
+}
+
+/// The peer goes offline while it owes a revocation, and the node then learns the preimage.
+#[tokio::test(flavor = "multi_thread")]
+async fn watchtower_claims_an_htlc_whose_fulfillment_could_not_be_signed() {
+    let mut fixture = start_with_unresponsive_peer().await;
+    let request = (fixture.build_signing(vec![build_fulfillment(0, PREIMAGE)])).await;
+    let result = call_twice!(fixture, sign_counterparty_commitment, request);
+    assert_code(result, Code::FailedPrecondition);
+    check_claim(&mut fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watchtower_claims_an_htlc_whose_preimage_is_recorded_after_the_close() {
+    let mut fixture = start_with_unresponsive_peer().await;
+    let slot = fixture.slot;
+    call_twice!(fixture, force_close, proto::ChannelRequest { slot }).unwrap();
+    let build_request = |preimage: [u8; 32]| proto::RecordPreimageRequest {
+        slot,
+        preimage: preimage.into(),
+    };
+    let result = call_twice!(fixture, record_preimage, build_request([9; 32]));
+    assert_code(result, Code::FailedPrecondition);
+    call_twice!(fixture, record_preimage, build_request(PREIMAGE)).unwrap();
+    for voter in (0..fixture.cluster.voter_count()).map(Process::Voter) {
+        fixture.cluster.kill(voter);
+    }
+    fixture.cluster.start_all().unwrap();
+    fixture.restart_gateway(false).await;
+    let htlcs = fixture.get_channel().await.htlcs;
+    assert_eq!(htlcs[0].recorded_preimage, PREIMAGE);
+    check_claim(&mut fixture).await;
+}
+
+const CLAIMED_SAT: u64 = 300_000;
+
+/// Leaves incoming HTLC 0 of [`CLAIMED_SAT`], and a peer that owes a revocation.
+async fn start_with_unresponsive_peer() -> Fixture {
+    let mut fixture = Fixture::start_with_channel().await;
+    let deposit = bitcoin::TxOut {
+        value: bitcoin::Amount::from_sat(DEPOSIT_SAT),
+        script_pubkey: fixture.observer.cluster().wallet_script().clone(),
+    };
+    fixture.ledger.fund(&[deposit]).await.unwrap();
+    fixture.ledger.mine(1).await.unwrap();
+    for (amount_msat, preimage) in [(CLAIMED_SAT * 1000, PREIMAGE), (1000, [8; 32])] {
+        let (update, encoded) = build_addition(amount_msat, preimage);
+        fixture.receive_update(update, encoded).await;
+    }
+    let request = fixture.build_signing(vec![update::Kind::Fail(1)]).await;
+    call_twice!(fixture, sign_counterparty_commitment, request).unwrap();
+    fixture
+}
+
+/// Requires that a watchtower alone closes before the expiry and claims HTLC 0, to the satoshi.
+async fn check_claim(fixture: &mut Fixture) {
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    let state = fixture.read_state().await;
+    let parameters = state.get_channel().unwrap().parameters();
+    let claim = ExpectedClaim {
+        funding_outpoint: parameters.funding_outpoint,
+        funding_sat: parameters.funding_sat,
+        balance_sat: ChannelTerms::default().push_msat / 1000,
+        htlc_sat: CLAIMED_SAT,
+        cltv_expiry: INCOMING_EXPIRY,
+    };
+    let wallet_script = fixture.observer.cluster().wallet_script();
+    claim.check(&fixture.ledger, wallet_script).await;
+}

@@ -1,0 +1,107 @@
+//! `GetChannel` has all that a node with an empty disk needs.
+
+use super::contract::{build_closing, build_offer};
+use super::*;
+use crate::node::fixture::wait_until;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disk_suffices_to_retransmit_a_commitment() {
+    let mut fixture = Fixture::start_with(|options| {
+        options.limits.daily_spending_limit_sat = AMOUNT_MSAT / 1000;
+    })
+    .await;
+    fixture.open_channel().await;
+    receive_htlc(&mut fixture, PREIMAGE).await;
+    let expiry = fixture.ledger.mine(0).await.unwrap() + 100;
+    let updates = vec![build_fulfillment(0, PREIMAGE), build_offer(4, expiry)];
+    let signing = fixture.build_signing(updates).await;
+    call_twice!(fixture, sign_counterparty_commitment, signing.clone()).unwrap();
+    fixture.restart_gateway(false).await;
+
+    let (channel, setup) = (fixture.get_channel().await, &fixture.setup);
+    let restored = proto::SetupChannelRequest {
+        slot: channel.slot,
+        counterparty_node_id: channel.counterparty_node_id.clone(),
+        is_funder: channel.is_funder,
+        funding_outpoint: channel.funding_outpoint.clone(),
+        funding_sat: channel.funding_sat,
+        push_msat: channel.holder_balance_msat,
+        push_approval: Vec::new(),
+        feerate_per_kw: channel.feerate_per_kw,
+        holder_config: channel.holder_config,
+        counterparty_config: channel.counterparty_config,
+        counterparty_keys: channel.counterparty_keys.clone(),
+        counterparty_first_point: setup.counterparty_first_point.clone(),
+    };
+    assert_eq!(&restored, setup);
+    let derive_point = |number| fixture.peer.derive_point(number).to_compressed();
+    assert_eq!(channel.counterparty_points, [1, 2].map(derive_point));
+    assert_eq!(channel.phase(), proto::channel::Phase::Ready);
+    assert_eq!(channel.next_incoming_htlc_id, 1);
+    let removal = channel.htlcs[0].removal.as_ref().unwrap();
+    assert_eq!(removal.stage(), proto::Stage::Proposed);
+    assert_eq!(removal.preimage, PREIMAGE);
+    assert_eq!(channel.unacknowledged_updates, signing.updates);
+    assert!(!channel.is_force_closing && !channel.is_ledger_stale);
+
+    let retransmission = proto::SignCounterpartyCommitmentRequest {
+        slot: channel.slot,
+        commitment_number: channel.next_counterparty_commitment_number - 1,
+        updates: channel.unacknowledged_updates,
+        counterparty_nonce: fixture.peer.generate_nonce().unwrap().to_bytes().into(),
+        dropped_tickets: Vec::new(),
+    };
+    call_twice!(fixture, sign_counterparty_commitment, retransmission).unwrap();
+    let revocation = fixture.validate_revocation(1, fixture.peer.derive_secret(1));
+    assert_eq!(revocation.await.unwrap().unacknowledged_updates, []);
+    fixture.validate_commitment(Vec::new(), Vec::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disk_shows_each_phase_of_a_mutual_close() {
+    let mut fixture = Fixture::start_with_channel().await;
+    assert!(!fixture.get_channel().await.has_sent_shutdown);
+    let request = proto::ChannelRequest { slot: fixture.slot };
+    call_twice!(fixture, create_closing_nonce, request).unwrap();
+    fixture.restart_gateway(false).await;
+    let channel = fixture.get_channel().await;
+    assert!(channel.has_sent_shutdown && channel.phase() == proto::channel::Phase::Ready);
+    let request = build_closing(&mut fixture, true, 500);
+    call_twice!(fixture, sign_mutual_close, request).unwrap();
+    let channel = fixture.get_channel().await;
+    assert_eq!(channel.phase(), proto::channel::Phase::Shutdown);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_gateway_shows_a_close_by_the_watchtower() {
+    let fixture = Fixture::start_with_channel().await;
+    let watchtower = fixture.cluster.load_coordinator(Name::Watchtower(0));
+    let watchtower = Client::connect(&watchtower.unwrap()).await.unwrap();
+    wait_until("the watchtower's close", async || {
+        watchtower.force_close(fixture.slot).await.ok()
+    })
+    .await;
+    assert!(fixture.get_channel().await.is_force_closing);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disk_shows_a_close_by_the_peer() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let commitment = fixture.peer.commitments[0].transaction.clone();
+    let rpc = fixture.ledger.get_rpc();
+    rpc.send_transaction(&commitment).await.unwrap();
+    fixture.ledger.mine(6).await.unwrap();
+    fixture.restart_gateway(false).await;
+    let channel = wait_until("a current ledger view", async || {
+        Some(fixture.get_channel().await).filter(|channel| !channel.is_ledger_stale)
+    })
+    .await;
+    assert_eq!(
+        channel.closing_transaction,
+        consensus::serialize(&commitment)
+    );
+    assert_eq!(
+        (channel.closing_depth, channel.is_force_closing),
+        (6, false)
+    );
+}

@@ -13,5 +13,6 @@ mod measurements;
 mod points;
 mod recovery;
 mod standby;
+mod statements;
 mod updates;
 mod vote_lock;

@@ -10,6 +10,7 @@ use lnquorum_sim::script::{ChannelTerms, build_add};
 use super::AttackResult;
 use super::testbed::*;
 use crate::command::wait_until;
+use crate::scripted::oversized_steps::propose_oversized_opening;
 
 /// The heights at which the watchtower closes for an offered and for an incoming HTLC.
 const OUTGOING_CLOSE_HEIGHT: u32 = OUTGOING_EXPIRY + 4;
@@ -20,6 +21,11 @@ pub fn ignore_breach(testbed: &mut Testbed) -> AttackResult {
     testbed.closing_indexes.insert(1, Some(0));
     testbed.receive_htlc(INCOMING_EXPIRY)?;
     testbed.settle_payment()
+}
+
+pub fn breach_after_oversized_step(testbed: &mut Testbed) -> AttackResult {
+    propose_oversized_opening(&mut testbed.node, 9);
+    ignore_breach(testbed)
 }
 
 /// Gives the watchtower its time to close slot 1 and claim the HTLC, then lets that HTLC expire.

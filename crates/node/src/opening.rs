@@ -164,6 +164,7 @@ pub(crate) async fn open_channel(
     })?;
     let push_approval = crate::control::decode_approval(&request.push_approval)?;
     let limits = &node.client.get_settings().limits;
+    node.client.check_daily_fee_limit(request.funding_sat)?;
     let target_feerate_per_kw = estimate_commitment_feerate(node)
         .await
         .ok_or_else(|| ControlError::Unavailable("the ledger gives no feerate".into()))?;

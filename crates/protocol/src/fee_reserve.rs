@@ -52,11 +52,17 @@ impl Limits {
 pub fn check_reserve_balance(facts: &Facts) -> Result<(), Refusal> {
     facts.ledger.get_height().ok_or(Missing::Ledger)?;
     let script = facts.cluster.get_script(Account::FeeReserve);
-    Ok(Rule::FeeReserve.require_at_least(
+    let is_known = facts.ledger.is_balance_known();
+    let result = Rule::FeeReserve.require_at_least(
         "sat in the fee reserve",
         facts.ledger.get_balance_sat(script),
         facts.settings.limits.fee_reserve_sat,
-    )?)
+    );
+    // An unknown balance is a lower bound.
+    result.map_err(|violation| match is_known {
+        true => violation.into(),
+        false => Missing::Ledger.into(),
+    })
 }
 
 /// The sign check of a forward of the incoming `htlc` of `channel`, whose slot is `slot`.

@@ -59,10 +59,11 @@ impl Client {
         self.with_current_facts(|facts| facts.get_allowance_book())
     }
 
-    /// Checks that `daily_fee_limit_sat` admits one more channel of `funding_sat` that we fund with
-    /// `fee_sat`. [`Self::sign_spend`] makes the charge.
-    pub fn check_daily_fee_limit(&self, funding_sat: u64, fee_sat: u64) -> Result<(), Violation> {
+    /// Checks that `daily_fee_limit_sat` admits one more channel of `funding_sat` that we fund, at the
+    /// largest funding fee. [`Self::sign_spend`] makes the charge.
+    pub fn check_daily_fee_limit(&self, funding_sat: u64) -> Result<(), Violation> {
         self.with_current_facts(|facts| {
+            let fee_sat = facts.settings.limits.max_funding_fee_sat;
             let later_fees_sat = facts.settings.limits.compute_later_fees_sat(funding_sat);
             let charge = Charge {
                 subject: ChargeSubject::Funding(PAYMENT_SLOT),

@@ -10,7 +10,8 @@ use lnquorum_client::{
 };
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature, hash_tagged};
 use lnquorum_protocol::{
-    Backing, LocalUpdate, Opening, Operation, PeerSignatures, RemoteSecret, Slot, SlotState, Update,
+    AllowanceUpdate, Backing, Charge, ChargeSubject, LocalUpdate, Opening, Operation, PAYMENT_SLOT,
+    PeerSignatures, RemoteSecret, Slot, SlotState, Update,
 };
 use secp256k1::musig::{self, AggregatedNonce, Session};
 use secp256k1::{Keypair, Scalar, SecretKey};
@@ -19,6 +20,9 @@ use crate::cluster::{HEIGHT, TestCluster};
 
 /// The peer's funding key and all its basepoints.
 const PEER_SECRET: [u8; 32] = [7; 32];
+const OFFER_MSAT: u64 = 2_000_000;
+const OFFER_HASH: [u8; 32] = [1; 32];
+const CHARGED_OFFER_COUNT: u64 = 32;
 
 #[derive(Clone)]
 pub struct TestChannel {
@@ -52,8 +56,8 @@ pub fn derive_peer_nonce(seed: u64) -> PublicNonce {
 
 pub fn build_offer(ticket: u64, cltv_expiry: u32) -> LocalUpdate {
     Update::Add {
-        amount_msat: 2_000_000,
-        payment_hash: [1; 32],
+        amount_msat: OFFER_MSAT,
+        payment_hash: OFFER_HASH,
         cltv_expiry,
         funding: (ticket, Backing::Allowance),
     }
@@ -116,7 +120,34 @@ impl TestChannel {
             .submit(vec![channel.build_hold(), ready], None)
             .await
             .unwrap();
+        channel.charge_offers().await;
         channel
+    }
+
+    /// Charges the first HTLCs of [`build_offer`] ahead of time. Like a forward, each then needs no
+    /// step of the allowance book on its critical path.
+    async fn charge_offers(&self) {
+        let build_charge = |ticket| Charge {
+            subject: ChargeSubject::Payment {
+                slot: self.slot,
+                ticket,
+                payment_hash: OFFER_HASH,
+            },
+            amount_msat: OFFER_MSAT,
+            valid_until_s: u64::MAX,
+        };
+        let update = AllowanceUpdate {
+            charged: (0..CHARGED_OFFER_COUNT).map(build_charge).collect(),
+            ..AllowanceUpdate::default()
+        };
+        self.client.reserve_payment_slot().await.unwrap();
+        let request = StepRequest {
+            slot: PAYMENT_SLOT,
+            operations: vec![Operation::UpdateAllowances(Box::new(update))],
+            note: Vec::new(),
+            peer_nonce: None,
+        };
+        self.client.submit(request).await.unwrap();
     }
 
     pub fn get_state(&self) -> Arc<SlotState> {

@@ -214,8 +214,8 @@ async fn watchtower_sees_pending_states_and_proposes_nothing() {
     crash_during_step(&cluster, &log, &channel, 3).await;
     let watchtower = cluster.start_watchtower().await;
     for _ in 0..2 {
-        let [record] = &watchtower.list_records().await.unwrap()[..] else {
-            panic!("expected one record")
+        let [_, record] = &watchtower.list_records().await.unwrap()[..] else {
+            panic!("expected the records of the payment slot and of the channel")
         };
         assert_eq!(
             record.certified.as_ref().unwrap().state,

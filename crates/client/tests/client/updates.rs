@@ -31,7 +31,8 @@ async fn concurrent_channels_update_and_all_voters_record_them() {
             })
             .await;
         }
-        assert_eq!(first.client.list_states().len(), 10);
+        // The payment slot has a state too.
+        assert_eq!(first.client.list_states().len(), 11);
         assert!(
             first
                 .client

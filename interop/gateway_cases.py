@@ -183,7 +183,7 @@ def update_after_invalid_close_request(cluster: Cluster) -> None:
     channel, nonce = GatewayChannel(cluster), Nonce().encode_public()
     with expect_status("INVALID_ARGUMENT"):
         channel.call_slot("SignMutualClose", counterparty_script=PEER_SCRIPT, counterparty_nonce=nonce)
-    channel.commit_updates(PEER, FEE_UPDATE)
+    channel.commit_updates(PEER, FEE_UPDATE, build_addition(5_000_000, cluster.get_height() + 200))
 
 
 @register_gateway_case
@@ -198,14 +198,14 @@ def update_after_refused_fee_update(cluster: Cluster) -> None:
 
 @register_gateway_case
 def report_force_close(cluster: Cluster) -> None:
-    """GetChannel must differ after a force close has confirmed, so that a restored node does not reestablish."""
+    """GetChannel must show a force close that has confirmed, so that a restored node does not reestablish."""
     channel = GatewayChannel(cluster)
-    state = channel.call_slot("GetChannel")
+    require_true(not channel.call_slot("GetChannel").is_force_closing, "an open channel is_force_closing")
     channel.force_close()
     cluster.call_ledger("simmine", 6)
     cluster.restart_gateway()
-    with suppress(grpc.RpcError):
-        require_true(channel.call_slot("GetChannel") != state, "GetChannel is the same as for the open channel")
+    require_true(channel.call_slot("GetChannel").is_force_closing, "is_force_closing is not set")
+    wait_until(lambda: channel.call_slot("GetChannel").closing_depth >= 6, "GetChannel has the closing transaction")
 
 
 @register_gateway_case

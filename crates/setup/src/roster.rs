@@ -1,8 +1,8 @@
 //! The roster file: everything that the operator confirms before keys are generated.
 
-use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use bitcoin::Network;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,7 +33,7 @@ pub struct RosterOptions {
 }
 
 /// The participants, the threshold and the initial policy.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RosterFile {
     /// The ledger's BOLT 0 `chain_hash`.
     pub chain_hash: [u8; 32],
@@ -43,7 +43,10 @@ pub struct RosterFile {
     pub witness_count: u8,
     /// Whether this is a test cluster, whose voters may share a host.
     pub is_local: bool,
-    /// Sorted by name: devices, witnesses, the node, then watchtower keys.
+    /// Whether the operator's key may only read and submit approved acts. In a roster of format 1
+    /// or 2, it is a watchtower key.
+    pub restricts_operator: bool,
+    /// Sorted by name: devices, witnesses, the node, the watchtowers, then the operator.
     pub participants: Vec<Participant>,
     /// The limits of the policy rules.
     pub limits: Limits,
@@ -71,6 +74,7 @@ impl RosterFile {
             threshold: options.threshold,
             witness_count: options.witness_count,
             is_local: options.is_local,
+            restricts_operator: true,
             participants,
             limits: options.limits,
         };
@@ -121,13 +125,14 @@ impl RosterFile {
         let node = coordinators.next().filter(|first| first.name == Name::Node);
         let node =
             node.ok_or_else(|| SetupError::InvalidRoster("node.identity is missing".into()))?;
+        let (operators, watchtowers): (Vec<_>, Vec<_>) =
+            coordinators.partition(|other| self.restricts_operator && other.name == Name::Operator);
+        let list_keys = |role: Vec<&Participant>| role.iter().map(|other| other.identity).collect();
         Ok(Settings {
             version: 0,
             node_key: node.identity,
-            watchtower_keys: coordinators
-                .map(|coordinator| coordinator.identity)
-                .collect(),
-            operator_keys: Vec::new(),
+            watchtower_keys: list_keys(watchtowers),
+            operator_keys: list_keys(operators),
             suspended: false,
             limits: self.limits.clone(),
         })
@@ -206,6 +211,43 @@ impl RosterFile {
             ));
         }
         Ok(())
+    }
+}
+
+/// The two flags share the byte that `is_local` has in formats 1 and 2, so that the fingerprints of
+/// those rosters stay valid.
+impl BorshSerialize for RosterFile {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.is_local) | u8::from(self.restricts_operator) << 1;
+        (
+            self.chain_hash,
+            self.threshold,
+            self.witness_count,
+            flags,
+            &self.participants,
+            &self.limits,
+        )
+            .serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RosterFile {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain_hash, threshold, witness_count, flags, participants, limits) =
+            <(_, _, _, u8, _, _)>::deserialize_reader(reader)?;
+        if flags > 3 {
+            let reason = format!("expected roster flags of at most 3, got {flags}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        Ok(Self {
+            chain_hash,
+            threshold,
+            witness_count,
+            is_local: flags & 1 != 0,
+            restricts_operator: flags & 2 != 0,
+            participants,
+            limits,
+        })
     }
 }
 

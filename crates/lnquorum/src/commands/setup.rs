@@ -357,6 +357,10 @@ fn print_roster(roster: &RosterFile) -> anyhow::Result<()> {
             participant.name, participant.identity
         );
     }
+    let has_operator = (roster.participants.iter()).any(|other| other.name == Name::Operator);
+    if has_operator && !roster.restricts_operator {
+        println!("\nWARNING: in this roster, the operator's key can close every channel.");
+    }
     if roster.is_local {
         println!("\nThis is a local test cluster: its voters may share a host.");
     }

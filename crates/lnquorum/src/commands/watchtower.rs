@@ -3,11 +3,15 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::bail;
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
+use lnquorum_crypto::PublicIdentity;
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::{CoordinatorDirectory, KEY_FILE, Name};
+
+const ROLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Arguments of `lnquorum watchtower`.
 #[derive(clap::Args)]
@@ -22,7 +26,14 @@ pub struct Args {
 
 /// Runs the watchtower until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let directory = CoordinatorDirectory::load(&args.directory)?;
+    let nested = args.directory.join(Name::Watchtower(0).to_string());
+    let is_local_cluster = !args.directory.join(KEY_FILE).exists() && nested.is_dir();
+    let directory = CoordinatorDirectory::load(if is_local_cluster {
+        &nested
+    } else {
+        &args.directory
+    })?;
+    let key = directory.identity.public_identity();
     super::block_on(async {
         let shutdown = super::listen_for_shutdown()?;
         let rpc = RpcClient::new(&directory.config.ledger)?;
@@ -30,8 +41,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
         let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
         tokio::select! {
-            never = run_watchtower(client, follower, Duration::from_secs(args.poll_interval_s)) => match never {},
+            never = run_watchtower(client.clone(), follower, Duration::from_secs(args.poll_interval_s)) => match never {},
+            () = wait_until_restricted(&client, &key) => {
+                bail!("an operator's key cannot close or punish; run the watchtower with a watchtower's key")
+            }
             () = shutdown => Ok(()),
         }
     })
+}
+
+/// Returns once the settings make `key` an operator's, with which a watchtower protects nothing.
+async fn wait_until_restricted(client: &Client, key: &PublicIdentity) {
+    loop {
+        // The client first learns the amendments, which can change a key's role either way.
+        tokio::time::sleep(ROLE_CHECK_INTERVAL).await;
+        if client.get_settings().operator_keys.contains(key) {
+            return;
+        }
+    }
 }

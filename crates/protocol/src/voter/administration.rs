@@ -19,7 +19,9 @@ use crate::{
 pub(super) enum Role {
     /// A voter's own key: reads the status and submits approvals.
     Console,
-    /// Also reads records, relays, closes, sweeps and punishes.
+    /// Also reads the peers' secrets, and changes nothing more.
+    Operator,
+    /// Also relays, closes, sweeps and punishes.
     Watchtower,
     /// Also proposes steps and gets their outputs.
     Node,
@@ -39,6 +41,11 @@ impl Role {
             Request::History(HistoryRequest::ListGaps { .. } | HistoryRequest::GetProgress) => {
                 Self::Console
             }
+            Request::GetStepCounts { .. }
+            | Request::GetPendingStep(_)
+            | Request::History(
+                HistoryRequest::ReadRange { .. } | HistoryRequest::ReadHtlcs { .. },
+            ) => Self::Operator,
             Request::Commit(_)
             | Request::Apply { .. }
             | Request::Adopt(_)
@@ -47,8 +54,6 @@ impl Role {
             | Request::RecordPreimages { .. }
             | Request::GetPreimages(_)
             | Request::SignClose(_)
-            | Request::GetStepCounts { .. }
-            | Request::GetPendingStep(_)
             | Request::GetReportRequest(_)
             | Request::DeliverReport(_)
             | Request::History(_) => Self::Watchtower,
@@ -115,6 +120,8 @@ impl Administration {
             Some(Role::Node)
         } else if settings.watchtower_keys.contains(key) || self.is_recovery_coordinator(key) {
             Some(Role::Watchtower)
+        } else if settings.operator_keys.contains(key) {
+            Some(Role::Operator)
         } else {
             cluster.find_voter(key).map(|_| Role::Console)
         }
@@ -158,6 +165,7 @@ impl Voter {
             .chain(&settings.watchtower_keys)
             .chain(recovery_key);
         coordinator_keys
+            .chain(&settings.operator_keys)
             .chain(self.cluster.voters())
             .copied()
             .collect()

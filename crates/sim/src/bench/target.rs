@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_protocol::Limits;
-use lnquorum_setup::{CoordinatorDirectory, KeyFile, OPERATOR_NAME};
+use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name};
 use parking_lot::Mutex;
 
 use super::BenchError;
@@ -87,7 +87,8 @@ impl Target {
                         .await??;
                 (
                     testbed.cluster.get_directory(Process::Node),
-                    directory.join(OPERATOR_NAME),
+                    // Without the node, this key must relay the reports of restarted voters.
+                    directory.join(Name::Watchtower(0).to_string()),
                     Some(testbed),
                 )
             }

@@ -99,15 +99,20 @@ enum Amendment {
         #[arg(value_parser = parse_identity)]
         key: PublicIdentity,
     },
-    /// Add or remove watchtower keys, the operator's key among them.
-    Watchtowers {
-        /// An identity file or a public key to add.
-        #[arg(long, value_parser = parse_identity, value_name = "KEY", required_unless_present = "remove")]
-        add: Vec<PublicIdentity>,
-        /// An identity file or a public key to remove.
-        #[arg(long, value_parser = parse_identity, value_name = "KEY")]
-        remove: Vec<PublicIdentity>,
-    },
+    /// Add or remove keys that may close, sweep and punish.
+    Watchtowers(KeyChanges),
+    /// Add or remove keys that may only read and submit approved acts.
+    Operators(KeyChanges),
+}
+
+#[derive(clap::Args)]
+struct KeyChanges {
+    /// An identity file or a public key to add. A watchtower's or operator's key changes its role.
+    #[arg(long, value_parser = parse_identity, value_name = "KEY", required_unless_present = "remove")]
+    add: Vec<PublicIdentity>,
+    /// An identity file or a public key to remove.
+    #[arg(long, value_parser = parse_identity, value_name = "KEY")]
+    remove: Vec<PublicIdentity>,
 }
 
 pub async fn propose_act(args: Args) -> anyhow::Result<()> {
@@ -220,18 +225,34 @@ fn edit_settings(settings: &mut Settings, amendment: Amendment) -> anyhow::Resul
         Amendment::Suspend => settings.suspended = true,
         Amendment::Resume => settings.suspended = false,
         Amendment::NodeKey { key } => settings.node_key = key,
-        Amendment::Watchtowers { add, remove } => {
-            for key in &remove {
-                ensure!(
-                    settings.watchtower_keys.contains(key),
-                    "{key} is not a watchtower key"
-                );
-            }
-            settings.watchtower_keys.retain(|key| !remove.contains(key));
-            settings.watchtower_keys.extend(add);
+        Amendment::Watchtowers(changes) => {
+            changes.apply(&mut settings.watchtower_keys, &mut settings.operator_keys)?
+        }
+        Amendment::Operators(changes) => {
+            changes.apply(&mut settings.operator_keys, &mut settings.watchtower_keys)?
         }
     }
     Ok(())
+}
+
+impl KeyChanges {
+    /// Changes the `keys` of one role. A key that is added or removed leaves `other_keys`.
+    fn apply(
+        self,
+        keys: &mut Vec<PublicIdentity>,
+        other_keys: &mut Vec<PublicIdentity>,
+    ) -> anyhow::Result<()> {
+        for key in &self.remove {
+            ensure!(
+                keys.contains(key) || other_keys.contains(key),
+                "{key} is not a watchtower key or an operator key"
+            );
+        }
+        keys.retain(|key| !self.remove.contains(key));
+        other_keys.retain(|key| !self.remove.contains(key) && !self.add.contains(key));
+        keys.extend(self.add);
+        Ok(())
+    }
 }
 
 fn edit_limits(limits: &Limits, assignments: &[String]) -> anyhow::Result<Limits> {

@@ -93,7 +93,7 @@ fn an_amendment_is_shown_as_a_diff_and_reaches_a_voter_that_missed_the_last() {
     let submit = "approval submit --dir witness0 second";
     assert_command_fails(directory, submit, "2 of 3 approvals");
     approve_file(directory, "second", &[0]);
-    assert_command_fails(directory, submit, "0 voters recorded the act");
+    assert_command_fails(directory, submit, "no voter recorded the act");
     cluster.start_all().unwrap();
     for _ in 0..2 {
         assert_eq!(

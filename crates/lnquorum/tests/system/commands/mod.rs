@@ -2,6 +2,7 @@
 
 mod closing;
 mod files;
+mod operator_key;
 mod pending;
 mod read_only;
 mod withdrawal;

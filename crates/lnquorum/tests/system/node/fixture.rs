@@ -9,7 +9,7 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::Client;
 use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
-use lnquorum_setup::{CoordinatorDirectory, Name};
+use lnquorum_setup::Name;
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
 use lnquorum_sim::link::{LinkConditions, ShapedLink};
@@ -444,9 +444,9 @@ impl Fixture {
             .for_each(|link| link.set_conditions(conditions));
     }
 
-    /// Connects to the voters with the operator's key, past the node's links.
+    /// Connects to the voters with the watchtower's key, past the node's links.
     pub async fn connect_operator(&self) -> Client {
-        let mut directory = CoordinatorDirectory::load(self.cluster.directory()).unwrap();
+        let mut directory = self.cluster.load_coordinator(Name::Watchtower(0)).unwrap();
         let get_entry = |voter| {
             (
                 self.cluster.get_voter_name(voter),

@@ -7,7 +7,7 @@ use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_client::Client;
 use lnquorum_onchain::{Backend, ClosingType, OnChain, OnChainConfig};
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::Name;
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
 
@@ -132,10 +132,14 @@ async fn second_level_transactions_of_a_breach_are_punished_and_settle_their_for
 #[tokio::test(flavor = "multi_thread")]
 async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
     let mut scenario = Scenario::start(|_| {}).await;
-    let client =
-        Client::connect(&CoordinatorDirectory::load(scenario.cluster.directory()).unwrap())
-            .await
-            .unwrap();
+    let client = Client::connect(
+        &scenario
+            .cluster
+            .load_coordinator(Name::Watchtower(0))
+            .unwrap(),
+    )
+    .await
+    .unwrap();
     let summary = scenario.wait_for_channel(scenario.first, |_| true).await;
     let record = wait_until("the record", async || {
         Backend::read_record(&client, summary.slot).await.ok()
@@ -198,7 +202,10 @@ async fn a_breach_that_the_follower_saw_before_the_record_is_punished_without_an
     let slot = summary.unwrap().slot;
     scenario.cluster.kill(Process::Node);
     let (breach, _) = confirm_breach(&scenario).await;
-    let directory = CoordinatorDirectory::load(scenario.cluster.directory()).unwrap();
+    let directory = scenario
+        .cluster
+        .load_coordinator(Name::Watchtower(0))
+        .unwrap();
     let client = Client::connect(&directory).await.unwrap();
     let record = wait_until("the record", async || {
         Backend::read_record(&client, slot).await.ok()

@@ -14,7 +14,7 @@ use lnquorum_protocol::{
     Backing, CloseCertificate, Cluster, CoordinatorSignature, Limits, Operation, SignedStep, Slot,
     Step, StepHeader, Update, VoterIndex,
 };
-use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::Name;
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, PeerSeed, Resolution};
 
@@ -68,7 +68,10 @@ impl Backend for FixedRecordBackend {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
     let mut scenario = Scenario::start(|_| {}).await;
-    let directory = CoordinatorDirectory::load(scenario.cluster.directory()).unwrap();
+    let directory = scenario
+        .cluster
+        .load_coordinator(Name::Watchtower(0))
+        .unwrap();
     let client = Client::connect(&directory).await.unwrap();
     let slot = scenario
         .wait_for_channel(scenario.first, |_| true)

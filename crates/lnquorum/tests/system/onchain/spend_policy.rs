@@ -14,7 +14,7 @@ use lnquorum_protocol::{
     Act, Approval, CertifiedState, Cluster, Facts, Proposal, Refusal, Rule, Slot, SlotState,
     StateSource, Vote, Withdrawal, WithdrawalPart,
 };
-use lnquorum_setup::{CoordinatorDirectory, VoterDirectory};
+use lnquorum_setup::{Name, VoterDirectory};
 use lnquorum_sim::cluster::Process;
 
 use super::scenario::*;
@@ -62,10 +62,14 @@ fn approve_withdrawal(
 #[tokio::test(flavor = "multi_thread")]
 async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
     let scenario = Scenario::start(|_| {}).await;
-    let client =
-        Client::connect(&CoordinatorDirectory::load(scenario.cluster.directory()).unwrap())
-            .await
-            .unwrap();
+    let client = Client::connect(
+        &scenario
+            .cluster
+            .load_coordinator(Name::Watchtower(0))
+            .unwrap(),
+    )
+    .await
+    .unwrap();
     let records = wait_until("the records", async || client.list_records().await.ok()).await;
     let states = States(
         records

@@ -11,7 +11,7 @@ use lnquorum_client::{
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature, hash_tagged};
 use lnquorum_protocol::{
     AllowanceUpdate, Backing, Charge, ChargeSubject, LocalUpdate, Opening, Operation, PAYMENT_SLOT,
-    PeerSignatures, RemoteSecret, Slot, SlotState, Update,
+    PeerSignatures, RemoteSecret, RemoteUpdate, Slot, SlotState, Update,
 };
 use secp256k1::musig::{self, AggregatedNonce, Session};
 use secp256k1::{Keypair, Scalar, SecretKey};
@@ -263,10 +263,19 @@ impl TestChannel {
 
     /// Returns the peer's signatures on our next commitment, as it is after `operations`.
     pub fn build_hold_after(&self, operations: &[Operation]) -> Operation {
+        self.build_hold_with(operations, Vec::new())
+    }
+
+    /// As [`Self::build_hold_after`], with the peer's `updates`.
+    pub fn build_hold_with(
+        &self,
+        operations: &[Operation],
+        updates: Vec<RemoteUpdate>,
+    ) -> Operation {
         let number = self.get_state().get_next_local_number();
         let build_hold = |signatures| Operation::HoldLocal {
             number,
-            updates: Vec::new(),
+            updates: updates.clone(),
             signatures: Arc::new(signatures),
         };
         let unsigned = PeerSignatures {

@@ -11,6 +11,7 @@ mod history;
 mod liars;
 mod measurements;
 mod points;
+mod preimages;
 mod recovery;
 mod standby;
 mod statements;

@@ -6,8 +6,8 @@ from checks import require_true
 from cluster import Cluster, mine_until
 from peer import FEE_UPDATE, PEER
 from registry import register_node_case
-from wire_channel import SHUTDOWN, UPDATE_FAIL, WARNING, WireChannel
-from wire_setup import open_ready_channel, open_wire_channel
+from wire_channel import CLOSING_COMPLETE, ERROR, SHUTDOWN, UPDATE_FAIL, WARNING, WireChannel, prefix_u16_length
+from wire_setup import get_summary, open_ready_channel, open_wire_channel
 
 
 @register_node_case
@@ -77,3 +77,19 @@ def refuse_closing_sig_with_other_terms(cluster: Cluster) -> None:
     channel.send_shutdown()
     channel.accept_close(fee_offset_sat=1)
     channel.expect_message(WARNING)
+
+
+@register_node_case
+def keep_mutual_close_after_error(cluster: Cluster) -> None:
+    """BOLT 5: an error after a mutual close does not replace it. One before it closes the channel by force."""
+    closed, unclosed = open_wire_channel(cluster, 400_000_000), open_wire_channel(cluster, 400_000_000)
+    closed.send_shutdown()
+    txid = closed.obtain_closing(200)[::-1].hex()
+    unclosed.send_shutdown()
+    unclosed.expect_message(CLOSING_COMPLETE)
+    for channel in (closed, unclosed):
+        channel.send_message(ERROR, channel.channel_id, prefix_u16_length(b"unknown channel"))
+        channel.check_connection()
+    require_true(get_summary(closed)["close_reason"] is None, "the error has failed the closed channel")
+    mine_until(cluster, unclosed.is_funding_spent, "the force close", 1)
+    require_true(cluster.call_ledger("gettxout", txid, 0, False), "the mutual close has not confirmed")

@@ -1,5 +1,7 @@
 """The commitment fee on the reference node's channels."""
 
+import json
+
 from checks import require_true, wait_until
 from cluster import Cluster
 from peer import build_addition
@@ -12,6 +14,15 @@ def commit_feerates(channel: WireChannel, *feerates_per_kw: int) -> None:
     for feerate_per_kw in feerates_per_kw:
         channel.send_update({"feerate_per_kw": feerate_per_kw})
         channel.commit_updates()
+
+
+def pay_invoice(channel: WireChannel, amount_msat: int) -> None:
+    """Sends the HTLC for a new invoice of the node."""
+    cluster = channel.cluster
+    invoice = json.loads(cluster.run_command("invoice", "--dir", cluster.node_directory, "--amount-msat", amount_msat))
+    update = build_addition(amount_msat, cluster.get_height() + 200)
+    update["add"]["payment_hash"] = bytes.fromhex(invoice["payment_hash"])
+    channel.send_update(update)
 
 
 @register_node_case
@@ -67,10 +78,7 @@ def refuse_payment_after_high_fee(cluster: Cluster) -> None:
     channel = open_ready_channel(cluster)
     commit_feerates(channel, 800_000, 253)
     for amount_msat, expected_type in ((249_941_000, UPDATE_FAIL), (249_940_000, UPDATE_FULFILL)):
-        payment_hash = cluster.run_command("invoice", "--dir", cluster.node_directory, "--amount-msat", amount_msat)
-        update = build_addition(amount_msat, cluster.get_height() + 200)
-        update["add"]["payment_hash"] = bytes.fromhex(payment_hash)
-        channel.send_update(update)
+        pay_invoice(channel, amount_msat)
         channel.commit_updates()
         channel.receive_update(expected_type)
 
@@ -97,3 +105,18 @@ def keep_fee_spike_buffer(cluster: Cluster) -> None:
     incoming.receive_update(UPDATE_FAIL)
     incoming.send_forward(outgoing, spendable_sat * 1000)
     outgoing.expect_message(UPDATE_ADD)
+
+
+@register_node_case
+def refuse_payment_above_dust_exposure(cluster: Cluster) -> None:
+    """BOLT 2: no preimage is revealed for a trimmed HTLC that takes the total above 25,000 sat."""
+    channel = WireChannel(cluster)
+    channel.request_channel(dust_limit_sat=1_000)
+    channel.fund_channel()
+    channel.receive_ready()
+    channel.send_ready()
+    for _ in range(26):
+        pay_invoice(channel, 999_000)
+    channel.commit_updates()
+    htlc_id = int.from_bytes(channel.expect_message(UPDATE_FAIL)[32:40])
+    require_true(htlc_id == 25, f"expected the failure of HTLC 25, got {htlc_id}")

@@ -104,3 +104,27 @@ def fail_blinded_htlc(cluster: Cluster) -> None:
     channel.commit_updates()
     failure_code = int.from_bytes(channel.receive_update(UPDATE_FAIL_MALFORMED)[72:74])
     require_true(failure_code == 0xC018, f"expected failure_code 0xc018, got {failure_code:#x}")
+
+
+@register_node_case
+def open_only_negotiated_channels(cluster: Cluster) -> None:
+    """BOLT 2: 2^24 sat needs option_support_large_channel, and the channel type needs its features."""
+    channel = WireChannel(cluster)
+    for bits, funding_sat, option in (((27, 61, 81, 267), 2**24, "large_channel"), ((27, 61, 81), 100_000, "secrets")):
+        channel.features = encode_bits(*bits)
+        channel.connect_node()
+        channel.check_connection()
+        with start_opening(channel, funding_sat) as opening:
+            require_true(option in str(opening.exception()), f"channel open gave {opening.exception()}")
+
+
+@register_node_case
+def forget_channel_of_cancelled_funding(cluster: Cluster) -> None:
+    """BOLT 2: the funder sends error and never broadcasts, and the fundee forgets the channel after 2,016 blocks."""
+    channel = WireChannel(cluster)
+    channel.request_channel()
+    channel.create_funding(bytes(range(32)), 0)
+    channel.send_message(ERROR, channel.channel_id, prefix_u16_length(b"cancelled"))
+    wait_until(lambda: get_summary(channel)["phase"] == "closing", "the failed channel")
+    cluster.call_ledger("simmine", 2_016)
+    wait_until(lambda: get_summary(channel)["phase"] == "closed", "the forgotten channel")

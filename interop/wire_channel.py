@@ -153,8 +153,11 @@ class WireChannel:
         self.apply_terms(self.expect_message(ACCEPT_CHANNEL)[32:], 0)
 
     def fund_channel(self) -> None:
+        self.create_funding(*self.cluster.fund_script(self.peer.funding_key.script, self.peer.funding_sat))
+
+    def create_funding(self, txid: bytes, index: int) -> None:
         temporary_id = self.channel_id
-        self.set_funding(*self.cluster.fund_script(self.peer.funding_key.script, self.peer.funding_sat))
+        self.set_funding(txid, index)
         outpoint = self.peer.funding_txid + self.peer.funding_index.to_bytes(2)
         self.send_message(FUNDING_CREATED, temporary_id, outpoint, self.encode_signatures(False))
         self.verify_commitment(self.expect_message(FUNDING_SIGNED)[96:], [])

@@ -95,7 +95,7 @@ impl Negotiation {
     }
 
     /// Passes the queued messages to the registered channel, which gets all later ones directly.
-    pub fn finish(&mut self, node: &Arc<Node>, handle: &ChannelHandle) {
+    pub fn finish(&mut self, node: &Arc<Node>, handle: &Arc<ChannelHandle>) {
         // The lock keeps a later message from overtaking the queued ones.
         let mut negotiations = self.connection.negotiations.lock();
         for channel_id in self.channel_ids.drain(..) {

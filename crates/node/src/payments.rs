@@ -7,18 +7,19 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_channel::{Side, compute_funder_cost_sat};
 use lnquorum_client::{ClientError, StepRequest};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Backing, ChargeSubject, Evidence, Generation, Operation, PAYMENT_SLOT, Route,
-    Rule, Slot, Ticket, Violation, check_expiry,
+    Act, Approval, Backing, ChargeSubject, Evidence, Operation, PAYMENT_SLOT, Route, Rule, Slot,
+    Ticket, Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use crate::channel::{ChannelHandle, Input, Offer, Outcome, check_offer_expiry};
+use crate::channel::{
+    ChannelHandle, Input, Offer, Outcome, check_offer_expiry, compute_spendable_msat,
+};
 use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
 use crate::node::Node;
 use crate::payment_history::RepeatedPayment;
@@ -303,7 +304,7 @@ fn split_payment(
         .list_peer_channels(&request.peer_id)
         .into_iter();
     let mut shares: Vec<_> = channels
-        .filter_map(|channel| Some((channel.clone(), compute_spendable_msat(&channel)?)))
+        .filter_map(|channel| Some((channel.clone(), find_spendable_msat(&channel)?)))
         .collect();
     shares.sort_by_key(|(channel, spendable_msat)| {
         (
@@ -326,25 +327,10 @@ fn split_payment(
     Ok(shares)
 }
 
-/// Returns our balance above the reserve and, if we are the funder, twice the fee with one more HTLC.
-fn compute_spendable_msat(handle: &ChannelHandle) -> Option<u64> {
+/// Returns the largest part that the channel can take now.
+fn find_spendable_msat(handle: &ChannelHandle) -> Option<u64> {
     handle.build_summary().filter(|summary| summary.is_usable)?;
-    let state = handle.get_state();
-    let channel = state.channel.as_ref()?;
-    let parameters = channel.parameters();
-    let fee_sat = parameters.funder.select(
-        compute_funder_cost_sat(2 * channel.feerate_per_kw, channel.htlcs.len() + 1),
-        0,
-    );
-    let balance_msat = u64::try_from(
-        channel
-            .compute_balances(Side::Remote, Generation::Newest)
-            .local_msat,
-    )
-    .ok()?;
-    let spendable_msat = balance_msat
-        .checked_sub((parameters.remote_config.channel_reserve_sat + fee_sat) * 1000)?;
-    Some(spendable_msat.min(parameters.remote_config.max_htlc_value_in_flight_msat))
+    compute_spendable_msat(handle.get_state().channel.as_ref()?)
 }
 
 async fn send_part(

@@ -2,6 +2,7 @@
 
 use super::{WireError, encoding::Field};
 
+const LARGE_CHANNEL: usize = 18;
 const SHUTDOWN_ANYSEGWIT: usize = 26;
 const SIMPLE_CLOSE: usize = 60;
 const SIMPLE_TAPROOT: usize = 80;
@@ -13,9 +14,9 @@ const INDEPENDENT_SECRETS: usize = 266;
 const ASSUMED_FEATURES: [usize; 5] = [0, 8, 12, 14, 44];
 
 /// The even bits of the other features that this crate's users implement:
-/// `option_support_large_channel`, `option_anchors` and the four above.
+/// `option_anchors` and the five above.
 const OPTIONAL_FEATURES: [usize; 6] = [
-    18,
+    LARGE_CHANNEL,
     22,
     SHUTDOWN_ANYSEGWIT,
     SIMPLE_CLOSE,
@@ -68,6 +69,19 @@ impl Features {
     /// Returns whether a peer with these `init` features can use the supported channel type.
     pub fn supports_channel_type(&self) -> bool {
         self.has_feature(SIMPLE_TAPROOT) && self.has_bit(INDEPENDENT_SECRETS + 1)
+    }
+
+    /// Returns the largest channel that a peer with these `init` features accepts, or 0 if it
+    /// cannot use the supported channel type.
+    pub fn get_max_funding_sat(&self) -> u64 {
+        match (
+            self.supports_channel_type(),
+            self.has_feature(LARGE_CHANNEL),
+        ) {
+            (false, _) => 0,
+            (true, false) => (1 << 24) - 1,
+            (true, true) => u64::MAX,
+        }
     }
 
     /// Returns a bit of a peer's `init` features for which the connection must be closed: an

@@ -51,7 +51,18 @@ impl ChannelTask {
                 }
             }
             self.drop_all_tickets();
-            self.handle.wakeup.notified().await;
+            // A funder that gives up sends `error`, and then there is no output to close.
+            if self.is_awaiting_funding() && self.close_evidence.is_none() {
+                let mut ledger_changes = self.node.ledger_changes.subscribe();
+                self.check_funding_timeout().await;
+                tokio::select! {
+                    biased;
+                    () = self.handle.wakeup.notified() => {}
+                    Ok(()) = ledger_changes.changed() => {}
+                }
+            } else {
+                self.handle.wakeup.notified().await;
+            }
         }
     }
 

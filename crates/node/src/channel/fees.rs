@@ -50,20 +50,44 @@ impl FeeBudget {
     pub fn add_offer(&mut self, amount_msat: u64) -> Result<(), &'static str> {
         let has_output = !is_htlc_trimmed(amount_msat, self.dust_limit_sat);
         let output_count = self.output_count + usize::from(has_output);
-        let (spare_msat, feerate_per_kw) = match self.funder {
-            Side::Local => (
-                self.spare_msat - i128::from(amount_msat),
-                self.feerate_per_kw.saturating_mul(FEE_SPIKE_FACTOR),
-            ),
-            Side::Remote if has_output => (self.spare_msat, self.feerate_per_kw),
+        let spare_msat = match self.funder {
+            Side::Local => self.spare_msat - i128::from(amount_msat),
+            Side::Remote if has_output => self.spare_msat,
             Side::Remote => return Ok(()),
         };
-        if spare_msat < i128::from(compute_funder_cost_sat(feerate_per_kw, output_count)) * 1000 {
+        if spare_msat < self.compute_cost_msat(output_count) {
             return Err("the funder cannot pay the commitment fee and keep its reserve");
         }
         (self.spare_msat, self.output_count) = (spare_msat, output_count);
         Ok(())
     }
+
+    /// Returns what the funder must keep above its reserve with `output_count` HTLCs.
+    fn compute_cost_msat(&self, output_count: usize) -> i128 {
+        let factor = self.funder.select(FEE_SPIKE_FACTOR, 1);
+        let feerate_per_kw = self.feerate_per_kw.saturating_mul(factor);
+        i128::from(compute_funder_cost_sat(feerate_per_kw, output_count)) * 1000
+    }
+}
+
+/// Returns the largest HTLC that leaves our reserve and, if we are the funder, the fee spike buffer.
+pub(crate) fn compute_spendable_msat(channel: &Channel) -> Option<u64> {
+    let (budget, config) = (
+        FeeBudget::new(channel, None),
+        channel.parameters().remote_config,
+    );
+    let cost_msat = budget
+        .funder
+        .select(budget.compute_cost_msat(budget.output_count + 1), 0);
+    let balance_msat = channel
+        .compute_balances(Side::Remote, Generation::Newest)
+        .local_msat;
+    let spendable_msat = balance_msat - i128::from(config.channel_reserve_sat) * 1000 - cost_msat;
+    Some(
+        config
+            .max_htlc_value_in_flight_msat
+            .min(spendable_msat.try_into().ok()?),
+    )
 }
 
 /// Returns the highest feerate at which `spare_sat` pays the anchors and the fee spike buffer for

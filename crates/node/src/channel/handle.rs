@@ -13,9 +13,10 @@ use lnquorum_protocol::{
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::control::closing::find_viable_close;
 use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
 use crate::node::Node;
 use crate::peer::{Connection, format_peer_reason};
@@ -27,6 +28,8 @@ const MAX_MAILBOX_LENGTH: usize = 4096;
 const MAX_ROUTED_TICKET_COUNT: usize = 3 * MAX_HTLC_COUNT;
 /// How long an HTLC may wait to be offered, and a peer may be offline before forwards to it fail.
 pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a failed channel checks that its mutual close can still confirm.
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A message to a channel's task.
 pub(crate) enum Input {
@@ -86,6 +89,8 @@ pub(super) struct Shared {
     pub resolution_evidence: Option<Evidence>,
     /// Whether the channel was abandoned because its funding did not confirm.
     is_unfunded: bool,
+    /// Whether the peer has sent `error` during a mutual close.
+    is_checking_close: bool,
     /// The tickets that a route of another slot names, or is about to name.
     pub routed_tickets: BTreeSet<Ticket>,
     pub next_ticket: Ticket,
@@ -119,6 +124,7 @@ impl ChannelHandle {
                 close_reason: None,
                 resolution_evidence: None,
                 is_unfunded: false,
+                is_checking_close: false,
                 routed_tickets: BTreeSet::new(),
                 next_ticket,
             }),
@@ -155,14 +161,13 @@ impl ChannelHandle {
 
     /// Queues a peer's message. A valid preimage goes upstream at once, whatever this channel is doing.
     pub fn receive_message(
-        &self,
+        self: &Arc<Self>,
         node: &Arc<Node>,
         connection: &Arc<Connection>,
         message: Message,
     ) {
         if let Message::Error(error) = &message {
-            let reason = format!("the peer sent error: {}", format_peer_reason(&error.data));
-            return self.fail_channel(node, &reason);
+            return self.receive_error(node, &error.data);
         }
         if let Message::UpdateFulfillHtlc(fulfill) = &message
             && let Some(channel) = &self.get_state().channel
@@ -188,6 +193,28 @@ impl ChannelHandle {
             );
         }
         self.send_input(Input::Message(connection.clone(), Box::new(message)));
+    }
+
+    /// Fails the channel, unless its mutual close can confirm. A peer may answer our
+    /// `channel_reestablish` with `error` once it has broadcast that close.
+    fn receive_error(self: &Arc<Self>, node: &Arc<Node>, data: &[u8]) {
+        let reason = format!("the peer sent error: {}", format_peer_reason(data));
+        if super::get_channel(&self.get_state()).phase != Phase::Shutdown {
+            return self.fail_channel(node, &reason);
+        }
+        if mem::replace(&mut self.shared.lock().is_checking_close, true) {
+            return;
+        }
+        let (handle, node) = (self.clone(), node.clone());
+        tokio::spawn(async move {
+            loop {
+                match find_viable_close(&node, &handle).await {
+                    Ok(Some(_)) | Err(_) if handle.is_closing() => return,
+                    Ok(Some(_)) | Err(_) => sleep(CLOSE_CHECK_INTERVAL).await,
+                    Ok(None) => return handle.fail_channel(&node, &reason),
+                }
+            }
+        });
     }
 
     /// Returns a new ticket, unless the channel cannot take another HTLC.
@@ -265,9 +292,8 @@ impl ChannelHandle {
 
     /// Closes the channel without a transaction.
     pub fn mark_unfunded(&self, node: &Node) {
-        if self.mark_closing(node, "the funding transaction did not confirm") {
-            self.shared.lock().is_unfunded = true;
-        }
+        self.mark_closing(node, "the funding transaction did not confirm");
+        self.shared.lock().is_unfunded = true;
     }
 
     pub fn mark_resolved(&self, evidence: Evidence) {

@@ -29,7 +29,7 @@ use lnquorum_protocol::{Channel, Evidence, Phase, Refusal, SlotState};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-pub(crate) use self::fees::compute_affordable_feerate;
+pub(crate) use self::fees::{compute_affordable_feerate, compute_spendable_msat};
 pub(crate) use self::forwarding::check_offer_expiry;
 use self::forwarding::{QueuedOffer, Resolution, RouteEntry};
 pub(crate) use self::handle::{ChannelHandle, Input, Offer, Outcome};

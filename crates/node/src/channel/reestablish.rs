@@ -218,7 +218,7 @@ impl ChannelTask {
 
     /// Abandons a channel that is unfunded after BOLT 2's timeout, unless the mempool has our own
     /// funding transaction. The resolver keeps watching the funding outpoint.
-    async fn check_funding_timeout(&mut self) {
+    pub(super) async fn check_funding_timeout(&mut self) {
         let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
         if self.node.follower.get_height() < Some(timeout_height) || self.is_funding_broadcast {
             return;
@@ -226,7 +226,10 @@ impl ChannelTask {
         // After a start, the view may not have looked up the outpoint yet.
         let outpoint = self.handle.setup.context.parameters().funding_outpoint;
         self.node.follower.watch_outpoint(outpoint);
-        if self.node.follower.is_history_known(&outpoint) && self.get_funding_depth() == 0 {
+        if self.node.follower.is_history_known(&outpoint)
+            && self.get_funding_depth() == 0
+            && self.node.follower.get_spend(&outpoint).is_none()
+        {
             self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
         }

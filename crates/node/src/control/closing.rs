@@ -60,7 +60,7 @@ pub(super) async fn negotiate_close(handle: &ChannelHandle) -> Result<Txid, Cont
 
 /// Returns the transaction that closes a channel after `shutdown`, if it has confirmed, or is a
 /// mutual close with enough fee. It asks the ledger, so it works after a restart too.
-async fn find_viable_close(
+pub(crate) async fn find_viable_close(
     node: &Node,
     handle: &ChannelHandle,
 ) -> Result<Option<Txid>, OnChainError> {

@@ -4,7 +4,7 @@
 //! of the private token file; after that, requests may be pipelined and are answered in any order.
 
 mod client;
-mod closing;
+pub(crate) mod closing;
 mod handlers;
 mod message;
 mod server;

@@ -6,6 +6,7 @@ mod audit_command;
 mod console;
 mod faulty_signers;
 mod recovery;
+mod recovery_ledger;
 
 use std::io::Write;
 use std::path::Path;

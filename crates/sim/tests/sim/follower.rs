@@ -1,0 +1,369 @@
+//! The chain follower against a ledger that fails, on a paused clock.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use bitcoin::{
+    Amount, BlockHash, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness,
+    absolute, constants::ChainHash, hashes::Hash, transaction,
+};
+use futures::future::BoxFuture;
+use lnquorum_chain::{
+    Follower, FollowerConfig, LedgerView, RpcClient, RpcError, RpcTransport, SearchStage, SyncError,
+};
+use lnquorum_sim::ledger::{Behavior, Ledger, TransactionIndex};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+/// Longer than any retry delay and than `max_staleness`.
+const SETTLING_TIME: Duration = Duration::from_secs(120);
+const OP_TRUE: [u8; 1] = [0x51];
+
+struct TestLedger {
+    ledger: Ledger,
+    block_read_count: AtomicU32,
+    unreadable_block: Mutex<Option<BlockHash>>,
+}
+
+impl std::fmt::Debug for TestLedger {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("TestLedger")
+    }
+}
+
+impl RpcTransport for TestLedger {
+    fn exchange(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
+        Box::pin(async move {
+            let text = String::from_utf8_lossy(&request);
+            if text.contains("\"getblock\"") {
+                self.block_read_count.fetch_add(1, Ordering::Relaxed);
+                if (self.unreadable_block.lock())
+                    .is_some_and(|hash| text.contains(&hash.to_string()))
+                {
+                    return Ok(
+                        br#"{"error": {"code": -1, "message": "Block not found on disk"}}"#.into(),
+                    );
+                }
+            }
+            let response = self.ledger.serve_request(&request).await.unwrap();
+            // The chain can advance between a scan and its response.
+            sleep(Duration::from_millis(if text.contains("scantxoutset") {
+                10_000
+            } else {
+                10
+            }))
+            .await;
+            Ok(response)
+        })
+    }
+}
+
+impl TestLedger {
+    fn create() -> Arc<Self> {
+        Arc::new(Self {
+            ledger: Ledger::new_deterministic(),
+            block_read_count: AtomicU32::new(0),
+            unreadable_block: Mutex::default(),
+        })
+    }
+
+    fn start_follower(
+        self: &Arc<Self>,
+        config: FollowerConfig,
+        outpoints: &[OutPoint],
+    ) -> Follower {
+        let follower = Follower::start(RpcClient::with_transport(self.clone()), config);
+        outpoints
+            .iter()
+            .for_each(|outpoint| follower.watch_outpoint(*outpoint));
+        follower
+    }
+
+    fn confirm_output(&self) -> OutPoint {
+        let outpoint = self.ledger.fund(&[build_output()]).unwrap()[0];
+        self.ledger.mine(1);
+        outpoint
+    }
+
+    /// Confirms a spend of `outpoint` whose output is to no tracked script.
+    fn confirm_spend(&self, outpoint: OutPoint) -> Transaction {
+        let spend = Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: vec![TxIn {
+                previous_output: outpoint,
+                witness: Witness::from_slice(&[OP_TRUE]),
+                ..TxIn::default()
+            }],
+            output: vec![TxOut {
+                value: Amount::from_sat(90_000),
+                script_pubkey: ScriptBuf::new().to_p2wsh(),
+            }],
+        };
+        self.ledger
+            .mine_transactions(std::slice::from_ref(&spend))
+            .unwrap();
+        spend
+    }
+
+    /// Returns an outpoint and its spend, which has `depth` confirmations.
+    fn confirm_old_spend(&self, depth: u32) -> (OutPoint, Transaction) {
+        let outpoint = self.confirm_output();
+        let spend = self.confirm_spend(outpoint);
+        self.ledger.mine(depth - 1);
+        (outpoint, spend)
+    }
+
+    fn take_block_read_count(&self) -> u32 {
+        self.block_read_count.swap(0, Ordering::Relaxed)
+    }
+}
+
+fn build_output() -> TxOut {
+    TxOut {
+        value: Amount::from_sat(100_000),
+        script_pubkey: ScriptBuf::from(OP_TRUE.to_vec()).to_p2wsh(),
+    }
+}
+
+fn build_stored_config(directory: &Path) -> FollowerConfig {
+    FollowerConfig::default().with_data_directory(directory)
+}
+
+async fn wait_until_synced(follower: &Follower) {
+    timeout(10 * SETTLING_TIME, follower.wait_until_synced())
+        .await
+        .unwrap();
+}
+
+#[track_caller]
+fn assert_spend(follower: &Follower, outpoint: OutPoint, expected: &Transaction) {
+    assert_eq!(
+        *follower.get_spend(&outpoint).unwrap().transaction,
+        *expected
+    );
+    assert!(follower.is_history_known(&outpoint));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_lookup_is_no_fact_and_leaves_the_view_fresh() {
+    let test = TestLedger::create();
+    let (spent_outpoint, spend) = test.confirm_old_spend(1);
+    let unspent_outpoint = test.confirm_output();
+    let height = test.ledger.mine(1);
+    let methods = ["gettxout", "getrawtransaction", "getblock"];
+    test.ledger.set_behavior(
+        methods
+            .into_iter()
+            .fold(Behavior::default(), |behavior, method| {
+                behavior.with_error(method, -32603, "Internal error")
+            }),
+    );
+    let outpoints = [spent_outpoint, unspent_outpoint];
+    let follower = test.start_follower(FollowerConfig::default(), &outpoints);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(follower.get_height(), Some(height));
+    for outpoint in &outpoints {
+        assert_eq!(
+            follower.get_search_stage(outpoint),
+            Some(SearchStage::Failed)
+        );
+        assert!(!follower.is_history_known(outpoint));
+        assert_eq!(follower.get_unspent_output(outpoint), None);
+    }
+    test.ledger.set_behavior(Behavior::default());
+    wait_until_synced(&follower).await;
+    assert_spend(&follower, spent_outpoint, &spend);
+    assert_eq!(
+        follower
+            .get_unspent_output(&unspent_outpoint)
+            .unwrap()
+            .depth,
+        2
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn completed_transaction_index_ends_the_search_for_an_unconfirmed_outpoint() {
+    let test = TestLedger::create();
+    test.ledger.mine(20_000);
+    let outpoint = OutPoint::new(Txid::hash(b"never broadcast"), 0);
+    test.ledger.set_behavior(Behavior {
+        transaction_index: TransactionIndex::Incomplete,
+        ..Behavior::default()
+    });
+    let follower = test.start_follower(FollowerConfig::default(), &[outpoint]);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(
+        follower.get_search_stage(&outpoint),
+        Some(SearchStage::Absent)
+    );
+    test.ledger.set_behavior(Behavior::default());
+    wait_until_synced(&follower).await;
+    sleep(SETTLING_TIME).await;
+    assert!(test.take_block_read_count() < 1000);
+    assert!(follower.is_history_known(&outpoint));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_block_delays_only_the_searches_that_need_it() {
+    let test = TestLedger::create();
+    let (old_outpoint, old_spend) = test.confirm_old_spend(100);
+    let rpc = RpcClient::with_transport(test.clone());
+    *test.unreadable_block.lock() = Some(rpc.get_tip().await.unwrap().hash);
+    let (outpoint, spend) = test.confirm_old_spend(500);
+    let follower = test.start_follower(FollowerConfig::default(), &[old_outpoint, outpoint]);
+    sleep(SETTLING_TIME).await;
+    assert_spend(&follower, outpoint, &spend);
+    assert!(!follower.is_history_known(&old_outpoint));
+    *test.unreadable_block.lock() = None;
+    wait_until_synced(&follower).await;
+    assert_spend(&follower, old_outpoint, &old_spend);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruned_ledger_serves_the_searches_whose_spend_it_has() {
+    let test = TestLedger::create();
+    let outpoint = test.confirm_output();
+    let (old_outpoint, _) = test.confirm_old_spend(100);
+    let prune_height = Some(test.ledger.get_height());
+    let spend = test.confirm_spend(outpoint);
+    test.ledger.mine(500);
+    test.ledger.set_behavior(Behavior {
+        prune_height,
+        transaction_index: TransactionIndex::Disabled,
+        ..Behavior::default()
+    });
+    let follower = test.start_follower(FollowerConfig::default(), &[old_outpoint, outpoint]);
+    sleep(SETTLING_TIME).await;
+    assert_spend(&follower, outpoint, &spend);
+    assert!(!follower.is_history_known(&old_outpoint));
+    assert!(matches!(
+        follower.get_progress().search_error,
+        Some(SyncError::Pruned { .. })
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ledger_with_another_genesis_block_is_refused() {
+    let test = TestLedger::create();
+    let outpoint = test.confirm_output();
+    // bitcoind's name for the network matches, so only the genesis block differs.
+    test.ledger.set_behavior(Behavior {
+        chain: Some("main".into()),
+        ..Behavior::default()
+    });
+    let config = FollowerConfig {
+        chain_hash: Some(ChainHash::using_genesis_block_const(Network::Bitcoin).to_bytes()),
+        ..FollowerConfig::default()
+    };
+    let follower = test.start_follower(config, &[outpoint]);
+    let result = follower.wait_for_progress(|_| true).await;
+    assert!(matches!(result, Err(SyncError::WrongGenesisBlock { .. })));
+    sleep(SETTLING_TIME).await;
+    assert_eq!(follower.get_height(), None);
+    assert!(!follower.is_history_known(&outpoint));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wallet_scan_takes_the_blocks_that_arrive_during_it() {
+    let test = TestLedger::create();
+    let (spent_outpoint, kept_outpoint) = (test.confirm_output(), test.confirm_output());
+    let script = build_output().script_pubkey;
+    let config = FollowerConfig {
+        wallet_scripts: vec![script.clone()],
+        ..FollowerConfig::default()
+    };
+    let follower = test.start_follower(config, &[]);
+    sleep(Duration::from_secs(5)).await;
+    assert!(follower.get_height().is_some() && !follower.is_balance_known());
+    test.confirm_spend(spent_outpoint);
+    let new_outpoint = test.confirm_output();
+    wait_until_synced(&follower).await;
+    assert_eq!(follower.get_unspent_output(&spent_outpoint), None);
+    assert_eq!(
+        follower.get_unspent_output(&kept_outpoint).unwrap().depth,
+        3
+    );
+    assert_eq!(follower.get_unspent_output(&new_outpoint).unwrap().depth, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn coinbase_output_is_hidden_until_it_is_mature() {
+    let test = TestLedger::create();
+    let rpc = RpcClient::with_transport(test.clone());
+    let block = rpc
+        .get_block(rpc.get_tip().await.unwrap().hash)
+        .await
+        .unwrap();
+    let outpoint = OutPoint::new(block.txdata[0].compute_txid(), 0);
+    test.ledger.mine(98);
+    let follower = test.start_follower(FollowerConfig::default(), &[outpoint]);
+    wait_until_synced(&follower).await;
+    assert_eq!(follower.get_unspent_output(&outpoint), None);
+    test.ledger.mine(1);
+    wait_until_synced(&follower).await;
+    assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_resumes_a_rescan_and_repeats_no_finished_one() {
+    let (test, directory) = (TestLedger::create(), tempfile::tempdir().unwrap());
+    let (outpoint, spend) = test.confirm_old_spend(3000);
+    let start_follower = || test.start_follower(build_stored_config(directory.path()), &[outpoint]);
+    let follower = start_follower();
+    let is_half_done = |progress: &lnquorum_chain::SyncProgress| {
+        (1000..1500).contains(&progress.remaining_block_count)
+    };
+    follower.wait_for_progress(is_half_done).await.unwrap();
+    follower.store_index().await.unwrap();
+    drop(follower);
+    test.take_block_read_count();
+
+    let follower = start_follower();
+    wait_until_synced(&follower).await;
+    assert_spend(&follower, outpoint, &spend);
+    assert!(test.take_block_read_count() <= 1500);
+    // This time the background task stores the index.
+    sleep(SETTLING_TIME).await;
+    drop(follower);
+
+    test.ledger.mine(5);
+    let follower = start_follower();
+    wait_until_synced(&follower).await;
+    assert_eq!(follower.get_spend(&outpoint).unwrap().depth, 3005);
+    assert_eq!(test.take_block_read_count(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_index_follows_a_reorganization_and_is_rebuilt_if_damaged() {
+    let (test, directory) = (TestLedger::create(), tempfile::tempdir().unwrap());
+    let outpoint = test.confirm_output();
+    let start_follower = async || {
+        let follower = test.start_follower(build_stored_config(directory.path()), &[outpoint]);
+        wait_until_synced(&follower).await;
+        follower
+    };
+    let follower = start_follower().await;
+    let spend = test.confirm_spend(outpoint);
+    wait_until_synced(&follower).await;
+    assert_spend(&follower, outpoint, &spend);
+    sleep(SETTLING_TIME).await;
+    let tip = follower.get_rpc().get_tip().await.unwrap();
+    drop(follower);
+
+    assert!(test.ledger.invalidate_block(tip.hash));
+    let follower = start_follower().await;
+    assert_eq!(follower.get_spend(&outpoint), None);
+    assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 1);
+    sleep(SETTLING_TIME).await;
+    drop(follower);
+
+    test.ledger.mine(1);
+    std::fs::write(directory.path().join("ledger-index.db"), [0xff; 8192]).unwrap();
+    let follower = start_follower().await;
+    assert_spend(&follower, outpoint, &spend);
+    follower.store_index().await.unwrap();
+}

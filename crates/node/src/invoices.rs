@@ -239,7 +239,7 @@ async fn fail_part_after_timeout(node: Arc<Node>, payment_hash: [u8; 32], source
 
 fn send_outcome(node: &Node, source: Source, outcome: Outcome) {
     if let Outcome::Fulfilled(preimage) = outcome {
-        node.onchain.add_preimage(source.slot, preimage);
+        node.keep_preimage(source, preimage);
     }
     if let Some(incoming) = node.registry.find_by_slot(source.slot) {
         incoming.send_input(Input::Outcome {

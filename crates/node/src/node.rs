@@ -8,7 +8,7 @@ use lnquorum_chain::Follower;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError};
 use lnquorum_onchain::{OnChain, OnChainConfig};
-use lnquorum_protocol::{Backing, Slot, Ticket};
+use lnquorum_protocol::{Backing, Slot, Source, Ticket};
 use lnquorum_setup::NodeLimits;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -169,12 +169,18 @@ impl Node {
         let _ = self.events.send(event);
     }
 
+    /// Makes sure that the incoming HTLC `source` is claimed, also if this process is lost.
+    pub fn keep_preimage(&self, source: Source, preimage: [u8; 32]) {
+        self.onchain.add_preimage(source.slot, preimage);
+        self.client.record_preimage_if_unsettled(source, preimage);
+    }
+
     /// Tells what pays for an offered HTLC of `slot` how that HTLC ended. It can be repeated.
     pub fn report_outcome(&self, slot: Slot, ticket: Ticket, backing: Backing, outcome: Outcome) {
         match backing {
             Backing::Forward(source) => {
                 if let Outcome::Fulfilled(preimage) = outcome {
-                    self.onchain.add_preimage(source.slot, preimage);
+                    self.keep_preimage(source, preimage);
                 }
                 if let Some(incoming) = self.registry.find_by_slot(source.slot) {
                     incoming.send_input(Input::Outcome {

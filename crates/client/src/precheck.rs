@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    CertifiedState, Charge, Closing, Facts, LiveHtlc, Operation, Phase, Refusal, Slot, SlotState,
-    StateSource, run_sign_checks,
+    CertifiedState, Charge, Closing, Facts, LiveHtlc, Operation, Phase, Refusal, Request, Response,
+    Slot, SlotState, StateSource, run_sign_checks,
 };
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::exchange::Exchange;
 
 /// The known states, with one replaced by the result of a dry run.
 struct StateOverlay<'a> {
@@ -34,6 +35,21 @@ impl StateSource for StateOverlay<'_> {
 }
 
 impl Client {
+    /// Adopts the amendments that a close quorum has, without waiting for the next status.
+    pub async fn refresh_settings(&self) -> Result<()> {
+        let after_version = self.get_settings().version;
+        let request = Request::GetAmendments { after_version };
+        let mut exchange = Exchange::start(self, self.list_voters(), request);
+        let deadline = self.compute_deadline();
+        for _ in 0..self.cluster().quorums().close {
+            let response = exchange.require_response(deadline, "the amendments of a close quorum");
+            if let (voter, Response::Amendments(amendments)) = response.await? {
+                self.apply_amendments(voter, &amendments).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Checks `closing` as the devices would, after [`Operation::Shutdown`] if that is still due.
     pub fn check_closing(&self, closing: &Closing) -> Result<()> {
         let mut state = self.require_state(closing.slot)?;

@@ -26,15 +26,14 @@ impl Service {
         request: proto::ChannelRequest,
     ) -> CallResult<proto::ClosingNonce> {
         let mut slot = self.lock_slot(request.slot).await?;
-        let has_sent_shutdown = slot.get_channel()?.extension.has_sent_shutdown;
-        let created = self.client.create_closing_nonce(request.slot).await?;
-        let nonce = created.nonce.to_bytes().into();
-        slot.memory.closee = Closee::Unused(created);
-        slot.mark_changed();
-        if !has_sent_shutdown {
+        if !slot.get_channel()?.extension.has_sent_shutdown {
             slot.submit_step(vec![Operation::BeginShutdown], None, Origin::OwnUpdate)
                 .await?;
         }
+        let created = self.client.create_closing_nonce(request.slot).await;
+        let created = slot.check_result(created, Origin::Request)?;
+        let nonce = created.nonce.to_bytes().into();
+        slot.memory.closee = Closee::Unused(created);
         Ok(proto::ClosingNonce { nonce })
     }
 

@@ -45,12 +45,15 @@ impl Service {
             if number == channel.next_remote_number && channel.is_awaiting_revocation() {
                 self.record_unsigned_preimages(&slot, &updates).await?;
             }
+            let has_offer = (updates.iter()).any(|update| matches!(update, Update::Add { .. }));
             let operations = vec![Operation::SignRemote {
                 number,
                 updates,
                 dropped_htlc_ids,
             }];
-            self.check_offers(&mut slot, &operations).await?;
+            if has_offer && dropped_tickets.is_empty() {
+                self.check_offers(&mut slot, &operations).await?;
+            }
             slot.add_call(call);
             let step = slot.submit_step(operations, Some(peer_nonce), Origin::OwnUpdate);
             output = step.await?.signatures;
@@ -79,18 +82,17 @@ impl Service {
         slot: &mut LockedSlot<'_>,
         operations: &[Operation],
     ) -> CallResult<()> {
-        let is_offer = |update: &LocalUpdate| matches!(update, Update::Add { .. });
-        if !matches!(operations, [Operation::SignRemote { updates, .. }] if updates.iter().any(is_offer))
-        {
-            return Ok(());
-        }
         let transition = self.client.dry_run(slot.state.slot, operations);
         let state = slot.check_result(transition, Origin::OwnUpdate)?.state;
-        let mut result = self.client.check_offers(&state);
-        // The devices decide with their own views, which may be ahead.
-        if result.is_err() && self.wait_for_ledger().await {
-            result = self.client.check_offers(&state);
+        if self.client.check_offers(&state).is_ok() {
+            return Ok(());
         }
+        // Only a current view may refuse. Without one, the devices decide.
+        self.client.refresh_settings().await?;
+        if !self.wait_for_ledger().await {
+            return Ok(());
+        }
+        let result = self.client.check_offers(&state);
         let ticket = find_refused_ticket(state.get_channel()?, result.as_ref().err());
         match result {
             Err(ClientError::SignCheck { violation, .. }) => {

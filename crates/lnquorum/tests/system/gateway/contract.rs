@@ -1,6 +1,7 @@
 //! A refused call changes nothing, and only the peer's own fault fails the channel.
 
 use super::*;
+use crate::admin::run_command;
 use crate::onchain::preimages::{DEPOSIT_SAT, ExpectedClaim};
 
 /// Returns an offer of [`AMOUNT_MSAT`] under the daily limit.
@@ -156,7 +157,8 @@ async fn watchtower_claims_an_htlc_whose_fulfillment_could_not_be_signed() {
     let request = (fixture.build_signing(vec![build_fulfillment(0, PREIMAGE)])).await;
     let result = call_twice!(fixture, sign_counterparty_commitment, request);
     assert_code(result, Code::FailedPrecondition);
-    check_claim(&mut fixture).await;
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    check_claim(&fixture).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -178,9 +180,44 @@ async fn watchtower_claims_an_htlc_whose_preimage_is_recorded_after_the_close() 
     fixture.restart_gateway(false).await;
     let htlcs = fixture.get_channel().await.htlcs;
     assert_eq!(htlcs[0].recorded_preimage, PREIMAGE);
-    check_claim(&mut fixture).await;
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    check_claim(&fixture).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_claims_an_htlc_whose_preimage_is_recorded() {
+    let mut fixture = start_with_unresponsive_peer().await;
+    let (slot, preimage) = (fixture.slot, PREIMAGE.into());
+    let request = proto::RecordPreimageRequest { slot, preimage };
+    call_twice!(fixture, record_preimage, request).unwrap();
+    for voter in [1, 3, 5, 6].map(Process::Voter) {
+        fixture.cluster.kill(voter);
+    }
+    let directory = fixture.cluster.directory().to_owned();
+    let url = fixture.cluster.get_ledger_config().url;
+    let start = format!("start --manifest device0/manifest.bin --devices 0,2,4 --ledger-url {url}");
+    let plan = format!("plan --destination {DESTINATION} --yes");
+    for (step, file) in [(start, "freeze"), (plan, "plan")] {
+        run_command(
+            &directory,
+            &format!("recover {step} --dir rescue --output {file}"),
+        );
+        for device in [0, 2, 4] {
+            run_command(
+                &directory,
+                &format!("approval approve --dir device{device} --yes {file}"),
+            );
+        }
+        run_command(&directory, &format!("approval submit --dir device0 {file}"));
+    }
+    let build_option = |name, file| format!("--{name}={}", directory.join(file).display());
+    let (rescue, plan) = (build_option("dir", "rescue"), build_option("plan", "plan"));
+    let arguments = ["recover", "sweep", &rescue, &plan];
+    fixture.cluster.spawn("sweep", arguments).unwrap();
+    check_claim(&fixture).await;
+}
+
+const DESTINATION: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 const CLAIMED_SAT: u64 = 300_000;
 
 /// Leaves incoming HTLC 0 of [`CLAIMED_SAT`], and a peer that owes a revocation.
@@ -201,10 +238,9 @@ async fn start_with_unresponsive_peer() -> Fixture {
     fixture
 }
 
-/// Requires that a watchtower alone closes before the expiry and claims HTLC 0, to the satoshi.
-async fn check_claim(fixture: &mut Fixture) {
-    fixture.cluster.start(Process::Watchtower).unwrap();
-    let state = fixture.read_state().await;
+/// Requires a close before the expiry and the claim of HTLC 0, to the satoshi.
+async fn check_claim(fixture: &Fixture) {
+    let state = fixture.observer.get_state(fixture.slot).unwrap();
     let parameters = state.get_channel().unwrap().parameters();
     let claim = ExpectedClaim {
         funding_outpoint: parameters.funding_outpoint,
@@ -213,6 +249,10 @@ async fn check_claim(fixture: &mut Fixture) {
         htlc_sat: CLAIMED_SAT,
         cltv_expiry: INCOMING_EXPIRY,
     };
-    let wallet_script = fixture.observer.cluster().wallet_script();
-    claim.check(&fixture.ledger, wallet_script).await;
+    let destination = DESTINATION.parse::<bitcoin::Address<_>>().unwrap();
+    let scripts = [
+        fixture.observer.cluster().wallet_script().clone(),
+        destination.assume_checked().script_pubkey(),
+    ];
+    claim.check(&fixture.ledger, &scripts).await;
 }

@@ -169,3 +169,22 @@ async fn closee_gets_the_same_signature_again() {
     let result = call_twice!(fixture, sign_mutual_close, other);
     assert_code(result, Code::InvalidArgument);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn approval_of_another_amount_is_no_replay() {
+    let fixture = Fixture::start().await;
+    let (directory, payment_hash) = (fixture.cluster.directory(), compute_payment_hash(&PREIMAGE));
+    let [first, second] = [1000, 2000].map(|amount_msat| {
+        let (file, hash) = (format!("payment{amount_msat}"), hex::encode(payment_hash));
+        let act = format!("payment --payment-hash {hash} --amount-msat {amount_msat}");
+        crate::admin::approve_act(directory, &file, &act);
+        let approval = std::fs::read(directory.join(file)).unwrap();
+        proto::UpdatePaymentRequest {
+            payment_hash: payment_hash.into(),
+            kind: Some(proto::update_payment_request::Kind::Approval(approval)),
+        }
+    });
+    call_twice!(fixture, update_payment, first).unwrap();
+    let result = call_twice!(fixture, update_payment, second);
+    assert_code(result, Code::FailedPrecondition);
+}

@@ -26,8 +26,8 @@ pub struct ExpectedClaim {
 }
 
 impl ExpectedClaim {
-    /// Requires a close and a claim before the expiry, and then the wallet's balance to the satoshi.
-    pub async fn check(&self, ledger: &LedgerClient, wallet_script: &ScriptBuf) {
+    /// Requires a close and a claim before the expiry, and then the balance of `scripts` to the satoshi.
+    pub async fn check(&self, ledger: &LedgerClient, scripts: &[ScriptBuf]) {
         let height = ledger.mine(0).await.unwrap();
         ledger.mine(self.cltv_expiry - 10 - height).await.unwrap();
         let commitment = confirm_spend(ledger, self.funding_outpoint).await;
@@ -36,7 +36,6 @@ impl ExpectedClaim {
         ledger.mine(CONTEST_DELAY_BLOCKS).await.unwrap();
         confirm_spend(ledger, find_output(&commitment, self.balance_sat)).await;
         confirm_spend(ledger, find_output(&success, self.htlc_sat)).await;
-        let scripts = std::slice::from_ref(wallet_script);
         assert_eq!(
             sum_gross_balance_sat(ledger, scripts, self.funding_sat).await,
             DEPOSIT_SAT + self.balance_sat + self.htlc_sat
@@ -87,6 +86,6 @@ async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_sett
         htlc_sat: PART_SAT,
         cltv_expiry: part.cltv_expiry,
     };
-    let wallet_script = watchtower.cluster().wallet_script();
-    claim.check(&fixture.ledger, wallet_script).await;
+    let wallet_script = watchtower.cluster().wallet_script().clone();
+    claim.check(&fixture.ledger, &[wallet_script]).await;
 }

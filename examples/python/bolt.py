@@ -1,14 +1,19 @@
 """The few BOLT 1 and BOLT 2 encodings that the example needs."""
 
+import secrets
 import socket
 import struct
+
+from pyln.proto import wire
 
 INIT, ERROR = 16, 17
 OPEN_CHANNEL, ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, CHANNEL_READY = range(32, 37)
 COMMITMENT_SIGNED, REVOKE_AND_ACK, UPDATE_FEE, CHANNEL_REESTABLISH = 132, 133, 134, 136
 
 SIMPLE_TAPROOT, INDEPENDENT_SECRETS = 80, 266
-NODE_ID_RECORD = 65537
+
+NODE_KEY = wire.PrivateKey(secrets.token_bytes(32))
+NODE_ID: bytes = NODE_KEY.public_key().serializeCompressed()
 
 
 def encode_features(*bits: int) -> bytes:
@@ -46,30 +51,29 @@ class Reader:
 
 
 class Connection:
-    """A peer connection with length-prefixed messages in place of BOLT 8, after `init`."""
+    """A peer's BOLT 8 connection, after `init`."""
 
     def __init__(self, listener: socket.socket) -> None:
         self.socket, _ = listener.accept()
         self.socket.settimeout(listener.gettimeout())
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.stream = self.socket.makefile("rb")
+        self.transport = wire.LightningConnection(self.socket, None, NODE_KEY, is_initiator=False)
+        self.transport.shake()
+        self.node_id: bytes = self.transport.remote_pubkey.serializeCompressed()
         init = self.receive_message(INIT)
         init.read_bytes(init.read_integer(2))
         features = init.read_bytes(init.read_integer(2))
-        self.node_id = init.read_records()[NODE_ID_RECORD]
         self.send_message(INIT, struct.pack(">HH", 0, len(features)), features)
 
     def send_message(self, message_type: int, *fields: bytes) -> None:
-        body = b"".join(fields)
-        self.socket.sendall(struct.pack(">HH", len(body) + 2, message_type) + body)
+        self.transport.send_message(struct.pack(">H", message_type) + b"".join(fields))
 
     def receive_message(self, expected_type: int) -> Reader:
-        message = Reader(self.stream.read(int.from_bytes(self.stream.read(2), "big")))
+        message = Reader(self.transport.read_message())
         message_type = message.read_integer(2)
         if message_type != expected_type:
             raise ConnectionError(f"expected type {expected_type}, got {message_type}: {message.data!r}")
         return message
 
     def close(self) -> None:
-        self.stream.close()
         self.socket.close()

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import bolt
+
 TIMEOUT_S = 120
 
 
@@ -49,7 +51,8 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         listener.settimeout(TIMEOUT_S)
         node_address = f"127.0.0.1:{listener.getsockname()[1]}"
-        host, port = next(start_process("sim-peers", "--node", node_address, "--ledger-url", ledger_url)).split(":")
+        arguments = ["--node", node_address, "--node-id", bolt.NODE_ID.hex(), "--ledger-url", ledger_url]
+        host, port = next(start_process("sim-peers", *arguments)).split(":")
         # The peers run while a controller is connected.
         stack.enter_context(socket.create_connection((host, int(port)))).sendall(b"lnqpeer\x01")
         yield Sandbox(gateway_address, node_directory / "gateway", ledger_url, listener)

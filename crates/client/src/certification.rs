@@ -106,6 +106,7 @@ impl Client {
                 }
                 None => {}
             }
+            self.check_unfenced()?;
             let has_failure = expected.iter().any(|voter| exchange.has_failed(voter));
             let missing_count = votes.quorum - votes.votes.len();
             for device in standby.take_due_devices(has_failure, missing_count) {

@@ -21,12 +21,14 @@ use crate::allowances::Allowances;
 use crate::approvals::Approvals;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::error::{ClientError, Result};
+use crate::fencing::Fence;
 use crate::link::Link;
 use crate::log::LogQueue;
 use crate::points::PointFetcher;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
 use crate::step_rate::StepRate;
+use crate::takeover::Takeover;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
 const MAX_ACTIVE_STEP_COUNT: usize = 4096;
@@ -60,6 +62,8 @@ pub(crate) struct Shared {
     pub availability: watch::Sender<bool>,
     /// Cancelled once the log and the reports of a quorum are merged.
     pub recovered: CancellationToken,
+    pub fence: Fence,
+    pub takeover: Takeover,
     shutdown: CancellationToken,
     tasks: TaskTracker,
     rng: Mutex<StdRng>,
@@ -72,6 +76,7 @@ impl Client {
         let shutdown = CancellationToken::new();
         let (claims, claim_receiver) = mpsc::channel(CLAIM_QUEUE_CAPACITY);
         let (log_queue, log_receiver) = LogQueue::new();
+        let (fence, confirmation_requests) = Fence::new();
         let client = Self {
             _owner: Some(Arc::new(shutdown.clone().drop_guard())),
             shared: Arc::new(Shared {
@@ -94,6 +99,8 @@ impl Client {
                 signer_rotation: AtomicUsize::new(0),
                 availability: watch::Sender::new(false),
                 recovered: CancellationToken::new(),
+                fence,
+                takeover: Takeover::default(),
                 shutdown,
                 tasks: TaskTracker::new(),
                 rng: Mutex::new(StdRng::from_seed(options.rng_seed)),
@@ -103,8 +110,10 @@ impl Client {
         if let Some(log) = log {
             client.load_log(&*log).await?;
             client.spawn(|client| client.run_log_writer(log, log_receiver));
+            client.spawn(|client| client.run_fence(confirmation_requests));
+            client.spawn(Self::recover_records);
             client.spawn(async |client| {
-                client.recover_records().await;
+                client.wait_until_recovered().await;
                 join(client.run_slot_pool(), client.run_allowance_upkeep()).await;
             });
         } else {

@@ -49,6 +49,9 @@ pub enum ClientError {
     /// The TLS endpoint could not be set up.
     #[error("cannot listen for voters: {0}")]
     Listen(String),
+    /// This client never becomes available again. Its successor finishes any step that voters have.
+    #[error("a later process with the node's key has taken over; restart this one to take back")]
+    Fenced,
 }
 
 /// What the caller should do after a [`ClientError`].
@@ -110,7 +113,8 @@ impl ClientError {
         match (self, origin) {
             (
                 Self::Unavailable(_)
-                | Self::Superseded
+                | Self::Fenced
+ | Self::Superseded
                 | Self::Log(_)
                 | Self::Listen(_)
                 | Self::Rejected(Refusal::NotYet(_))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Transaction;
-use futures::future::{Either, select};
+use futures::future::{Either, select, try_join};
 use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
@@ -38,7 +38,9 @@ impl Client {
     /// Signs our newest commitment, or the one of a close that any coordinator has certified.
     /// It needs only a close quorum, and can be repeated.
     pub async fn force_close(&self, slot: Slot) -> Result<SignedClose> {
-        for certificate in self.read_record(slot).await?.close_certificates {
+        // A replaced process may have decided on a stale state, such as an HTLC that is settled.
+        let (record, ()) = try_join(self.read_record(slot), self.confirm_epoch()).await?;
+        for certificate in record.close_certificates {
             match timeout(STORED_CERTIFICATE_TIMEOUT, self.sign_close(certificate)).await {
                 Ok(Ok(close)) => return Ok(close),
                 Ok(Err(error)) => {

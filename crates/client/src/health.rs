@@ -66,7 +66,7 @@ pub enum VoterState {
     Down,
     /// Connected, but it answers nothing.
     Silent,
-    /// It waits for the reports of other voters.
+    /// It waits for the reports of other voters, or has not accepted this process's epoch.
     Starting,
     /// It is frozen for recovery.
     Frozen,
@@ -92,7 +92,7 @@ impl LinkState {
             _ if !self.is_connected() => VoterState::Down,
             _ if self.get_silence(now) >= SILENCE_TIMEOUT => VoterState::Silent,
             Some(status) if status.freeze.is_some() => VoterState::Frozen,
-            _ if self.is_started() => VoterState::Ready,
+            _ if self.is_started() && self.epoch.is_claimed() => VoterState::Ready,
             _ => VoterState::Starting,
         }
     }
@@ -148,7 +148,8 @@ impl Client {
         if self.is_available() {
             return Ok(());
         }
-        if !self.shared.recovered.is_cancelled() {
+        self.check_unfenced()?;
+        if !self.has_quorum_reports() {
             return Err(ClientError::from_unavailable(
                 "the client is waiting for the voters' reports",
             ));
@@ -161,7 +162,8 @@ impl Client {
 
     pub(crate) fn update_availability(&self) {
         self.shared.availability.send_if_modified(|current| {
-            let is_available = self.shared.recovered.is_cancelled()
+            let is_available = self.has_quorum_reports()
+                && !self.is_fenced()
                 && self.count_ready_voters() >= self.cluster().quorums().update;
             std::mem::replace(current, is_available) != is_available
         });

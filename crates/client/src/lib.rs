@@ -19,6 +19,7 @@ mod claims;
 mod client;
 mod error;
 mod exchange;
+mod fencing;
 mod force_close;
 mod health;
 mod history;
@@ -42,6 +43,7 @@ mod step;
 mod step_rate;
 mod store_log;
 mod supervisor;
+mod takeover;
 mod tls;
 mod vote_lock;
 

@@ -5,13 +5,14 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_protocol::{OutputRequest, Request, Response, Slot, VoterIndex, VoterStatus};
+use lnquorum_protocol::{OutputRequest, Refusal, Request, Response, Slot, VoterIndex, VoterStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::fencing::LinkEpoch;
 use crate::health::FaultRecord;
 use crate::latency::LatencyEstimator;
 use crate::nonces::{LARGE_JOB_COUNT, NoncePool};
@@ -81,6 +82,7 @@ pub(crate) struct LinkState {
     /// Slots whose latest certified state the voter may lack.
     pub lagging_slots: BTreeSet<Slot>,
     pub faults: FaultRecord,
+    pub epoch: LinkEpoch,
 }
 
 struct Call {
@@ -164,6 +166,7 @@ impl LinkState {
         self.connection_id += 1;
         self.sender = None;
         self.status = None;
+        self.epoch.answered = None;
         self.silent_since = None;
         self.latency = LatencyEstimator::default();
         self.nonces.clear();
@@ -207,6 +210,10 @@ impl LinkState {
             | Request::EndorsePoints(_) => true,
             _ => false,
         };
+        let is_vote = matches!(request, Request::Propose { .. } | Request::VoteClose(_));
+        if is_vote && !self.epoch.is_claimed() {
+            return self.wake(waiter, None);
+        }
         let id = self.next_request_id;
         let sender = self
             .sender
@@ -232,6 +239,15 @@ impl LinkState {
         let is_timed = self.latency.finish_request(id);
         if is_timed && matches!(response, Response::StepVote(_) | Response::Status(_)) {
             self.latency.add_sample(now - call.sent_at);
+        }
+        match &response {
+            Response::Epoch(current) => self.epoch.answered = Some(current.epoch),
+            // It says nothing about the request. The supervisor asks for the proof.
+            Response::Refused(Refusal::Fenced) => {
+                self.epoch.answered = None;
+                return self.wake(call.waiter, None);
+            }
+            _ => {}
         }
         self.wake(call.waiter, Some(response));
     }
@@ -261,6 +277,7 @@ impl Client {
         let mut link = self.lock_link(voter);
         link.disconnect();
         link.sender = Some(sender);
+        link.epoch.is_required = self.shared.log.is_some();
         let connection_id = link.connection_id;
         drop(link);
         self.spawn(|client| client.supervise_voter(voter, connection_id));

@@ -106,11 +106,14 @@ impl Client {
         self.check_operations(slot, Some(&parent), operations)
     }
 
-    /// Finishes the pending steps of `slot`. Call it before every `channel_reestablish`.
+    /// Finishes the pending steps of `slot`. Call it before every `channel_reestablish`, once the
+    /// peer has connected: it includes [`Self::confirm_epoch`].
     pub async fn resume_slot(&self, slot: Slot) -> Result<ResumedSlot> {
         if !self.shared.recovered.is_cancelled() {
             self.check_availability()?;
         }
+        self.confirm_epoch().await?;
+        self.wait_for_quorum_reports().await?;
         let entry = self.require_entry(slot)?;
         let _step_guard = entry.step_lock.lock().await;
         match self.finish_pending_steps(&entry).await {
@@ -272,6 +275,7 @@ impl Client {
                 (data.certified.clone(), step)
             };
             let (header, certified) = (step.header, parent.clone());
+            self.check_decided(header.slot)?;
             let checked = self.compute(count_peer_signatures(&step.operations), move |client| {
                 let transition = client.replay_step(parent.as_deref(), &step)?;
                 transition

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use lnquorum_protocol::{Request, Response, VoterIndex, VoterStatus};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -39,7 +40,8 @@ impl Client {
         challenge: &watch::Sender<Option<[u8; 32]>>,
     ) {
         loop {
-            let response = self.call(voter, Request::GetStatus).await;
+            let ((), response) =
+                join(self.claim_link(voter), self.call(voter, Request::GetStatus)).await;
             if self.lock_link(voter).connection_id != connection_id {
                 return;
             }

@@ -102,7 +102,14 @@ pub async fn run_node(
     ));
     let serve = async {
         handle.wait_until_rebuilt().await;
-        handle.peer_server.accept_peers(peer_listener).await;
+        tokio::select! {
+            () = handle.peer_server.accept_peers(peer_listener) => {}
+            () = client.wait_until_fenced() => {}
+        }
+        // The peer port is now closed. The process stays, or a supervisor would restart it and the
+        // two nodes would take turns.
+        client.shut_down().await;
+        std::future::pending::<()>().await
     };
     let mut log_failure = node.log_failure.subscribe();
     tokio::select! {

@@ -12,6 +12,7 @@
 mod approval;
 mod close;
 mod cluster;
+mod epoch;
 mod facts;
 mod fee_reserve;
 pub mod history;
@@ -36,6 +37,7 @@ mod voter;
 pub use approval::*;
 pub use close::*;
 pub use cluster::*;
+pub use epoch::{Epoch, SignedEpoch};
 pub use facts::*;
 pub use fee_reserve::*;
 pub use manifest::*;

@@ -14,8 +14,8 @@ use lnquorum_crypto::{
 use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, Certificate, CertifiedState, CloseCertificate, CloseRequest, Freeze,
-    Refusal, RemoteSecret, SignedStep, Slot, SlotStatement, Statement, StepHeader, Subject,
-    TermStatement, Vote, VoteRecord, VoterIndex,
+    Refusal, RemoteSecret, SignedEpoch, SignedStep, Slot, SlotStatement, Statement, StepHeader,
+    Subject, TermStatement, Vote, VoteRecord, VoterIndex,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -161,6 +161,8 @@ pub enum Request {
     },
     /// Asks for the stored preimages of at most [`MAX_PREIMAGE_SLOT_COUNT`] slots.
     GetPreimages(Vec<Slot>),
+    /// Puts the connection under an epoch, and fences the connections under lower ones. Node only.
+    ClaimEpoch(Arc<SignedEpoch>),
 }
 
 impl Request {
@@ -245,6 +247,8 @@ pub enum Response {
     PendingStep(Option<Arc<SignedStep>>),
     /// To `GetPreimages`, in the order of the request.
     Preimages(Vec<Vec<[u8; 32]>>),
+    /// To `ClaimEpoch`: the highest epoch, which is durable.
+    Epoch(Arc<SignedEpoch>),
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -347,6 +351,8 @@ pub struct Report {
     pub request: ReportRequest,
     /// The amendments that the requester lacks.
     pub amendments: Vec<Arc<Approval>>,
+    /// The highest epoch that the voter knows.
+    pub epoch: Option<Arc<SignedEpoch>>,
     /// The slots with a later certified state, a pending step or a close request, in slot order.
     pub slots: Vec<SlotReport>,
     /// Where the next page starts; `None` after the voter's last slot.

@@ -59,6 +59,9 @@ pub enum Refusal {
         /// The limit.
         limit_bytes: u64,
     },
+    /// The connection belongs to a node process that a later one has replaced.
+    #[error("a later node process has claimed a higher epoch")]
+    Fenced,
 }
 
 /// What a voter lacks before it can serve a request.

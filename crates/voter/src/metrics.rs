@@ -204,5 +204,6 @@ fn get_reason_label(refusal: &Refusal) -> &'static str {
         Refusal::Unauthorized => "unauthorized",
         Refusal::Invalid(_) => "invalid",
         Refusal::TooLarge { .. } => "too_large",
+        Refusal::Fenced => "fenced",
     }
 }

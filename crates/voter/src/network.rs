@@ -101,7 +101,11 @@ impl Network {
         let key = &identity.to_string()[..16];
         tracing::info!(key, "connected");
         self.service.metrics.connections.inc();
-        let origin = Arc::new(Origin { identity, sender });
+        let origin = Arc::new(Origin {
+            identity,
+            sender,
+            epoch: Default::default(),
+        });
         let Err(reason) = read_requests(&self.service, origin, receiver, budget).await;
         self.service.metrics.connections.dec();
         tracing::info!(key, %reason, "disconnected");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_chain::Follower;
 use lnquorum_crypto::PublicIdentity;
-use lnquorum_protocol::{Reply, Request, Slot, Voter};
+use lnquorum_protocol::{ConnectionEpoch, Reply, Request, Slot, Voter};
 use lnquorum_storage::Store;
 use lnquorum_transport::{Endpoint, FrameSender};
 use tokio::sync::OwnedSemaphorePermit;
@@ -48,6 +48,7 @@ pub(crate) struct Job {
 pub(crate) struct Origin {
     pub identity: PublicIdentity,
     pub sender: FrameSender,
+    pub epoch: ConnectionEpoch,
 }
 
 impl Service {

@@ -118,6 +118,7 @@ fn start_job(service: &Service, job: &Job) -> Result<Progress, VoterError> {
 fn with_context<T>(service: &Service, job: &Job, serve: impl FnOnce(&mut Context) -> T) -> T {
     serve(&mut Context {
         sender: job.origin.identity,
+        connection_epoch: &job.origin.epoch,
         now_s: service.read_time_s(),
         ledger: &service.ledger,
         // No generator state in this process, which a memory snapshot would duplicate.

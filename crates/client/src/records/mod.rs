@@ -157,36 +157,10 @@ impl Client {
         Ok(records.await)
     }
 
-    /// Merges the reports of a close quorum into what the log held, and finishes pending steps.
-    /// That quorum shares an honest voter with the voters of every certified step.
-    pub(crate) async fn recover_records(&self) {
-        // A collection without a timeout fails only at the shutdown.
-        let Ok(reported) = self
-            .collect_reports(self.cluster().quorums().close, false)
-            .await
-        else {
-            return;
-        };
-        for (slot, mut items) in reported {
-            let entry = self.shared.slots.get_or_insert_entry(slot);
-            let mut data = entry.data.lock();
-            // A step that voters are locked on takes precedence over one that only an old log has.
-            let steps = items.list_steps(data.get_step_count());
-            data.pending_steps
-                .splice(0..0, steps.iter().map(|signed| signed.step.clone()));
-        }
-        self.shared.recovered.cancel();
-        self.update_availability();
-        for (slot, entry) in self.shared.slots.list_entries() {
-            if !entry.data.lock().pending_steps.is_empty() {
-                self.spawn(async move |client| {
-                    let _step_guard = entry.step_lock.lock().await;
-                    if let Err(error) = client.finish_pending_steps(&entry).await {
-                        tracing::warn!(slot, "cannot finish a pending step: {error}");
-                    }
-                });
-            }
-        }
+    /// Merges the whole report of `voter`, and returns its slots that have pending steps.
+    pub(crate) async fn read_whole_report(&self, voter: VoterIndex) -> Vec<SlotReport> {
+        let reports = self.read_reports(voter, &Collection::default()).await;
+        reports.expect("only the end of its collection stops a read")
     }
 
     /// Asks a `voter` that claims a close of `slot` for the signed request.
@@ -294,7 +268,7 @@ impl Client {
                 return None;
             } else {
                 // A link that is down costs nothing to poll, and at the start it is about to connect.
-                retry_count = if self.lock_link(voter).is_connected() {
+                retry_count = if self.can_report(voter) {
                     retry_count + 1
                 } else {
                     0
@@ -305,13 +279,19 @@ impl Client {
         Some(reports)
     }
 
+    /// A report lists all locks of earlier node processes only once the voter has fenced them.
+    fn can_report(&self, voter: VoterIndex) -> bool {
+        let link = self.lock_link(voter);
+        link.is_connected() && link.epoch.is_claimed()
+    }
+
     async fn read_page(
         &self,
         voter: VoterIndex,
         first_slot: Slot,
         collection: &Collection,
     ) -> Option<(Vec<SlotReport>, Option<Slot>)> {
-        if !self.lock_link(voter).is_connected() {
+        if !self.can_report(voter) {
             return None;
         }
         let request = ReportRequest {

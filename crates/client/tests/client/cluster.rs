@@ -13,8 +13,8 @@ use lnquorum_crypto::{
 };
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
-    Act, Approval, Cluster, Context, Limits, Manifest, Proposal, Request, Response, Roster,
-    Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
+    Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Proposal, Request,
+    Response, Roster, Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -77,7 +77,7 @@ impl Host {
     fn serve_request(
         &mut self,
         request: Request,
-        sender: PublicIdentity,
+        (sender, connection_epoch): (PublicIdentity, &ConnectionEpoch),
         ledger: &TestLedger,
     ) -> Option<Response> {
         if self.drops_requests {
@@ -91,6 +91,7 @@ impl Host {
         });
         let mut context = Context {
             sender,
+            connection_epoch,
             now_s: self.now_s,
             ledger,
             rng: &mut self.rng,
@@ -310,9 +311,11 @@ impl TestCluster {
     /// Serves `request` with the watchtower's key, without a link.
     fn call_voter(&self, voter: u8, request: Request) -> Response {
         let sender = self.watchtower_key.public_identity();
-        (self
-            .lock_host(voter)
-            .serve_request(request, sender, &self.ledger))
+        (self.lock_host(voter).serve_request(
+            request,
+            (sender, &ConnectionEpoch::default()),
+            &self.ledger,
+        ))
         .unwrap()
     }
 
@@ -332,10 +335,11 @@ impl TestCluster {
         let (host, ledger) = (self.hosts[usize::from(voter)].clone(), self.ledger.clone());
         let (delayed_sender, mut delayed) = mpsc::unbounded_channel();
         let serve = async move {
+            let epoch = ConnectionEpoch::default();
             while let Some(batch) = requests.receive_batch().await {
                 let mut host = host.lock();
                 let served = batch.into_iter().filter_map(|(id, request)| {
-                    Some((id, host.serve_request(request, sender, &ledger)?))
+                    Some((id, host.serve_request(request, (sender, &epoch), &ledger)?))
                 });
                 let served: Vec<_> = served.collect();
                 delayed_sender

@@ -23,6 +23,9 @@ pub(crate) async fn handle_request(
     node: &Arc<Node>,
     request: Request,
 ) -> Result<Value, ControlError> {
+    if node.client.is_fenced() {
+        return Err(ClientError::Fenced.into());
+    }
     match request {
         Request::GetInfo => encode_answer(build_info(node)?),
         Request::ListChannels => encode_answer(list_summaries(node)),

@@ -157,6 +157,8 @@ impl PeerServer {
         if let Err(reason) = result {
             return Some(reason);
         }
+        // Another process may have served this peer, and then every state here is stale.
+        node.client.confirm_epoch().await.ok()?;
         node.registry
             .insert_connection(connection.clone())
             .then_some(())?;

@@ -63,6 +63,7 @@ impl Role {
                 Subject::Spend(_) => Self::Watchtower,
             },
             Request::Propose { .. }
+            | Request::ClaimEpoch(_)
             | Request::GetTerms { .. }
             | Request::GetClosingNonce { .. }
             | Request::GetTermPoints(_)

@@ -10,6 +10,7 @@ mod allowance;
 mod approval_order;
 mod archive;
 mod closing;
+mod fencing;
 mod nonces;
 mod overview;
 mod points;
@@ -27,7 +28,7 @@ mod voting;
 use std::sync::Arc;
 
 use lnquorum_crypto::{CryptoError, GroupKeys, IdentityKey, PublicIdentity, VoteLockKeys};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::CryptoRng;
 
 use self::administration::Role;
@@ -43,6 +44,7 @@ use crate::{
 };
 
 pub use self::archive::RecordReader;
+pub use self::fencing::ConnectionEpoch;
 pub use self::records::{EncodedRecords, RecordError, RecordKey, StoredRecord, Writes};
 pub use self::reply::{Progress, Reply};
 pub use self::slot_record::{Output, VoteRecord};
@@ -76,6 +78,8 @@ pub enum VoterKeyError {
 pub struct Context<'a> {
     /// The authenticated key of the link.
     pub sender: PublicIdentity,
+    /// The epoch of the link.
+    pub connection_epoch: &'a ConnectionEpoch,
     /// The Unix time.
     pub now_s: u64,
     /// The voter's own view of the ledger.
@@ -92,6 +96,8 @@ pub struct Voter {
     lock_keys: VoteLockKeys,
     /// Never held during a curve operation.
     records: Mutex<Records>,
+    /// Read while a vote is checked and recorded, and written while the epoch changes.
+    epoch_barrier: RwLock<()>,
     write_counter: WriteCounter,
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
@@ -142,6 +148,7 @@ impl Voter {
                 cluster.manifest().settings.clone(),
                 Restart::new(rng),
             )),
+            epoch_barrier: RwLock::default(),
             write_counter: WriteCounter::default(),
             record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
@@ -224,6 +231,7 @@ impl Voter {
         context: &mut Context,
     ) -> Result<Progress, Refusal> {
         self.authorize_request(&context.sender, &request)?;
+        let _epoch_guard = self.check_epoch(&request, context)?;
         if let Some(slot) = request.slot() {
             self.restore_state(slot)?;
         }
@@ -291,6 +299,7 @@ impl Voter {
                 preimages,
             } => self.record_preimages(slot, sequence, &preimages)?,
             Request::GetPreimages(slots) => self.list_preimages(&slots)?,
+            Request::ClaimEpoch(claim) => self.claim_epoch(claim, context)?,
             Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
             Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
             Request::History(_) => {

@@ -18,7 +18,7 @@ use super::step_log::{CertifiedStep, StepLog};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
     CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, PAGE_BYTES, REPORT_SLOT_COUNT,
-    Refusal, Settings, Slot, SlotState, StepHeader, count_encoded_bytes,
+    Refusal, Settings, SignedEpoch, Slot, SlotState, StepHeader, count_encoded_bytes,
 };
 
 /// The first byte of every stored value. Each version only adds variants to the one before.
@@ -103,6 +103,8 @@ pub enum StoredRecord {
     ApprovalOrders(ApprovalOrders),
     /// A slot's preimages from [`crate::Request::RecordPreimages`].
     Preimages(Slot, BTreeSet<[u8; 32]>),
+    /// The highest epoch of a node process.
+    Epoch(Arc<SignedEpoch>),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -122,6 +124,8 @@ pub enum RecordKey {
     ApprovalOrders,
     /// Of [`StoredRecord::Preimages`].
     Preimages(Slot),
+    /// Of [`StoredRecord::Epoch`].
+    Epoch,
 }
 
 impl StoredRecord {
@@ -142,6 +146,7 @@ impl StoredRecord {
             Self::Administration(_)
             | Self::Allowance(_)
             | Self::Step(_)
+            | Self::Epoch(_)
             | Self::ApprovalOrders(_)
             | Self::Preimages(..) => (None, None),
         }
@@ -155,6 +160,7 @@ impl StoredRecord {
             }
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
+            Self::Epoch(_) => RecordKey::Epoch,
             Self::Allowance(_) => RecordKey::Allowance,
             Self::Preimages(slot, _) => RecordKey::Preimages(*slot),
             Self::ApprovalOrders(_) => RecordKey::ApprovalOrders,
@@ -196,6 +202,7 @@ pub(super) struct Records {
     pub allowance: Allowance,
     pub approval_orders: ApprovalOrders,
     pub preimages: BTreeMap<Slot, BTreeSet<[u8; 32]>>,
+    pub epoch: Option<Arc<SignedEpoch>>,
     pub restart: Restart,
     /// The number of certified steps over all slots.
     pub step_count: u64,
@@ -217,6 +224,7 @@ impl Records {
             allowance: Allowance::default(),
             approval_orders: ApprovalOrders::default(),
             preimages: BTreeMap::new(),
+            epoch: None,
             restart,
             step_count: 0,
             dirty_keys: BTreeSet::new(),
@@ -342,6 +350,7 @@ impl Records {
             RecordKey::Preimages(slot) => {
                 StoredRecord::Preimages(slot, self.preimages.get(&slot)?.clone())
             }
+            RecordKey::Epoch => StoredRecord::Epoch(self.epoch.clone()?),
             RecordKey::Step(..) => return None,
         })
     }
@@ -369,6 +378,7 @@ impl Voter {
             StoredRecord::Preimages(slot, preimages) => {
                 drop(records.preimages.insert(slot, preimages))
             }
+            StoredRecord::Epoch(epoch) => records.epoch = Some(epoch),
             StoredRecord::Step(step) => {
                 drop(records);
                 return self.replay_step(step);

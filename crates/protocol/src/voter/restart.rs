@@ -124,6 +124,7 @@ impl Voter {
         let amendments = records
             .administration
             .list_amendments(request.settings_version);
+        let epoch = records.epoch.clone();
         let (mut candidates, mut next_slot) = (Vec::new(), None);
         for (&slot, record) in records.slots.range(request.first_slot..) {
             let index = slot - request.first_slot;
@@ -159,6 +160,7 @@ impl Voter {
         let report = Report {
             request,
             amendments,
+            epoch,
             slots,
             next_slot,
         };
@@ -199,6 +201,9 @@ impl Voter {
         }
         self.cluster.verify_attested(attested)?;
         self.adopt_reported_amendments(attested, context.now_s);
+        if let Some(claim) = &report.epoch {
+            self.adopt_epoch(claim)?;
+        }
         let version = self.get_settings().version;
         let reported_version =
             u64::from(report.request.settings_version) + report.amendments.len() as u64;

@@ -76,6 +76,7 @@ impl Colluder {
         self.attest(Report {
             request,
             amendments: Vec::new(),
+            epoch: None,
             slots: Vec::new(),
             next_slot: None,
         })

@@ -9,8 +9,8 @@ use lnquorum_crypto::{
 };
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, Context, Limits, Manifest, Progress, Proposal, RecordedVote, Reply,
-    Request, Response, Roster, Settings, Vote, Voter, VoterIndex, VoterKeys,
+    Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Progress, Proposal,
+    RecordedVote, Reply, Request, Response, Roster, Settings, Vote, Voter, VoterIndex, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -135,6 +135,8 @@ pub struct VoterHost {
     pub now_s: u64,
     /// The voter's view of the ledger.
     pub ledger: Arc<dyn LedgerView>,
+    /// The epoch of the connection of the next requests. Processes that share it are not fenced.
+    pub connection_epoch: Arc<ConnectionEpoch>,
     keys: VoterKeys,
     rng: StdRng,
 }
@@ -154,6 +156,7 @@ impl VoterHost {
             is_down: false,
             now_s: ClusterKeys::NOW_S,
             ledger,
+            connection_epoch: Arc::default(),
             keys: keys.get_voter_keys(voter),
             rng,
         }
@@ -202,6 +205,7 @@ impl VoterHost {
     ) -> T {
         let mut context = Context {
             sender,
+            connection_epoch: &self.connection_epoch,
             now_s: self.now_s,
             ledger: &*self.ledger,
             rng: &mut self.rng,

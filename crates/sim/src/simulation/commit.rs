@@ -41,7 +41,10 @@ impl World {
         machine.replies.expect_votes(is_vote.into());
         machine.is_due_earlier.notify_one();
         machine.host.now_s = self.get_time_s();
-        let reply = match (machine.host).start_request(envelope.sender, envelope.request.clone()) {
+        machine.host.connection_epoch = envelope.connection_epoch.clone();
+        let progress = (machine.host).start_request(envelope.sender, envelope.request.clone());
+        machine.host.connection_epoch = Default::default();
+        let reply = match progress {
             Progress::Finished(reply) => reply,
             Progress::Recorded(vote) => {
                 let is_device = self.keys.cluster.is_device(voter);

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_client::{Client, ClientOptions, ResponseSender, StepLog, VoterLink};
 use lnquorum_crypto::{IdentityKey, PublicIdentity};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Request, Response, VoterIndex};
+use lnquorum_protocol::{ConnectionEpoch, Request, Response, VoterIndex};
 use lnquorum_transport::MAX_FRAME_BYTES;
 use rand::RngExt;
 use tokio_util::sync::CancellationToken;
@@ -40,6 +40,7 @@ pub(super) struct Envelope {
     id: u64,
     pub request: Request,
     pub sender: PublicIdentity,
+    pub connection_epoch: Arc<ConnectionEpoch>,
     responses: Weak<ResponseSender>,
 }
 
@@ -107,6 +108,7 @@ impl World {
                     responses,
                 } = client.connect_voter(voter);
                 let responses = Rc::new(responses);
+                let connection_epoch = Arc::<ConnectionEpoch>::default();
                 while let Some(Some(batch)) = connections
                     .run_until_cancelled(requests.receive_batch())
                     .await
@@ -120,6 +122,7 @@ impl World {
                             id,
                             request,
                             sender,
+                            connection_epoch: connection_epoch.clone(),
                             responses,
                         };
                         self.transmit(voter, move |world| world.receive_request(voter, envelope));

@@ -2,6 +2,7 @@
 
 mod backups;
 pub mod connections;
+mod failover;
 mod faults;
 mod fee_reserve;
 pub mod fixture;

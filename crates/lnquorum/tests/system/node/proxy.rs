@@ -37,6 +37,8 @@ pub struct Proxy {
 
 struct State {
     node_address: SocketAddr,
+    /// The connections that peers have opened since `node_address` was set.
+    attempt_count: usize,
     node_key: NodeKey,
     peer_seed: PeerSeed,
     interceptions: Vec<(Pattern, oneshot::Sender<HeldMessage>)>,
@@ -60,6 +62,7 @@ impl Proxy {
             node_id: node_key.get_node_id(),
             state: Arc::new(Mutex::new(State {
                 node_address,
+                attempt_count: 0,
                 node_key,
                 peer_seed,
                 interceptions: Vec::new(),
@@ -73,6 +76,16 @@ impl Proxy {
             }
         });
         proxy
+    }
+
+    /// Sends the peers' later connections to `node_address`.
+    pub fn set_node_address(&self, node_address: SocketAddr) {
+        let mut state = self.state.lock().unwrap();
+        (state.node_address, state.attempt_count) = (node_address, 0);
+    }
+
+    pub fn get_attempt_count(&self) -> usize {
+        self.state.lock().unwrap().attempt_count
     }
 
     /// Takes the keys of peers that replace the earlier ones.
@@ -118,7 +131,8 @@ impl Proxy {
 
     async fn relay_connection(self, mut peer: TcpStream) -> Option<()> {
         let (node_address, node_key, seed) = {
-            let state = self.state.lock().unwrap();
+            let mut state = self.state.lock().unwrap();
+            state.attempt_count += 1;
             (state.node_address, state.node_key.clone(), state.peer_seed)
         };
         let mut node = TcpStream::connect(node_address).await.ok()?;

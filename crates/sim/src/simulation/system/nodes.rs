@@ -90,8 +90,16 @@ impl Nodes {
         self.routes.borrow()[peer_index as usize].0
     }
 
-    /// Starts the node on `host`, unless it runs.
+    fn is_fenced(&self, host: usize) -> bool {
+        let host = self.hosts[host].borrow();
+        (host.process.as_ref()).is_some_and(|process| process.client.is_fenced())
+    }
+
+    /// Starts the node on `host`, unless it runs. A fenced node is restarted, to take back.
     pub async fn start_node(&self, host: usize) -> Result<(), Violation> {
+        if self.is_fenced(host) {
+            self.crash_node(host, false);
+        }
         if self.hosts[host].borrow().process.is_some() {
             return Ok(());
         }
@@ -170,6 +178,11 @@ impl Nodes {
 
     /// Returns the peer's end of a new connection, or `None` if its node is down.
     pub fn connect_peer(&self, peer_index: u32) -> Option<DuplexStream> {
+        // A fenced node has closed its port, so the peer tries the other address.
+        let host = self.get_host(peer_index);
+        if self.is_fenced(host) && !self.is_fenced(1 - host) {
+            self.move_peer(peer_index, 1 - host);
+        }
         let (host, connections) = self.routes.borrow()[peer_index as usize].clone();
         let host = self.hosts[host].borrow();
         let process = host.process.as_ref()?;

@@ -164,3 +164,35 @@ async fn restarted_voter_takes_over_what_three_voters_have_from_a_replaced_key()
     assert_eq!(record.pending, reported.pending);
     assert_eq!(record.close_request, reported.close_request);
 }
+
+/// Makes `key` an operator's key in settings version 1, on all voters and in the node.
+async fn make_operator(cluster: &TestCluster, node: &Client, key: &IdentityKey) {
+    let mut settings = cluster.cluster.manifest().settings.clone();
+    (settings.version, settings.operator_keys) = (1, vec![key.public_identity()]);
+    (settings.watchtower_keys).retain(|other| *other != key.public_identity());
+    let approval = cluster.approve_act(Act::Amend(settings));
+    assert_eq!(node.submit_approval(approval).await.unwrap(), 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_request_of_an_operator_key_in_reports_closes_nothing() {
+    for was_watchtower in [false, true] {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        let key = match was_watchtower {
+            true => cluster.watchtower_key.clone(),
+            false => IdentityKey::from_seed(&[3; 32]),
+        };
+        make_operator(&cluster, &channel.client, &key).await;
+        forge_reports(&cluster, &[0, 1], &build_conflicting_report(&channel, &key));
+        // Voter 5 needs the reports of both liars, and then every quorum needs its vote.
+        for voter in [4, 6] {
+            cluster.lock_host(voter).drops_requests = true;
+        }
+        cluster.crash_voter(5, true);
+        cluster.connect_node(&channel.client, 5);
+        let records = channel.client.list_records().await.unwrap();
+        assert!(records.iter().all(|record| record.close_request.is_none()));
+        let update = timeout(Duration::from_secs(10), channel.run_update());
+        update.await.expect("voter 5 votes to revoke");
+    }
+}

@@ -20,6 +20,7 @@ mod parameters;
 mod scripts;
 mod spend;
 mod taproot;
+#[cfg(feature = "wire")]
 pub mod wire;
 
 pub use claim::Claim;

@@ -5,7 +5,6 @@
 
 mod backend;
 mod channels;
-mod review;
 mod start;
 mod sweep;
 
@@ -16,8 +15,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient, SyncError};
-use lnquorum_client::{Client, SlotRecord};
+use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_client::{Client, ClientError, SlotRecord};
 use lnquorum_crypto::{DeviceSet, PublicIdentity};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
@@ -27,10 +26,10 @@ use lnquorum_setup::{CoordinatorDirectory, Name};
 use tokio::time::Instant;
 
 pub use self::channels::{ChannelOverview, FundingStatus};
-pub use self::review::{PlanReview, review_plan};
 pub use self::start::{StartOptions, start_recovery};
 pub use self::sweep::{Progress, SweepOptions};
 use crate::{AdminError, Operator, format_devices};
+pub use lnquorum_console::{PlanReview, review_plan};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -51,7 +50,9 @@ impl Recovery {
     /// Connects with the key in `path` to the devices that are frozen for it, and reads their records.
     pub async fn open(path: &Path) -> Result<Self, AdminError> {
         let directory = CoordinatorDirectory::load(path)?;
-        let client = Client::connect(&directory).await?;
+        let client = Client::connect(&directory)
+            .await
+            .map_err(convert_client_error)?;
         let rpc = RpcClient::new(&directory.config.ledger)?;
         // A wrong address is an error now, and not retried.
         rpc.get_tip().await?;
@@ -115,7 +116,11 @@ impl Recovery {
     }
 
     async fn read_records(&mut self) -> Result<(), AdminError> {
-        self.records = self.client.list_records_from(self.devices.len()).await?;
+        self.records = self
+            .client
+            .list_records_from(self.devices.len())
+            .await
+            .map_err(convert_client_error)?;
         self.records.sort_by_key(|record| record.slot);
         for certified in self.iter_certified() {
             if let Some(channel) = &certified.state.channel {
@@ -166,13 +171,14 @@ impl Recovery {
         let adopt_state = async |certified| match self
             .client
             .request(device, Request::Adopt(certified))
-            .await?
+            .await
+            .map_err(convert_client_error)?
         {
             Response::Recorded => Ok(()),
             Response::Refused(refusal) => Err(AdminError::Unavailable(format!(
                 "device{device} refused a certified state: {refusal}"
             ))),
-            _ => Err(crate::link::build_response_error("Recorded")),
+            _ => Err(crate::build_response_error("Recorded")),
         };
         stream::iter(states)
             .map(Ok)
@@ -186,15 +192,6 @@ impl Recovery {
         self.records
             .iter()
             .filter_map(|record| record.certified.as_ref())
-    }
-}
-
-impl From<SyncError> for AdminError {
-    fn from(error: SyncError) -> Self {
-        match error.is_permanent() {
-            true => Self::Refused(error.to_string()),
-            false => Self::Unavailable(error.to_string()),
-        }
     }
 }
 
@@ -247,5 +244,12 @@ async fn wait_until_frozen(client: &Client, key: PublicIdentity) -> Result<Devic
             )));
         }
         tokio::time::sleep(CONNECT_POLL_INTERVAL).await;
+    }
+}
+
+fn convert_client_error(error: ClientError) -> AdminError {
+    match error.is_retryable() {
+        true => AdminError::Unavailable(error.to_string()),
+        false => AdminError::Refused(error.to_string()),
     }
 }

@@ -11,7 +11,7 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, CommitmentId};
 
 use super::backend::RecoveryBackend;
-use super::{FundingStatus, Recovery};
+use super::{FundingStatus, Recovery, convert_client_error};
 use crate::AdminError;
 
 /// The resolver's passes run in the background, so their results are polled.
@@ -87,7 +87,12 @@ impl Recovery {
                 .filter_map(|record| convert_record(record, false)),
         );
 
-        for (slot, preimages) in self.client.list_preimages_from(self.devices.len()).await? {
+        for (slot, preimages) in self
+            .client
+            .list_preimages_from(self.devices.len())
+            .await
+            .map_err(convert_client_error)?
+        {
             for preimage in preimages {
                 onchain.add_preimage(slot, preimage);
             }
@@ -153,7 +158,8 @@ impl Recovery {
         };
         self.client
             .submit_approval(Arc::new(approval.clone()))
-            .await?;
+            .await
+            .map_err(convert_client_error)?;
         Ok(plan.commitments.clone())
     }
 

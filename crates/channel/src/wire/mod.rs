@@ -9,13 +9,11 @@ mod message;
 
 mod channel_id;
 mod close;
-#[cfg(feature = "codec")]
 mod codec;
 mod control;
 mod encoding;
 mod establish;
 mod features;
-#[cfg(feature = "codec")]
 mod noise;
 mod nonce;
 mod onion;
@@ -26,13 +24,11 @@ use std::io;
 
 pub use channel_id::ChannelId;
 pub use close::{ClosingComplete, ClosingSig, Shutdown};
-#[cfg(feature = "codec")]
 pub use codec::{CodecError, MessageDecoder, MessageEncoder};
 pub use control::{ErrorMessage, Init, Ping, Pong, Warning};
 pub use establish::{AcceptChannel, ChannelReady, FundingCreated, FundingSigned, OpenChannel};
 pub use features::Features;
 pub use message::{MAX_MESSAGE_SIZE, Message};
-#[cfg(feature = "codec")]
 pub use noise::{HandshakeError, NodeKey, Session};
 pub use nonce::{NextLocalNonces, PartialSignatureWithNonce, PublicNonceBytes};
 pub use onion::{NextHop, ONION_SIZE, OnionPacket};

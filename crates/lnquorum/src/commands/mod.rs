@@ -1,14 +1,12 @@
-//! The subcommands, one file each. Each file exports `Args` and `run`.
+//! The subcommands, one file each. Each file exports `Args` and `run`. Those of a voter's host are
+//! in `lnquorum_device`.
 
-mod approval;
-mod audit;
 #[cfg(feature = "sim")]
 mod bench;
 mod bench_storage;
 mod channel;
 #[cfg(feature = "sim")]
 mod cluster;
-mod completions;
 #[cfg(feature = "sim")]
 mod demo;
 mod gateway;
@@ -17,7 +15,6 @@ mod node;
 mod node_control;
 mod pay;
 mod recover;
-mod setup;
 #[cfg(feature = "sim")]
 mod sim_ledger;
 #[cfg(feature = "sim")]
@@ -27,14 +24,12 @@ mod sim_voter;
 #[cfg(feature = "sim")]
 mod simulate;
 mod status;
-mod voter;
 mod wallet;
 mod watchtower;
 
-use std::future::Future;
-
-use anyhow::Context;
-use tokio::signal::unix::{SignalKind, signal};
+use clap::CommandFactory;
+use lnquorum_device::commands::{approval, audit, completions, setup, voter};
+use lnquorum_device::process::{block_on, listen_for_shutdown, start_low_priority_pool};
 
 /// Every subcommand of `lnquorum`.
 #[derive(clap::Subcommand)]
@@ -48,9 +43,7 @@ pub enum Command {
     /// Run seeds of the deterministic simulation of faults and attacks.
     #[cfg(feature = "sim")]
     Simulate(simulate::Args),
-    /// Set up a cluster on real hosts, and back up or restore keys.
     Setup(setup::Args),
-    /// Run one device or witness.
     Voter(voter::Args),
     /// Run the reference routing node.
     Node(node::Args),
@@ -65,9 +58,7 @@ pub enum Command {
     /// Start or stop a whole test cluster on this machine.
     #[cfg(feature = "sim")]
     Cluster(cluster::Args),
-    /// Propose, show, approve or submit an act that takes K device consoles.
     Approval(approval::Args),
-    /// Check from the devices' output logs that no state is both signed and revoked.
     Audit(audit::Args),
     /// Show the on-chain wallet's address or balance, or withdraw from it.
     Wallet(wallet::Args),
@@ -79,7 +70,6 @@ pub enum Command {
     Watchtower(watchtower::Args),
     /// Serve the signing API over gRPC, for a node in another language.
     Gateway(gateway::Args),
-    /// Print a completion script for a shell.
     Completions(completions::Args),
     /// Run the simulated regtest ledger.
     #[cfg(feature = "sim")]
@@ -96,7 +86,7 @@ impl Command {
     /// Tells whether the process handles the updates of many channels at once.
     fn serves_channels(&self) -> bool {
         match self {
-            Self::Voter(_) | Self::Node(_) | Self::Gateway(_) => true,
+            Self::Node(_) | Self::Gateway(_) => true,
             #[cfg(feature = "sim")]
             Self::SimVoter(_) | Self::SimPeers(_) => true,
             _ => false,
@@ -106,7 +96,7 @@ impl Command {
     /// Runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
         if self.serves_channels() {
-            crate::thread_pool::start_low_priority_pool()?;
+            start_low_priority_pool()?;
         }
         match self {
             #[cfg(feature = "sim")]
@@ -131,7 +121,7 @@ impl Command {
             Self::BenchStorage(args) => bench_storage::run(args),
             Self::Watchtower(args) => watchtower::run(args),
             Self::Gateway(args) => gateway::run(args),
-            Self::Completions(args) => completions::run(args),
+            Self::Completions(args) => completions::run(args, crate::Cli::command()),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),
             #[cfg(feature = "sim")]
@@ -140,24 +130,4 @@ impl Command {
             Self::SimVoter(args) => sim_voter::run(args),
         }
     }
-}
-
-/// Runs `future` on a new multi-threaded Tokio runtime.
-fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start the Tokio runtime")?;
-    let result = runtime.block_on(future);
-    runtime.shutdown_background();
-    result
-}
-
-/// Catches SIGINT and SIGTERM from now on. The returned future completes at the first of them.
-fn listen_for_shutdown() -> anyhow::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch SIGINT")?;
-    let mut terminate = signal(SignalKind::terminate()).context("cannot catch SIGTERM")?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }

@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+pub use lnquorum_device::commands::parse_hex;
 use lnquorum_node::control::ControlClient;
 use lnquorum_protocol::{Approval, Cluster};
 use lnquorum_setup::{
@@ -61,12 +62,4 @@ impl NodeDirectory {
             self.dir.clone()
         }
     }
-}
-
-/// Parses exactly `N` bytes in hexadecimal.
-pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], String> {
-    let mut bytes = [0; N];
-    hex::decode_to_slice(text, &mut bytes)
-        .map_err(|_| format!("expected {} hexadecimal digits", 2 * N))?;
-    Ok(bytes)
 }

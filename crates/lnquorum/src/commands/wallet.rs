@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use bitcoin::Txid;
-use lnquorum_admin::{Operator, follow_wallet, format_address};
+use lnquorum_admin::follow_wallet;
 use lnquorum_client::Client;
+use lnquorum_device::commands::wallet::Query;
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::Approval;
-use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, Name};
 
 use super::node_control::NodeDirectory;
@@ -23,22 +23,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Print the deposit address, from the signed manifest that this participant's keys confirm.
-    Address {
-        /// Any participant's directory. Compare a device's answer with the node's.
-        #[arg(long)]
-        dir: PathBuf,
-        #[command(flatten)]
-        account: AccountArgs,
-    },
-    /// Print the confirmed balance in sat, from this participant's own ledger connection.
-    Balance {
-        /// Any participant's directory.
-        #[arg(long)]
-        dir: PathBuf,
-        #[command(flatten)]
-        account: AccountArgs,
-    },
+    #[command(flatten)]
+    Query(Query),
     /// Sign and broadcast an approved withdrawal with the node's key, and print its txids.
     Withdraw {
         #[command(flatten)]
@@ -49,44 +35,10 @@ enum Action {
     },
 }
 
-#[derive(clap::Args)]
-pub struct AccountArgs {
-    /// Use the watchtower's fee reserve instead of the wallet.
-    #[arg(long)]
-    fee_reserve: bool,
-}
-
-impl AccountArgs {
-    pub fn get_account(&self) -> Account {
-        if self.fee_reserve {
-            Account::FeeReserve
-        } else {
-            Account::Wallet
-        }
-    }
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
     super::block_on(async {
         match args.action {
-            Action::Address { dir, account } => {
-                let operator = Operator::load(&dir)?;
-                let cluster = operator.cluster();
-                println!(
-                    "{}",
-                    format_address(cluster, cluster.get_script(account.get_account()))
-                );
-            }
-            Action::Balance { dir, account } => {
-                let operator = Operator::load(&dir)?;
-                let outputs = follow_wallet(operator.cluster(), operator.ledger())
-                    .await?
-                    .list_wallet_outputs(operator.cluster().get_script(account.get_account()));
-                println!(
-                    "{}",
-                    outputs.iter().map(|(_, value)| value.to_sat()).sum::<u64>()
-                );
-            }
+            Action::Query(query) => query.print_answer().await?,
             Action::Withdraw { node, approval } => {
                 let approval = node.load_approval(&approval)?;
                 let txids: Vec<Option<Txid>> = match node.connect().await {

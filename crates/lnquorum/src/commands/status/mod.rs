@@ -47,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 (false, true) => print!("{CLEAR_SCREEN}{report}"),
                 (false, false) => print!("{report}"),
             }
-            if !args.watch || !crate::output::is_output_open() {
+            if !args.watch || !lnquorum_device::output::is_output_open() {
                 return Ok(());
             }
             tokio::time::sleep(WATCH_INTERVAL).await;

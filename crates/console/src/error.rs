@@ -1,7 +1,6 @@
 //! The error of every operator tool.
 
-use lnquorum_chain::RpcError;
-use lnquorum_client::ClientError;
+use lnquorum_chain::{RpcError, SyncError};
 use lnquorum_protocol::{ManifestError, RecordError};
 use lnquorum_setup::{ApprovalError, SetupError};
 use lnquorum_storage::StorageError;
@@ -63,11 +62,11 @@ impl From<RpcError> for AdminError {
     }
 }
 
-impl From<ClientError> for AdminError {
-    fn from(error: ClientError) -> Self {
-        match error.is_retryable() {
-            true => Self::Unavailable(error.to_string()),
-            false => Self::Refused(error.to_string()),
+impl From<SyncError> for AdminError {
+    fn from(error: SyncError) -> Self {
+        match error.is_permanent() {
+            true => Self::Refused(error.to_string()),
+            false => Self::Unavailable(error.to_string()),
         }
     }
 }

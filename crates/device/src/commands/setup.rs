@@ -1,4 +1,4 @@
-//! `lnquorum setup`: from empty hosts to a cluster, with no host seeing another's keys.
+//! `setup`: from empty hosts to a cluster, with no host seeing another's keys.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -8,8 +8,7 @@ use anyhow::Context;
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network};
 use lnquorum_chain::RpcConfig;
-use lnquorum_channel::wire::NodeKey;
-use lnquorum_crypto::Threshold;
+use lnquorum_crypto::{Point, Threshold};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Quorums};
 use lnquorum_setup::{
@@ -20,6 +19,7 @@ use lnquorum_setup::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Set up a cluster on real hosts, and back up or restore keys.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -182,8 +182,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             fingerprint,
         } => print_manifest(&lnquorum_setup::join_cluster(&dir, &manifest, fingerprint)?),
         Step::InheritNodeId { dir, from } => {
-            let key = NodeKey::derive(&lnquorum_setup::inherit_node_id(&dir, &from)?);
-            println!("The node id is {}. Make a new backup.", key.get_node_id().0);
+            let identity = lnquorum_setup::inherit_node_id(&dir, &from)?;
+            let node_id = Point::from_secret(&identity.derive_node_secret())?;
+            println!("The node id is {}. Make a new backup.", node_id.0);
             Ok(())
         }
         Step::Verify {

@@ -90,7 +90,7 @@ impl VoterLink {
 }
 
 /// Returns the error for a response whose variant is not `expected`.
-pub(crate) fn build_response_error(expected: &str) -> AdminError {
+pub fn build_response_error(expected: &str) -> AdminError {
     AdminError::Refused(format!("expected the response {expected}, got another"))
 }
 

@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
+use lnquorum_console::AdminError;
+
 /// The request is accepted, and can still take effect.
 const PENDING_STATUS: u8 = 3;
 /// The command is done, but its output is incomplete.
@@ -17,11 +19,13 @@ const OUTPUT_ERROR_STATUS: u8 = 4;
 static OUTPUT_ERROR: OnceLock<io::Error> = OnceLock::new();
 
 /// Like [`std::print!`], without a panic.
+#[macro_export]
 macro_rules! print {
     ($($argument:tt)*) => { $crate::output::write_output(format_args!($($argument)*)) };
 }
 
 /// Like [`std::println!`], without a panic.
+#[macro_export]
 macro_rules! println {
     () => { $crate::output::write_output(format_args!("\n")) };
     ($($argument:tt)*) => {
@@ -30,6 +34,7 @@ macro_rules! println {
 }
 
 /// Like [`std::eprintln!`], without a panic.
+#[macro_export]
 macro_rules! eprintln {
     ($($argument:tt)*) => { $crate::output::write_error_line(format_args!($($argument)*)) };
 }
@@ -54,8 +59,19 @@ pub fn is_output_open() -> bool {
     OUTPUT_ERROR.get().is_none()
 }
 
-/// Prints the error of a command, and returns its exit status.
-pub fn report_result(result: anyhow::Result<()>, is_pending: bool) -> ExitCode {
+/// Prints the error of a command, and returns its exit status. `is_pending` recognizes the errors of
+/// the caller's own commands that can still take effect.
+pub fn report_result(
+    result: anyhow::Result<()>,
+    is_pending: fn(&anyhow::Error) -> bool,
+) -> ExitCode {
+    let is_pending = result.as_ref().is_err_and(|error| {
+        is_pending(error)
+            || matches!(
+                error.downcast_ref(),
+                Some(AdminError::PartlyRecorded { .. })
+            )
+    });
     match (result, OUTPUT_ERROR.get()) {
         (Err(error), _) if is_pending => {
             eprintln!("{error:#}");

@@ -1,4 +1,4 @@
-//! `lnquorum approval propose`: from command-line values to a proposal file.
+//! `approval propose`: from command-line values to a proposal file.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -6,13 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, ScriptBuf};
-use lnquorum_admin::{AdminError, Operator, WithdrawalOrder, follow_wallet, plan_withdrawal};
+use lnquorum_console::{AdminError, Operator, WithdrawalOrder, follow_wallet, plan_withdrawal};
 use lnquorum_crypto::PublicIdentity;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, Cluster, Limits, Payment, Proposal, Settings, Slot};
 use lnquorum_setup::{MAX_PROPOSAL_LIFETIME_S, Participant, ProposalFile, get_unix_time_s};
 
-use crate::commands::node_control::parse_hex;
+use crate::commands::parse_hex;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -209,7 +209,7 @@ impl ProposalArgs {
         file.save(&self.output)?;
         super::print_proposal(cluster, &file)?;
         println!(
-            "Wrote {}. Run `lnquorum approval approve` on it on {} devices.",
+            "Wrote {}. Run `approval approve` on it on {} devices.",
             self.output.display(),
             cluster.threshold().k()
         );

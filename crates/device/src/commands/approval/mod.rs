@@ -1,12 +1,11 @@
-//! `lnquorum approval`: acts that take the consoles of K devices.
+//! `approval`: acts that take the consoles of K devices.
 
 mod propose;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use lnquorum_admin::recovery::review_plan;
-use lnquorum_admin::{Operator, describe_proposal};
+use lnquorum_console::{Operator, describe_proposal, review_plan};
 use lnquorum_protocol::{Act, Cluster};
 use lnquorum_setup::{
     ApprovalError, Console, MANIFEST_FILE, ManifestFile, OPERATOR_NAME, ProposalFile,
@@ -15,6 +14,7 @@ use lnquorum_setup::{
 
 pub use self::propose::{ProposalArgs, parse_address};
 
+/// Propose, show, approve or submit an act that takes K device consoles.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -49,7 +49,7 @@ struct FileArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    super::block_on(async {
+    crate::process::block_on(async {
         match args.action {
             Action::Propose(args) => propose::propose_act(args).await,
             Action::Show(FileArgs { dir, file }) => {
@@ -133,7 +133,7 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
         }
         (0, Act::Recover(_)) => println!("Approved. Next: lnquorum recover sweep --plan FILE"),
         (0, Act::Pay(_) | Act::Push { .. }) => println!("Approved. Give the file to the node."),
-        (0, _) => println!("Approved. Next: lnquorum approval submit FILE"),
+        (0, _) => println!("Approved. Next: `approval submit FILE`, on any host."),
         _ => println!("Approved. Consoles still to approve: {missing_count}."),
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! `lnquorum voter`: runs one device or witness.
+//! `voter`: runs one device or witness.
 
 use std::path::PathBuf;
 
@@ -7,6 +7,7 @@ use lnquorum_setup::VoterDirectory;
 use lnquorum_voter::{Interceptor, PassThrough, run_voter};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
+/// Run one device or witness.
 #[derive(clap::Args)]
 pub struct Args {
     /// The voter's directory, with config.toml, keys.bin and manifest.bin.
@@ -20,20 +21,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         maximum: Some(0),
     };
     setrlimit(Resource::Core, no_core_file).context("cannot disable core files")?;
+    crate::process::start_low_priority_pool()?;
     serve(VoterDirectory::load(&args.dir)?, PassThrough)
 }
 
 /// Runs the voter until SIGINT or SIGTERM.
-pub(super) fn serve(
-    directory: VoterDirectory,
-    interceptor: impl Interceptor,
-) -> anyhow::Result<()> {
+pub fn serve(directory: VoterDirectory, interceptor: impl Interceptor) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build();
     runtime
         .context("cannot start the Tokio runtime")?
         .block_on(async {
-            Ok(run_voter(directory, interceptor, super::listen_for_shutdown()?).await?)
+            Ok(run_voter(
+                directory,
+                interceptor,
+                crate::process::listen_for_shutdown()?,
+            )
+            .await?)
         })
 }

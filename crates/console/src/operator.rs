@@ -214,7 +214,7 @@ impl Operator {
     }
 
     /// Returns the verified states of `voter` that have more steps than `get_step_count` of their slot.
-    pub(crate) async fn read_later_states(
+    pub async fn read_later_states(
         &self,
         voter: VoterIndex,
         get_step_count: impl Fn(Slot) -> u64,

@@ -1,10 +1,11 @@
-//! `lnquorum audit`: checks the devices' output logs.
+//! `audit`: checks the devices' output logs.
 
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use lnquorum_admin::audit::{Colluders, audit_directories};
+use lnquorum_console::audit::{Colluders, audit_directories};
 
+/// Check from the devices' output logs that no state is both signed and revoked.
 #[derive(clap::Args)]
 pub struct Args {
     /// A local cluster's directory, or a voter's. Repeat it for several voters.
@@ -19,8 +20,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let report =
-        super::block_on(async { Ok(audit_directories(&args.dir, args.colluders).await?) })?;
+    let report = crate::process::block_on(async {
+        Ok(audit_directories(&args.dir, args.colluders).await?)
+    })?;
     match args.json {
         true => println!("{}", serde_json::to_string_pretty(&report)?),
         false => println!("{report}"),

@@ -1,0 +1,16 @@
+//! The subcommands, one file each.
+
+pub mod approval;
+pub mod audit;
+pub mod completions;
+pub mod setup;
+pub mod voter;
+pub mod wallet;
+
+/// Parses exactly `N` bytes in hexadecimal.
+pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], String> {
+    let mut bytes = [0; N];
+    hex::decode_to_slice(text, &mut bytes)
+        .map_err(|_| format!("expected {} hexadecimal digits", 2 * N))?;
+    Ok(bytes)
+}

@@ -1,0 +1,85 @@
+//! `lnquorum-device` alone sets up voters, runs them, and approves and submits an amendment.
+#![allow(clippy::unwrap_used)]
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+const DEVICES: [&str; 3] = ["device0", "device1", "device2"];
+
+/// A voter process, which is killed on drop.
+struct Voter(Child);
+
+impl Drop for Voter {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lnquorum-device"));
+    command.current_dir(directory).args(arguments.split(' '));
+    command
+}
+
+/// Returns the standard output of a command that succeeds, or else its standard error.
+fn run_command(directory: &Path, arguments: &str) -> Result<String, String> {
+    let output = build_command(directory, arguments).output().unwrap();
+    match output.status.success() {
+        true => Ok(String::from_utf8(output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+#[test]
+fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
+    let root = TempDir::new().unwrap();
+    let run = |arguments: &str| run_command(root.path(), arguments).unwrap();
+    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    for (name, listener) in DEVICES.iter().chain(&["node"]).zip(&listeners) {
+        let address = listener.local_addr().unwrap();
+        run(&format!(
+            "setup init --dir {name} --name {name} --exchange public --address {address} --listen {address} --ledger-url http://127.0.0.1:0 --no-passphrase"
+        ));
+    }
+    let roster = run(
+        "setup roster --exchange public --threshold 2 --devices 3 --witnesses 0 --network regtest --local",
+    );
+    let fingerprint = roster.split_whitespace().last().unwrap();
+    for name in DEVICES.repeat(4) {
+        run(&format!(
+            "setup keygen --dir {name} --exchange public --fingerprint {fingerprint}"
+        ));
+    }
+    let address = run("wallet address --dir device0");
+    assert!(run("setup verify --dir device1").contains(address.trim()));
+
+    drop(listeners);
+    let voters = DEVICES.map(|name| {
+        let mut command = build_command(root.path(), &format!("voter --dir {name}"));
+        Voter(command.stderr(Stdio::null()).spawn().unwrap())
+    });
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let run_until_success = |arguments: &str| {
+        while let Err(error) = run_command(root.path(), arguments) {
+            assert!(Instant::now() < deadline, "{error}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    run_until_success("approval propose --dir device0 --output suspend suspend");
+    run("approval approve --dir device0 --yes suspend");
+    run("approval approve --dir device2 --yes suspend");
+    run_until_success("approval submit --dir device1 suspend");
+    let resume = run("approval propose --dir device1 --output resume resume");
+    assert!(resume.contains("true -> false"), "{resume}");
+
+    drop(voters);
+    run("audit --dir device0");
+    assert!(run("completions bash").contains("lnquorum-device"));
+    let error = run_command(root.path(), "node --dir node").unwrap_err();
+    assert!(error.contains("unrecognized subcommand"), "{error}");
+}

@@ -72,6 +72,8 @@ pub enum Origin {
     OwnUpdate,
     /// A step with a message of the peer, which BOLT 2 cannot drop.
     PeerMessage,
+    /// A step that signs a commitment with updates of the peer and none of ours.
+    Acknowledgment,
     /// A request that no update waits for, such as a closing signature or a spend.
     Request,
 }
@@ -114,7 +116,7 @@ impl ClientError {
             (
                 Self::Unavailable(_)
                 | Self::Fenced
- | Self::Superseded
+                | Self::Superseded
                 | Self::Log(_)
                 | Self::Listen(_)
                 | Self::Rejected(Refusal::NotYet(_))
@@ -130,11 +132,17 @@ impl ClientError {
             // The check is on an HTLC of ours, and can turn true again.
             | (Self::SignCheck { .. }, Origin::PeerMessage) => Action::Retry,
             (Self::Closing, _)
-            | (Self::Refused(_), Origin::OwnUpdate | Origin::PeerMessage)
+            | (Self::Refused(_), Origin::OwnUpdate | Origin::PeerMessage | Origin::Acknowledgment)
             | (Self::Rejected(Refusal::Policy(_)), Origin::PeerMessage) => Action::FailChannel,
             // Only the peer can break this rule, also in a step that has updates of ours.
             (Self::Rejected(Refusal::Policy(violation)), Origin::OwnUpdate)
                 if violation.rule == Rule::PeerSignature =>
+            {
+                Action::FailChannel
+            }
+            // The peer's own updates make its commitment impossible to broadcast.
+            (Self::Rejected(Refusal::Policy(violation)), Origin::Acknowledgment)
+                if violation.rule == Rule::Feerate =>
             {
                 Action::FailChannel
             }
@@ -182,6 +190,13 @@ mod tests {
             (Rule::HtlcLimits, Origin::OwnUpdate, Action::DropUpdate),
             (Rule::HtlcLimits, Origin::PeerMessage, Action::FailChannel),
             (Rule::PeerSignature, Origin::OwnUpdate, Action::FailChannel),
+            (Rule::Feerate, Origin::OwnUpdate, Action::DropUpdate),
+            (Rule::Feerate, Origin::Acknowledgment, Action::FailChannel),
+            (
+                Rule::CommitmentOrder,
+                Origin::Acknowledgment,
+                Action::DropUpdate,
+            ),
         ] {
             assert_eq!(decide(build_error(rule), origin), expected);
         }

@@ -113,6 +113,13 @@ impl Client {
             self.check_availability()?;
         }
         self.confirm_epoch().await?;
+        self.finish_steps(slot).await
+    }
+
+    /// [`Self::resume_slot`] without the round that confirms the epoch, so the state may be stale.
+    /// It suffices before a step, which the voters fence.
+    pub async fn finish_steps(&self, slot: Slot) -> Result<ResumedSlot> {
+        self.check_unfenced()?;
         self.wait_for_quorum_reports().await?;
         let entry = self.require_entry(slot)?;
         let _step_guard = entry.step_lock.lock().await;

@@ -25,7 +25,9 @@ impl Service {
         let slot = request.slot;
         self.require_state(slot)?;
         // A watchtower closes without the gateway, so only the voters know.
-        let is_force_closing = self.client.read_record(slot).await?.close_request.is_some();
+        let (record, ()) =
+            tokio::try_join!(self.client.read_record(slot), self.client.confirm_epoch())?;
+        let is_force_closing = record.close_request.is_some();
         let state = match is_force_closing {
             // A close can block a pending step for good.
             true => self.require_state(slot)?,

@@ -46,6 +46,10 @@ impl Service {
                 self.record_unsigned_preimages(&slot, &updates).await?;
             }
             let has_offer = (updates.iter()).any(|update| matches!(update, Update::Add { .. }));
+            let origin = match updates.is_empty() && dropped_htlc_ids.is_empty() {
+                true => Origin::Acknowledgment,
+                false => Origin::OwnUpdate,
+            };
             let operations = vec![Operation::SignRemote {
                 number,
                 updates,
@@ -55,7 +59,7 @@ impl Service {
                 self.check_offers(&mut slot, &operations).await?;
             }
             slot.add_call(call);
-            let step = slot.submit_step(operations, Some(peer_nonce), Origin::OwnUpdate);
+            let step = slot.submit_step(operations, Some(peer_nonce), origin);
             output = step.await?.signatures;
         }
         let signatures = match output {
@@ -162,7 +166,7 @@ impl Service {
             slot.submit_step(vec![operation], None, Origin::PeerMessage)
                 .await?;
         }
-        slot.describe_channel()
+        slot.describe_channel().await
     }
 
     pub(super) async fn validate_holder_commitment(
@@ -189,7 +193,7 @@ impl Service {
             if held.signatures != signatures {
                 LocalCommitment { signatures, ..held }.check_signatures(&slot.state)?;
             }
-            return slot.describe_channel();
+            return slot.describe_channel().await;
         }
         // The number and the order of the calls are the caller's, so they are no fault of the peer.
         let (rule, next_number) = (Rule::CommitmentOrder, slot.state.get_next_local_number());
@@ -207,7 +211,7 @@ impl Service {
         slot.add_call(call);
         slot.submit_step(vec![operation], None, Origin::PeerMessage)
             .await?;
-        slot.describe_channel()
+        slot.describe_channel().await
     }
 
     pub(super) async fn revoke_holder_commitment(

@@ -17,11 +17,11 @@ use lnquorum_client::Client;
 use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tonic::{Request, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
 pub(crate) use self::replay::list_local_updates;
 use self::slot::SlotMemory;
-use crate::error::CallResult;
+use crate::error::{CallError, CallResult};
 use crate::proto::{self, signer_server::Signer};
 
 pub(crate) struct Service {
@@ -49,6 +49,17 @@ impl Service {
             slots: Mutex::default(),
             reservations: Mutex::default(),
         }
+    }
+
+    /// A replaced gateway judges from a stale state, so it must not refuse for good.
+    async fn build_response<T>(&self, result: CallResult<T>) -> Result<Response<T>, Status> {
+        if let Err(CallError(status)) = &result
+            && matches!(status.code(), Code::FailedPrecondition | Code::Aborted)
+        {
+            let confirmation = self.client.confirm_epoch().await;
+            confirmation.map_err(|error| CallError::from(error).0)?;
+        }
+        result.map(Response::new).map_err(|error| error.0)
     }
 
     async fn get_info(&self, _: proto::GetInfoRequest) -> CallResult<proto::Info> {
@@ -82,7 +93,7 @@ macro_rules! implement_signer {
         #[tonic::async_trait]
         impl Signer for Service {
             $(async fn $call(&self, request: Request<proto::$request>) -> Result<Response<proto::$response>, Status> {
-                Service::$call(self, request.into_inner()).await.map(Response::new).map_err(|error| error.0)
+                self.build_response(Service::$call(self, request.into_inner()).await).await
             })*
         }
     };

@@ -128,7 +128,7 @@ impl Service {
         self.reservations
             .lock()
             .retain(|_, reserved| reserved.get() != Some(&request.slot));
-        slot.describe_channel()
+        slot.describe_channel().await
     }
 
     pub(super) async fn sign_funding(
@@ -170,6 +170,6 @@ impl Service {
                 "another point",
             )?;
         }
-        slot.describe_channel()
+        slot.describe_channel().await
     }
 }

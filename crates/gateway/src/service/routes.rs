@@ -40,7 +40,7 @@ impl Service {
         let changes = (request.changes.iter()).map(|change| plan_route_change(channel, change));
         let operations = select_operations(changes.collect::<CallResult<_>>()?);
         self.submit_routing(&mut slot, operations).await?;
-        slot.describe_channel()
+        slot.describe_channel().await
     }
 
     pub(super) async fn update_payment(

@@ -50,7 +50,7 @@ impl Service {
             has_changed: false,
         };
         let resumed =
-            locked.check_result(self.client.resume_slot(slot).await, Origin::OwnUpdate)?;
+            locked.check_result(self.client.finish_steps(slot).await, Origin::OwnUpdate)?;
         locked.state = resumed.state;
         locked.calls = CallLog::from_note(resumed.note);
         Ok(locked)
@@ -71,7 +71,11 @@ impl LockedSlot<'_> {
         require_channel(&self.state)
     }
 
-    pub fn describe_channel(&self) -> CallResult<proto::Channel> {
+    /// Only a certified step, or a confirmed epoch, shows that the state is the latest.
+    pub async fn describe_channel(&self) -> CallResult<proto::Channel> {
+        if !self.has_changed {
+            self.client.confirm_epoch().await?;
+        }
         format_channel(&self.state, self.get_channel()?)
     }
 

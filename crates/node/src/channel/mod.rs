@@ -24,8 +24,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bitcoin::Txid;
-use lnquorum_client::{Action, ClientError};
-use lnquorum_protocol::{Channel, Evidence, Phase, Refusal, SlotState};
+use lnquorum_client::{Action, ClientError, ErrorPolicy, Origin};
+use lnquorum_protocol::{Channel, Evidence, Phase, SlotState};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -72,8 +72,7 @@ pub(crate) struct ChannelTask {
     funding_height: Option<u32>,
     /// Whether the client may have a later state or a pending step.
     needs_resume: bool,
-    /// The sequence number of the state at which the voters last refused a request for good.
-    refused_sequence: Option<u64>,
+    error_policy: ErrorPolicy,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
 }
@@ -133,7 +132,7 @@ impl ChannelTask {
             is_funding_broadcast: false,
             funding_height: None,
             needs_resume: false,
-            refused_sequence: None,
+            error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
         })
     }
@@ -280,38 +279,10 @@ impl ChannelTask {
     }
 
     async fn handle_interruption(&mut self, interruption: Interruption) {
-        let channel_id = self.handle.id;
         match interruption {
             Interruption::Violation(reason) => self.handle.fail_channel(&self.node, &reason),
-            Interruption::Client(ClientError::Closing) => self
-                .handle
-                .fail_channel(&self.node, "the voters have recorded a force close"),
             Interruption::Disconnect(reason) => self.drop_session(&reason),
-            Interruption::Client(ClientError::Log(error)) => {
-                self.node.log_failure.send_replace(Some(error));
-                std::future::pending().await
-            }
-            Interruption::Client(error @ ClientError::Superseded) => {
-                self.needs_resume = true;
-                self.drop_session(&error.to_string());
-            }
-            Interruption::Client(error) if error.get_action() == Action::Retry => {
-                tracing::debug!(%channel_id, %error, "retrying");
-                sleep(RETRY_DELAY).await;
-            }
-            Interruption::Client(ClientError::Refused(refusal))
-                if self.record_refusal(&refusal) =>
-            {
-                let reason = format!("the voters refuse to advance the channel: {refusal}");
-                self.handle.fail_channel(&self.node, &reason);
-            }
-            // Reloading the slot may help. Meanwhile the resolver keeps the deadlines.
-            Interruption::Client(error) => {
-                tracing::error!(%channel_id, %error, "the channel cannot advance");
-                self.needs_resume = true;
-                self.drop_session("the signer is temporarily unavailable");
-                sleep(LONG_RETRY_DELAY).await;
-            }
+            Interruption::Client(error) => self.handle_client_error(error).await,
         }
         if self.handle.is_closing() {
             // Lets `run` switch to the closed channel.
@@ -319,12 +290,34 @@ impl ChannelTask {
         }
     }
 
-    /// Records a refusal by K voters. Returns whether it is the second at the same state: a step
-    /// cannot be withdrawn, so the channel can then only be closed.
-    fn record_refusal(&mut self, refusal: &Refusal) -> bool {
-        let sequence = self.state.sequence;
-        *refusal != Refusal::UnknownNonce
-            && self.refused_sequence.replace(sequence) == Some(sequence)
+    async fn handle_client_error(&mut self, error: ClientError) {
+        let (channel_id, sequence) = (self.handle.id, self.state.sequence);
+        let action = (self.error_policy).decide_action(&error, Origin::OwnUpdate, sequence);
+        match (action, error) {
+            (Action::FailChannel, error) => {
+                self.handle
+                    .fail_channel(&self.node, &describe_failure(&error));
+            }
+            (_, ClientError::Log(error)) => {
+                self.node.log_failure.send_replace(Some(error));
+                std::future::pending().await
+            }
+            (_, error @ ClientError::Superseded) => {
+                self.needs_resume = true;
+                self.drop_session(&error.to_string());
+            }
+            (Action::Retry, error) if error.is_retryable() => {
+                tracing::debug!(%channel_id, %error, "retrying");
+                sleep(RETRY_DELAY).await;
+            }
+            // Reloading the slot may help. Meanwhile the resolver keeps the deadlines.
+            (_, error) => {
+                tracing::error!(%channel_id, %error, "the channel cannot advance");
+                self.needs_resume = true;
+                self.drop_session("the signer is temporarily unavailable");
+                sleep(LONG_RETRY_DELAY).await;
+            }
+        }
     }
 
     fn drop_session(&mut self, reason: &str) {
@@ -341,6 +334,17 @@ impl ChannelTask {
 
     fn get_channel(&self) -> &Channel {
         get_channel(&self.state)
+    }
+}
+
+/// Returns the text of our `error` for a client error that fails the channel.
+fn describe_failure(error: &ClientError) -> String {
+    match error {
+        ClientError::Rejected(refusal) => refusal.to_string(),
+        ClientError::Refused(refusal) => {
+            format!("the voters refuse to advance the channel: {refusal}")
+        }
+        other => other.to_string(),
     }
 }
 

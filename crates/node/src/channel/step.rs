@@ -3,13 +3,13 @@
 use std::mem;
 
 use lnquorum_channel::Side;
-use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
+use lnquorum_client::{Action, CertifiedStep, ClientError, Origin, StepRequest};
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Operation, Refusal, Rule, Stage};
+use lnquorum_protocol::{Operation, Stage};
 use tokio::time::{Instant, sleep};
 
 use super::plan::{Item, Plan};
-use super::{ChannelTask, Interruption, RETRY_DELAY};
+use super::{ChannelTask, Interruption, RETRY_DELAY, describe_failure};
 use crate::control::Event;
 
 impl ChannelTask {
@@ -29,7 +29,7 @@ impl ChannelTask {
             }
             result = self.submit_plan(&plan).await;
         }
-        let step = result.map_err(attribute_error)?;
+        let step = result?;
 
         let Some(session) = &mut self.session else {
             return Ok(true);
@@ -116,22 +116,13 @@ impl ChannelTask {
     fn remove_rejected_items(&mut self, plan: &mut Plan) -> Result<(), Interruption> {
         let (client, slot) = (self.node.client.clone(), self.handle.slot);
         if !plan.required.is_empty() {
-            client
-                .dry_run(slot, &plan.required)
-                .map_err(|error| match error {
-                    ClientError::Rejected(Refusal::Policy(violation)) => {
-                        Interruption::Violation(violation.to_string())
-                    }
-                    other => other.into(),
-                })?;
+            let result = client.dry_run(slot, &plan.required);
+            check_peer_fault(&result, Origin::PeerMessage)?;
+            result?;
         }
-        // The peer's own updates can make its commitment impossible to broadcast.
-        if plan.is_commitment_due
-            && let Err(ClientError::Rejected(Refusal::Policy(violation))) =
-                client.dry_run(slot, &plan.build_operations(&[]).0)
-            && violation.rule == Rule::Feerate
-        {
-            return Err(Interruption::Violation(violation.to_string()));
+        if plan.is_commitment_due {
+            let result = client.dry_run(slot, &plan.build_operations(&[]).0);
+            check_peer_fault(&result, Origin::Acknowledgment)?;
         }
         // Runs of valid items are tried together, and halved when they fail.
         let mut candidates = vec![mem::take(&mut plan.items)];
@@ -154,14 +145,15 @@ impl ChannelTask {
     }
 }
 
-/// Blames the peer for a signature that does not verify, which a dry run does not check.
-fn attribute_error(error: ClientError) -> Interruption {
-    match error {
-        ClientError::Rejected(Refusal::Policy(violation))
-            if violation.rule == Rule::PeerSignature =>
-        {
-            Interruption::Violation(violation.to_string())
+/// Fails the channel if the client's decision on the result of a dry run says so.
+fn check_peer_fault<T>(
+    result: &Result<T, ClientError>,
+    origin: Origin,
+) -> Result<(), Interruption> {
+    match result {
+        Err(error) if error.get_action_for(origin) == Action::FailChannel => {
+            Err(Interruption::Violation(describe_failure(error)))
         }
-        other => other.into(),
+        _ => Ok(()),
     }
 }

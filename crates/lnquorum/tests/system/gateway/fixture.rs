@@ -1,5 +1,9 @@
 //! A gateway on a running cluster, and one channel with a scripted peer.
 
+use std::path::PathBuf;
+
+use lnquorum_setup::DATA_DIRECTORY;
+use lnquorum_sim::cluster::copy_directory;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -47,7 +51,9 @@ impl Fixture {
             server: None,
             _directory: directory,
         };
-        fixture.start_gateway().await;
+        fixture
+            .start_gateway(fixture.cluster.get_directory(Process::Node))
+            .await;
         fixture
     }
 
@@ -58,8 +64,19 @@ impl Fixture {
         fixture
     }
 
-    async fn start_gateway(&mut self) {
-        let node_directory = self.cluster.get_directory(Process::Node);
+    /// Starts a second gateway with the node's key and no data, and returns what keeps the first running.
+    pub async fn start_successor(&mut self) -> impl Sized + use<> {
+        let (replaced, directory) = (
+            self.server.take(),
+            self.cluster.directory().join("successor"),
+        );
+        copy_directory(&self.cluster.get_directory(Process::Node), &directory).unwrap();
+        std::fs::remove_dir_all(directory.join(DATA_DIRECTORY)).unwrap();
+        self.start_gateway(directory).await;
+        replaced
+    }
+
+    async fn start_gateway(&mut self, node_directory: PathBuf) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         self.endpoint =
             Endpoint::new(format!("https://{}", listener.local_addr().unwrap())).unwrap();
@@ -81,7 +98,8 @@ impl Fixture {
         if !keeps_log {
             self.cluster.wipe(Process::Node).unwrap();
         }
-        self.start_gateway().await;
+        self.start_gateway(self.cluster.get_directory(Process::Node))
+            .await;
     }
 
     pub async fn get_channel(&self) -> proto::Channel {

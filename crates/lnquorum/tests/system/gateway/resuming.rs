@@ -105,3 +105,20 @@ async fn empty_disk_shows_a_close_by_the_peer() {
         (6, false)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_gateway_neither_answers_nor_refuses_from_its_state() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let (slot, mut replaced) = (fixture.slot, fixture.signer.clone());
+    let _replaced_server = fixture.start_successor().await;
+    receive_htlc(&mut fixture, PREIMAGE).await;
+
+    // The replaced gateway has seen neither commitment 1.
+    let signing = fixture.build_signing(vec![update::Kind::Fail(0)]).await;
+    let result = replaced.sign_counterparty_commitment(signing).await;
+    assert_code(result, Code::Unavailable);
+    let result = replaced.setup_channel(fixture.setup.clone()).await;
+    assert_code(result, Code::Unavailable);
+    let result = replaced.get_channel(proto::ChannelRequest { slot }).await;
+    assert_code(result, Code::Unavailable);
+}

@@ -47,7 +47,7 @@ pub struct Host {
     voter: Voter,
     rng: StdRng,
     now_s: u64,
-    disk: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub disk: BTreeMap<Vec<u8>, Vec<u8>>,
     connections: Vec<AbortHandle>,
     pub round_trip: Duration,
     pub hook: Option<Hook>,

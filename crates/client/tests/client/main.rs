@@ -12,6 +12,7 @@ mod liars;
 mod measurements;
 mod points;
 mod preimages;
+mod records;
 mod recovery;
 mod standby;
 mod statements;

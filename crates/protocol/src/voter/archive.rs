@@ -65,6 +65,18 @@ impl Voter {
         Ok(())
     }
 
+    /// Reads an archived state for a page of records. A page without it would be false, so that is
+    /// refused, except in a recovery: it needs this device, and nothing of a resolved channel.
+    pub(super) fn read_state_for_page(
+        &self,
+        slot: Slot,
+    ) -> Result<Option<Arc<CertifiedState>>, Refusal> {
+        match self.read_stored_state(slot) {
+            Err(_) if self.records.lock().administration.freeze.is_some() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Reads the stored state of `slot`, which is its latest if the slot is archived. The caller
     /// must not hold the records, because the read can wait for a commit.
     pub(super) fn read_stored_state(&self, slot: Slot) -> Result<Arc<CertifiedState>, Refusal> {

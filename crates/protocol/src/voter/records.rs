@@ -412,7 +412,7 @@ impl Voter {
         }
         for index in archived_indexes {
             let record = &mut page.records[index];
-            record.certified = Some(self.read_stored_state(record.slot)?);
+            record.certified = self.read_state_for_page(record.slot)?;
         }
         let mut size_bytes = 0;
         let is_past_size = |record: &mut OwnRecord| {

@@ -117,7 +117,6 @@ impl Voter {
         record.votes.find_pending_step(header).cloned()
     }
 
-    /// Refuses if an archived state cannot be read, because a report without it would be false.
     pub(super) fn build_report(&self, mut request: ReportRequest) -> Result<Reply, Refusal> {
         request.step_counts.truncate(REPORT_SLOT_COUNT as usize);
         let records = self.records.lock();
@@ -151,7 +150,7 @@ impl Voter {
                 break;
             }
             if is_later && report.certified.is_none() {
-                report.certified = Some(self.read_stored_state(report.slot)?);
+                report.certified = self.read_state_for_page(report.slot)?;
             }
             abridge_steps(&mut report.pending);
             size_bytes += count_encoded_bytes(&report);

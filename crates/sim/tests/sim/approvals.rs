@@ -9,12 +9,13 @@ use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{
-    Act, Freeze, MAX_AMENDMENTS_BYTES, Operation, RecoveryPlan, Refusal, Request, Response, Rule,
-    Settings, VoterIndex,
+    Act, Freeze, MAX_AMENDMENTS_BYTES, Operation, RecordReader, RecoveryPlan, Refusal,
+    ReportRequest, Request, Response, Rule, Settings, VoterIndex,
 };
 use lnquorum_sim::script::{
     ChannelTerms, ClusterKeys, Coordinator, Counterparty, Disk, InProcessCluster, ScriptedChannel,
 };
+use parking_lot::Mutex;
 
 use crate::life_cycle::open_channel;
 use crate::offer_statements::start_cluster;
@@ -199,6 +200,49 @@ fn replaced_freeze_and_its_plan_are_refused_until_they_are_approved_again() {
         assert_replaced(&cluster, act, 100);
         submit_act(&cluster, &DEVICES, act, 300).unwrap();
     }
+}
+
+/// Yields each stored value once, like a disk that fails after the states are archived.
+struct FailingReader(Mutex<Disk>);
+
+impl RecordReader for FailingReader {
+    fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.lock().records.remove(key)
+    }
+}
+
+#[test]
+fn frozen_device_reports_its_channels_despite_an_unreadable_archived_state() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    for slot in [1, 2] {
+        open_channel(&cluster, node, slot);
+    }
+    cluster.hosts[0].lock().core.checkpoint_states();
+    node.call(0, Request::GetStatus);
+    let mut host = cluster.hosts[0].lock();
+    let reader = FailingReader(Mutex::new(host.disk.clone()));
+    host.core.set_record_reader(Box::new(reader));
+    host.core.archive_states([1]);
+    drop(host);
+
+    let request = Request::GetReport(ReportRequest {
+        first_slot: 0,
+        ..ReportRequest::for_amendments(0)
+    });
+    assert!(matches!(
+        node.call(0, request.clone()),
+        Some(Response::Refused(_))
+    ));
+    submit_act(&cluster, &DEVICES, &build_freeze(1), 60).unwrap();
+    let Some(Response::Report(report)) = node.call(0, request) else {
+        panic!("device 0 sent no report")
+    };
+    let states = (report.statement.slots.iter()).filter_map(|slot| slot.certified.as_ref());
+    assert_eq!(
+        Vec::from_iter(states.map(|certified| certified.state.slot)),
+        [2]
+    );
 }
 
 /// `Ready` does not show that the peer's commitment 0 was signed before the approval expired.

@@ -1,0 +1,179 @@
+//! Reads of the voters' records, when a slow voter or a bad entry stands in the way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_crypto::TermPoints;
+use lnquorum_protocol::{
+    Act, Attested, CoordinatorSignature, MAX_STEP_BYTES, Operation, PointEvidence, Refusal,
+    Request, Response, Settings, SignedStep, Step, StoredRecord, TermStatement, Transition, Vote,
+    VoteRecord, count_encoded_bytes,
+};
+use tokio::time::sleep;
+
+use crate::channel::{TestChannel, build_offer, derive_peer_point, start_with_channel};
+use crate::cluster::{HEIGHT, NOW_S, TestCluster, measure};
+
+const SLOW_ROUND_TRIP: Duration = Duration::from_secs(3);
+
+/// Has `voter` leave the close out of its records, and refuse to vote for it again.
+fn hide_close(cluster: &TestCluster, voter: u8) {
+    let (identity, shared) = (cluster.get_identity(voter), cluster.cluster.clone());
+    cluster.set_hook(voter, move |_, mut response| {
+        match &mut response {
+            Response::Record(record) => record.close_certificates.clear(),
+            Response::CloseVote(_) => response = Response::Refused(Refusal::Conflict),
+            Response::Report(report) => {
+                let report = Arc::make_mut(report);
+                (report.statement.slots.iter_mut()).for_each(|slot| slot.close_request = None);
+                report.vote.attestation =
+                    identity.attest(&shared.hash_statement(&report.statement));
+            }
+            _ => {}
+        }
+        Some(response)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn close_that_only_a_slow_voter_reports_is_found() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let close = channel.client.force_close(channel.slot).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    (0..7)
+        .filter(|voter| *voter != 4)
+        .for_each(|voter| hide_close(&cluster, voter));
+    cluster.lock_host(4).round_trip = SLOW_ROUND_TRIP;
+    cluster.lock_host(6).drops_requests = true;
+
+    let watchtower = cluster.start_watchtower().await;
+    let (records, duration) = measure(watchtower.list_records()).await;
+    assert!(duration < SLOW_ROUND_TRIP);
+    assert_eq!(records.unwrap().last().unwrap().close_request, None);
+    sleep(SLOW_ROUND_TRIP).await;
+    let records = watchtower.list_records().await.unwrap();
+    assert!(records.last().unwrap().close_request.is_some());
+
+    let watchtower = cluster.start_watchtower().await;
+    let (certificate, duration) = measure(watchtower.certify_close(channel.slot, 0)).await;
+    assert_eq!(certificate.unwrap(), close.certificate);
+    assert!(duration < 2 * SLOW_ROUND_TRIP);
+    // The search for a certificate that nobody has ends despite the silent voter.
+    watchtower.certify_close(channel.slot, 1).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_are_listed_despite_an_expired_amendment_and_two_silent_voters() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let settings = Settings {
+        version: 1,
+        ..cluster.cluster.manifest().settings.clone()
+    };
+    let approval = cluster.approve_act_until(Act::Amend(settings), NOW_S);
+    cluster.submit_approval_at(2, &approval, NOW_S - 1);
+    (0..2).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    let records = cluster
+        .start_watchtower()
+        .await
+        .list_records()
+        .await
+        .unwrap();
+    assert_eq!(records.last().unwrap().slot, channel.slot);
+}
+
+/// Returns a step of 15 MiB that format 2 accepted: an offer, and a revocation with a padded dispute.
+async fn build_oversized_step(cluster: &TestCluster, channel: &TestChannel) -> Arc<SignedStep> {
+    let mut revocation = channel
+        .client
+        .prepare_revocation(channel.slot)
+        .await
+        .unwrap();
+    let Operation::RevokeLocal { next_point, .. } = &mut revocation else {
+        unreachable!()
+    };
+    let point = derive_peer_point(0);
+    let points = TermPoints(vec![point; (15 << 20) / count_encoded_bytes(&point)]);
+    let statement = TermStatement {
+        slot: channel.slot,
+        number: 2,
+        points,
+    };
+    let attestation = (cluster.get_identity(0)).attest(&cluster.cluster.hash_statement(&statement));
+    let vote = Vote {
+        voter: 0,
+        attestation,
+    };
+    next_point.evidence = PointEvidence::Disputes(vec![Attested { statement, vote }]);
+    let offer = Operation::SignRemote {
+        number: 2,
+        updates: vec![build_offer(0, HEIGHT + 100)],
+        dropped_htlc_ids: Vec::new(),
+    };
+    let (operations, state) = (vec![offer, revocation], channel.get_state());
+    let (settings, parent) = (
+        channel.client.get_settings(),
+        Some((&*state, state.compute_digest())),
+    );
+    let transition = Transition::compute(
+        &cluster.cluster,
+        &settings,
+        channel.slot,
+        parent,
+        &operations,
+    );
+    let header = transition.unwrap().header;
+    let signature = CoordinatorSignature {
+        key: cluster.node_key.public_identity(),
+        attestation: (cluster.node_key).attest(&cluster.cluster.hash_request(&header)),
+    };
+    Arc::new(SignedStep {
+        step: Step { header, operations },
+        signature,
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_oversized_step_blocks_no_read_and_its_offer_is_seen() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    channel.sign_remote(Vec::new()).await.unwrap();
+    channel.store_secret_and_hold().await;
+    let signed = build_oversized_step(&cluster, &channel).await;
+    let error = channel
+        .submit(signed.step.operations.clone(), None)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("above the limit"), "{error}");
+    sleep(Duration::from_secs(1)).await;
+    channel.client.shut_down().await;
+
+    let votes = VoteRecord {
+        pending: vec![signed.clone()],
+        revoked_count: 1,
+        ..VoteRecord::default()
+    };
+    let (key, mut value) = StoredRecord::Votes(channel.slot, votes).encode();
+    value[0] = 2;
+    for voter in 0..7 {
+        cluster
+            .lock_host(voter)
+            .disk
+            .insert(key.clone(), value.clone());
+        cluster.crash_voter(voter, true);
+        cluster.set_hook(voter, |request, response| {
+            let is_small = count_encoded_bytes(&response) < MAX_STEP_BYTES;
+            (is_small || matches!(request, Request::GetPendingStep(_))).then_some(response)
+        });
+    }
+    let watchtower = cluster.start_watchtower().await;
+    for _ in 0..2 {
+        watchtower.list_records().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let records = watchtower.list_records().await.unwrap();
+    let [pending] = &records.last().unwrap().pending_steps[..] else {
+        panic!("expected one pending step")
+    };
+    assert_eq!(pending.step.operations, signed.step.operations[..1]);
+    let close = watchtower.force_close(channel.slot).await.unwrap();
+    assert_eq!(channel.verify_close(&close), 1);
+}

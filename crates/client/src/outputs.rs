@@ -201,7 +201,6 @@ impl Client {
         peer_nonce: PublicNonce,
     ) -> Result<CommitmentJobs> {
         let content = get_newest_remote_commitment(&state)?;
-        self.prepare_allowances(&state);
         self.compute(content.htlcs.len() / 4, move |_| {
             Ok(CommitmentJobs {
                 jobs: Arc::new(state.build_remote_commitment_jobs(content.number, peer_nonce)?),

@@ -198,6 +198,7 @@ impl Client {
                 transition.check_peer_signatures().map(|()| transition)
             });
             let transition = checked.await?;
+            let has_allowances = self.prepare_allowances(&transition.state);
             let Some(peer_nonce) = peer_nonce else {
                 return Ok((transition, None));
             };
@@ -205,7 +206,7 @@ impl Client {
             let state = transition.state.clone();
             let jobs = self.build_commitment_jobs(state, peer_nonce).await;
             let planned = match &jobs {
-                Ok(jobs) if is_locking => self.plan_session(jobs).await,
+                Ok(jobs) if is_locking && has_allowances => self.plan_session(jobs).await,
                 _ => None,
             };
             Ok((transition, Some((jobs, planned))))

@@ -85,7 +85,3 @@ pub(crate) fn check_allowance(
     let height = facts.ledger.get_height().ok_or(Missing::Ledger)?;
     Ok(Rule::FeeReserve.require_at_least("height for the allowances", height, book.min_height)?)
 }
-
-/// Unused.
-#[derive(Debug, Default)]
-pub struct ForwardExposure {}

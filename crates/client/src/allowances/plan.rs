@@ -17,6 +17,8 @@ const WINDOW_AMOUNT_FACTOR: u64 = 4;
 const MAX_WINDOW_DOUBLING_COUNT: usize = 6;
 /// How much later than the HTLC that starts it a window expires.
 const WINDOW_EXPIRY_BLOCKS: u32 = 144;
+/// The most entries of each kind in one step, which keeps it below `MAX_STEP_BYTES`.
+const MAX_UPDATE_ENTRY_COUNT: usize = 4096;
 /// The least growth of the book between two searches for allowances to release.
 const MIN_RELEASE_INTERVAL: usize = 16;
 /// How long after its expiry an allowance is dropped, so that a device on another block still signs.
@@ -115,7 +117,7 @@ impl Plan {
         charge.check_total(total_msat, &facts.settings.limits)
     }
 
-    /// Returns the update to certify, if there is one.
+    /// Returns the next update to certify, if there is one.
     pub fn get_update(&mut self, facts: &Facts) -> Option<AllowanceUpdate> {
         self.load_book(facts);
         if self.update == AllowanceUpdate::default() {
@@ -124,7 +126,20 @@ impl Plan {
         if self.book.allowances.len() >= self.release_length {
             self.release_allowances(facts, false);
         }
-        Some(self.update.clone())
+        let (update, count) = (&self.update, MAX_UPDATE_ENTRY_COUNT);
+        // A grant may need the room of any queued release.
+        let grant_count = if update.released.len() > count {
+            0
+        } else {
+            count
+        };
+        Some(AllowanceUpdate {
+            granted: update.granted.iter().take(grant_count).copied().collect(),
+            released: update.released.iter().take(count).copied().collect(),
+            charged: update.charged.iter().take(count).copied().collect(),
+            min_height: update.min_height,
+            min_time_s: update.min_time_s,
+        })
     }
 
     /// Takes `finished` out of the queue, and rebuilds the plan on the certified book.

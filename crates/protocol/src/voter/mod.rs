@@ -39,8 +39,8 @@ use self::restart::Restart;
 use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
 use crate::{
-    CertifiedState, Cluster, Facts, ForwardExposure, Missing, Refusal, Request, Response, Settings,
-    Slot, SlotState, StateSource, VoterIndex, VoterStatus,
+    CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, Slot, SlotState,
+    StateSource, VoterIndex, VoterStatus,
 };
 
 pub use self::archive::RecordReader;
@@ -101,7 +101,6 @@ pub struct Voter {
     write_counter: WriteCounter,
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
-    exposure: ForwardExposure,
     term_points: Mutex<TermPointCache>,
 }
 
@@ -153,7 +152,6 @@ impl Voter {
             record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
             term_points: Mutex::default(),
-            exposure: ForwardExposure::default(),
             cluster,
             index,
             keys,

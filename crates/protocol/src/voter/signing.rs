@@ -92,7 +92,6 @@ impl Voter {
         context: &Context,
     ) -> Result<AdmittedSigning, Refusal> {
         drop(self.lock_for_update()?);
-        let _ = &self.exposure;
         self.with_facts(context, |facts| {
             run_sign_checks(state, facts, |live| {
                 self.check_daily_limit(state.slot, live, facts)

@@ -75,8 +75,12 @@ async fn accept_channel(
     }
     let peer_nonce = check_channel_type(&request.channel_type, &request.next_local_nonce)?;
     let limits = &node.client.get_settings().limits;
-    let local_config =
-        build_local_config(limits, request.funding_sat, request.config.dust_limit_sat);
+    let local_config = build_local_config(
+        node,
+        limits,
+        request.funding_sat,
+        request.config.dust_limit_sat,
+    );
     OpeningTerms {
         funder: Side::Remote,
         funding_sat: request.funding_sat,
@@ -174,7 +178,8 @@ pub(crate) async fn open_channel(
         None => (lease_slot(node, false).await?, 0),
     };
     let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
-    let local_config = build_local_config(limits, request.funding_sat, limits.max_dust_limit_sat);
+    let local_config =
+        build_local_config(node, limits, request.funding_sat, limits.max_dust_limit_sat);
     let temporary_channel_id = ChannelId(rand::random());
     // The peer has not named its terms yet, and most likely asks for the same reserve.
     let spare_sat = (request.funding_sat.saturating_sub(push_msat.div_ceil(1000)))
@@ -397,14 +402,19 @@ fn build_first_hold(signature: &PartialSignatureWithNonce) -> Result<Operation, 
 }
 
 /// BOLT 2 requires the peer's reserve to be at least the peer's dust limit.
-fn build_local_config(limits: &Limits, funding_sat: u64, peer_dust_limit_sat: u64) -> PartyConfig {
+fn build_local_config(
+    node: &Node,
+    limits: &Limits,
+    funding_sat: u64,
+    peer_dust_limit_sat: u64,
+) -> PartyConfig {
     PartyConfig {
         dust_limit_sat: DUST_LIMIT_SAT,
         to_self_delay: limits.min_contest_delay_blocks,
         channel_reserve_sat: (funding_sat / 100)
             .max(DUST_LIMIT_SAT)
             .max(peer_dust_limit_sat.min(limits.max_dust_limit_sat)),
-        max_accepted_htlcs: MAX_HTLC_COUNT as u16,
+        max_accepted_htlcs: (node.limits.max_accepted_htlcs.get()).min(MAX_HTLC_COUNT as u16),
         max_htlc_value_in_flight_msat: funding_sat.saturating_mul(1000),
         htlc_minimum_msat: 1,
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::{NonZeroU8, NonZeroU32};
+use std::num::{NonZeroU8, NonZeroU16, NonZeroU32};
 
 use lnquorum_chain::RpcConfig;
 use serde::{Deserialize, Serialize};
@@ -90,6 +90,9 @@ pub struct NodeLimits {
     pub max_mean_step_ms: u64,
     /// How long a step waits for a message that the peer owes and that could share the step.
     pub merge_timeout_ms: u64,
+    /// The most HTLCs that the peer of a new channel may offer at a time. Each adds 43 vB to the
+    /// commitment that we pay for to claim any of them.
+    pub max_accepted_htlcs: NonZeroU16,
 }
 
 impl Default for NodeLimits {
@@ -102,6 +105,7 @@ impl Default for NodeLimits {
             max_in_flight_step_count: 8_192,
             max_mean_step_ms: 500,
             merge_timeout_ms: 5,
+            max_accepted_htlcs: const { NonZeroU16::new(30).unwrap() },
         }
     }
 }

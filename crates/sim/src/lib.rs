@@ -15,10 +15,10 @@ pub mod script;
 pub mod simulation;
 pub mod workload;
 
-/// Returns the default limits without a fee reserve, for a cluster whose test does not fund one.
+/// Returns the default limits, with a daily fee limit that lets a test fund thousands of channels.
 pub fn build_test_limits() -> lnquorum_protocol::Limits {
     lnquorum_protocol::Limits {
-        fee_reserve_sat: 0,
+        daily_fee_limit_sat: 10_000_000_000,
         ..Default::default()
     }
 }

@@ -77,6 +77,8 @@ async fn restarted_and_wiped_devices_catch_up_and_sign() {
 #[tokio::test(start_paused = true)]
 async fn voter_that_only_lost_its_link_is_brought_up_to_date() {
     let (cluster, _, channel) = start_with_channel(2).await;
+    // The voter then has the steps of the set-up on every slot.
+    channel.run_update().await;
     drop(channel.client.connect_voter(5));
     channel.run_update().await;
     assert_eq!(channel.client.get_health().voters[5].lagging_slot_count, 1);

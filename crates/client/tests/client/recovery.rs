@@ -183,7 +183,7 @@ async fn slot_pool_and_states_survive_in_the_log() {
         lnquorum_client::Client::start(cluster.build_options(&cluster.node_key, Some(log.clone())))
             .await
             .unwrap();
-    assert_eq!(offline.list_states(), [channel.get_state()]);
+    assert_eq!(offline.list_states(), channel.client.list_states());
     assert!(matches!(
         offline.resume_slot(channel.slot).await,
         Err(ClientError::Unavailable(_))

@@ -79,6 +79,8 @@ impl Target {
                         fee_reserve_sat: FEE_RESERVE_SAT,
                         ..Limits::default()
                     },
+                    // The set-up deposits it, as on a deployed cluster.
+                    funds_fee_reserve: false,
                     ..ClusterOptions::new(executable, &directory)
                 };
                 let workload = workload.clone();

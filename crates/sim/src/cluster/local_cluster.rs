@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::net::{SocketAddr, TcpStream};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use lnquorum_chain::RpcConfig;
+use lnquorum_channel::MAX_HTLC_COUNT;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_crypto::Threshold;
 use lnquorum_protocol::{Quorums, VoterIndex};
@@ -94,17 +96,19 @@ impl LocalCluster {
     /// Starts the ledger, the voters and the coordinators that the options name, unless they are
     /// running, and waits until they listen.
     pub fn start_all(&mut self) -> Result<(), ClusterError> {
-        let voters = (0..self.voter_count).map(Process::Voter).collect();
+        let voters: Vec<_> = (0..self.voter_count).map(Process::Voter).collect();
         let node = self.options.starts_node.then_some(Process::Node);
         let watchtower = self
             .options
             .starts_watchtower
             .then_some(Process::Watchtower);
-        for stage in [
-            vec![Process::Ledger],
-            voters,
-            node.into_iter().chain(watchtower).collect(),
-        ] {
+        let is_ledger_new = !self.children.contains_key(&Process::Ledger);
+        self.start(Process::Ledger)?;
+        self.wait_until_listening(Process::Ledger)?;
+        if is_ledger_new && self.options.funds_fee_reserve {
+            self.fund_fee_reserve()?;
+        }
+        for stage in [voters, node.into_iter().chain(watchtower).collect()] {
             stage.iter().try_for_each(|&process| self.start(process))?;
             stage
                 .iter()
@@ -374,6 +378,8 @@ impl LocalCluster {
             limits: lnquorum_setup::NodeLimits {
                 // A benchmark opens all its channels within seconds.
                 max_reservations_per_hour: 1_000_000,
+                // A workload may fill both directions of a channel.
+                max_accepted_htlcs: const { NonZeroU16::new(MAX_HTLC_COUNT as u16).unwrap() },
                 ..Default::default()
             },
         }

@@ -12,6 +12,7 @@ mod directory;
 mod local_cluster;
 mod port;
 mod provision;
+mod reserve;
 mod standby;
 
 use std::io;
@@ -24,6 +25,7 @@ pub use directory::{copy_directory, stop_cluster_owner};
 use lnquorum_protocol::{Limits, VoterIndex};
 pub use local_cluster::LocalCluster;
 pub use port::ReservedPort;
+pub use reserve::build_reserve_outputs;
 pub use standby::Standby;
 
 /// The shape of a [`LocalCluster`].
@@ -41,6 +43,8 @@ pub struct ClusterOptions {
     pub witness_count: Option<u8>,
     /// The limits of the policy rules.
     pub limits: Limits,
+    /// Whether [`LocalCluster::start_all`] deposits twice `fee_reserve_sat` on a new ledger.
+    pub funds_fee_reserve: bool,
     /// Whether [`LocalCluster::start_all`] starts the node.
     pub starts_node: bool,
     /// Whether [`LocalCluster::start_all`] starts the watchtower.
@@ -50,7 +54,7 @@ pub struct ClusterOptions {
 }
 
 impl ClusterOptions {
-    /// Returns the options of a 3-of-5 cluster with two witnesses and a node, and no fee reserve.
+    /// Returns the options of a 3-of-5 cluster with two witnesses and a node, and a funded fee reserve.
     pub fn new(executable: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
         Self {
             executable: executable.into(),
@@ -59,6 +63,7 @@ impl ClusterOptions {
             device_count: 5,
             witness_count: None,
             limits: crate::build_test_limits(),
+            funds_fee_reserve: true,
             starts_node: true,
             starts_watchtower: false,
             block_interval: None,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, OutPoint};
+use bitcoin::{BlockHash, OutPoint, Script};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 
 use super::{Ledger, TransactionReport};
@@ -33,6 +33,10 @@ impl LedgerView for Ledger {
             output: coin.output.clone(),
             depth: chain.get_height() + 1 - coin.height,
         })
+    }
+
+    fn get_balance_sat(&self, script: &Script) -> u64 {
+        self.get_balance(script).to_sat()
     }
 
     fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {

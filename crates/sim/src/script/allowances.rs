@@ -62,7 +62,11 @@ impl Coordinator {
             fill_update(facts, &mut update)
         });
         if self.maintains_allowances && update != AllowanceUpdate::default() {
+            // A step that too few voters see would lock them, and stall the book.
+            let all_voters = (0..self.cluster.voters().len() as u8).collect();
+            let targets = std::mem::replace(&mut self.targets, all_voters);
             self.update_allowances(update).ok();
+            self.targets = targets;
         }
     }
 }

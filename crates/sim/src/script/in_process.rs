@@ -243,9 +243,16 @@ pub struct InProcessCluster {
 }
 
 impl InProcessCluster {
-    /// Starts every voter, and relays the reports that they wait for.
+    /// Fills the fee reserve, starts every voter, and relays the reports that they wait for.
     pub fn start(keys: ClusterKeys) -> Self {
         let ledger = Ledger::new();
+        let reserve_outputs = crate::cluster::build_reserve_outputs(&keys.cluster);
+        if !reserve_outputs.is_empty() {
+            ledger
+                .fund(&reserve_outputs)
+                .expect("the faucet of a new ledger has the funds");
+            ledger.mine(1);
+        }
         let hosts = (0..keys.identities.len() as u8)
             .map(|voter| Mutex::new(VoterHost::new(&keys, voter, Arc::new(ledger.clone()), 0)));
         let cluster = Self {

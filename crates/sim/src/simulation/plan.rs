@@ -69,7 +69,11 @@ impl Plan {
 
     pub fn build_limits(&self) -> Limits {
         match self.mode {
-            Mode::Hostile => crate::build_test_limits(),
+            // The hostile node stalls the payment slot in many runs, which would end its forwards.
+            Mode::Hostile => Limits {
+                allowance_slot: 3,
+                ..Limits::default()
+            },
             Mode::Minority | Mode::Chaos => Limits {
                 daily_spending_limit_sat: DAILY_LIMIT_SAT,
                 ..Limits::default()

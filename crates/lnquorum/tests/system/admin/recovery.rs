@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use bitcoin::{Amount, Network, ScriptBuf, Transaction, TxOut};
+use bitcoin::{Network, ScriptBuf, Transaction};
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::peers::{ChannelAction, ChannelEvent, CommitmentChoice, HtlcChange, Resolution};
 
@@ -12,7 +12,6 @@ use crate::onchain::scenario::*;
 
 const SWEEP: Process = Process::Other("sweep");
 const FORWARDS_PER_PHASE: u64 = 4;
-const FEE_RESERVE_SAT: u64 = 77_777;
 
 /// A scenario with our balances, which include the offered HTLCs.
 struct RecoveryTest {
@@ -29,16 +28,6 @@ impl RecoveryTest {
     /// down, so that only the first has the latest states.
     async fn start(devices: [u8; 3]) -> Self {
         let scenario = Scenario::start(|_| {}).await;
-        let address = run_command(
-            scenario.cluster.directory(),
-            "wallet address --dir device0 --fee-reserve",
-        );
-        let address = address.trim().parse::<Address<_>>().unwrap();
-        let reserve = TxOut {
-            value: Amount::from_sat(FEE_RESERVE_SAT),
-            script_pubkey: address.assume_checked().script_pubkey(),
-        };
-        scenario.ledger.fund(&[reserve]).await.unwrap();
         let mut test = Self {
             directory: scenario.cluster.directory().into(),
             scenario,
@@ -286,7 +275,8 @@ impl RecoveryTest {
             "fees of {fee_sat} sat"
         );
         let commitment_cost_sat = FUNDING_SAT - sum_outputs_sat(second_closing) + 2 * ANCHOR_SAT;
-        let expected_sat = DEPOSITS_SAT.iter().sum::<u64>() + FEE_RESERVE_SAT - FUNDING_SAT
+        let expected_sat = DEPOSITS_SAT.iter().sum::<u64>() + self.scenario.reserve_deposit_sat
+            - FUNDING_SAT
             + channel_balance_sat
             - commitment_cost_sat
             - fee_sat;
@@ -462,7 +452,7 @@ async fn a_plan_takes_later_states_from_other_voters_and_consoles_refuse_the_sta
     run_command(&test.directory, &format!("{propose} stale"));
     assert!(
         run_command(&test.directory, &format!("{propose} plan --source device1"))
-            .contains("device3 had 2 later states")
+            .contains("device3 had 3 later states")
     );
 
     assert_command_fails(

@@ -21,7 +21,8 @@ struct Wallet {
 
 impl Wallet {
     async fn start() -> Self {
-        let fixture = Fixture::start().await;
+        let fixture =
+            Fixture::start_with(|options| options.funds_fee_reserve = false, |_| {}).await;
         let directory = CoordinatorDirectory::load(fixture.cluster.directory()).unwrap();
         let cluster = Cluster::new(directory.manifest).unwrap();
         Self { fixture, cluster }

@@ -129,7 +129,7 @@ async fn calls_out_of_order_do_not_fail_the_channel_but_an_invalid_signature_doe
 
 #[tokio::test(flavor = "multi_thread")]
 async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
-    let mut fixture = Fixture::start_with(|options| options.limits = Default::default()).await;
+    let mut fixture = Fixture::start_with(|options| options.funds_fee_reserve = false).await;
     fixture.open_channel().await;
     receive_htlc(&mut fixture, PREIMAGE).await;
     let (slot, htlc_id) = (fixture.slot, 0);
@@ -252,6 +252,11 @@ async fn check_claim(fixture: &Fixture) {
     let destination = DESTINATION.parse::<bitcoin::Address<_>>().unwrap();
     let scripts = [
         fixture.observer.cluster().wallet_script().clone(),
+        (fixture
+            .observer
+            .cluster()
+            .get_script(lnquorum_protocol::spend::Account::FeeReserve))
+        .clone(),
         destination.assume_checked().script_pubkey(),
     ];
     claim.check(&fixture.ledger, &scripts).await;

@@ -1,20 +1,17 @@
 //! Attacks on the funds with which the watchtower pays its fees.
 
-use std::sync::Arc;
-
 use bitcoin::{FeeRate, OutPoint};
 use lnquorum_channel::{ANCHOR_SAT, Claim};
 use lnquorum_protocol::spend::{
     Account, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
-use lnquorum_protocol::{
-    Act, Operation, Request, Route, Rule, Slot, Update, Withdrawal, WithdrawalPart,
-};
+use lnquorum_protocol::{Act, Rule, Slot, Withdrawal, WithdrawalPart};
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::ledger::Ledger;
-use lnquorum_sim::script::{ChannelTerms, ScriptError, build_add};
+use lnquorum_sim::script::{ChannelTerms, ScriptError};
 
 use super::AttackResult;
+use super::allowance_attacks::amend_limits;
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
 use super::watchtower_attacks::{INCOMING_CLOSE_HEIGHT, expire_incoming_htlc};
@@ -97,44 +94,13 @@ pub fn forward_after_reserve_is_spent(testbed: &mut Testbed) -> AttackResult {
 }
 
 pub fn amend_reserve(testbed: &mut Testbed, fee_reserve_sat: u64) {
-    let mut settings = testbed.node.settings.clone();
-    (settings.version, settings.limits.fee_reserve_sat) = (1, fee_reserve_sat);
-    let approval = testbed.approve_act(Act::Amend(settings), &HONEST_DEVICES);
-    testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
+    amend_limits(testbed, |limits| limits.fee_reserve_sat = fee_reserve_sat);
 }
 
 fn assert_refused(result: AttackResult, expected_text: &str) {
     let error: ScriptError = result.unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::FeeReserve), "{error}");
     assert!(error.to_string().contains(expected_text), "{error}");
-}
-
-/// Receives payment `id` as HTLC `id` of slot 1, and forwards it to slot 2.
-fn forward_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
-    testbed.receive_update(1, build_add(id, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
-    let route = Route {
-        ticket: id,
-        ..build_route(2)
-    };
-    testbed.submit(1, Operation::RouteHtlc { htlc_id: id, route })?;
-    testbed.send_update(2, build_forward(id, route))
-}
-
-#[test]
-fn a_forward_counts_against_the_reserve_until_its_incoming_htlc_is_settled() {
-    let testbed = &mut Testbed::start();
-    amend_reserve(testbed, 9 * AMOUNT_SAT / 2);
-    testbed.open_channels(2).unwrap();
-    let fulfill: fn(u64) -> Update<()> = build_fulfill;
-    forward_payment(testbed, 0).unwrap();
-    testbed.receive_update(2, fulfill(0)).unwrap();
-    testbed.send_update(1, build_fulfill(0)).unwrap();
-    forward_payment(testbed, 1).unwrap();
-    testbed.receive_update(2, fulfill(1)).unwrap();
-    assert_refused(
-        forward_payment(testbed, 2),
-        "expected sat of forwards in flight at most 1500000, got 2000000",
-    );
 }
 
 /// Closes `slot` as the node, and returns the claim of the anchor.
@@ -174,8 +140,8 @@ fn a_low_reserve_pays_for_htlc_transactions_but_not_for_anchor_spends() {
     let testbed = &mut Testbed::start();
     testbed.start_forward().unwrap();
     testbed.fulfill_forward().unwrap();
-    // The balance is now 36% of the limit, as if anchor spends had taken the rest.
-    amend_reserve(testbed, 25_000_000);
+    // The balance is now 22% of the limit, as if anchor spends had taken the rest.
+    amend_reserve(testbed, 40_000_000);
     exhaust_wallet(testbed).unwrap();
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
     let log_path = testbed.cluster.get_log_path(Process::Watchtower);

@@ -113,9 +113,12 @@ impl Testbed {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         (options.starts_node, options.starts_watchtower) = (false, mutation != "no_watchtower");
-        if mutation != "no_fee_reserve" {
-            options.limits.fee_reserve_sat = RESERVE_SAT;
-        }
+        options.funds_fee_reserve = false;
+        options.limits.fee_reserve_sat = if mutation == "no_fee_reserve" {
+            0
+        } else {
+            RESERVE_SAT
+        };
         let mut cluster = LocalCluster::launch(options).unwrap();
         let mut node =
             Coordinator::connect(&cluster.load_coordinator(Name::Node).unwrap()).unwrap();

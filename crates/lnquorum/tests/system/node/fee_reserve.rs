@@ -1,27 +1,202 @@
-//! The fee reserve as the operator and the peers see it.
+//! The fee reserve and the daily fee limit as the operator and the peers see them.
 
-use bitcoin::{Address, Amount, TxOut};
-use lnquorum_sim::peers::{HtlcChange, Resolution};
+use std::collections::BTreeMap;
 
-use super::fixture::{FORWARD_MSAT, Fixture, wait_until};
+use bitcoin::{Address, Amount, OutPoint, ScriptBuf, TxOut};
+use lnquorum_channel::ANCHOR_SAT;
+use lnquorum_node::control::Invoice;
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Cluster, Limits, PAYMENT_SLOT};
+use lnquorum_setup::Name;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::ledger::{Behavior, TransactionReport};
+use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
+
+use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+use super::proxy::Sender;
 use crate::admin::{approve_act, run_command};
 
 /// Backs one forward at a time.
-const RESERVE_SAT: u64 = 5 * FORWARD_MSAT / 1000;
+const RESERVE_SAT: u64 = FORWARD_MSAT / 1000;
+const PAYMENT_SAT: u64 = 300_000;
 
 async fn run_forward(fixture: &Fixture) -> HtlcChange {
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;
     fixture.wait_for_outcome(payment_id).await
 }
 
-#[tokio::test]
-async fn the_node_forwards_only_what_the_reserve_backs() {
+async fn wait_until_forwarded(fixture: &Fixture) {
+    wait_until("a fulfilled forward", async || {
+        (run_forward(fixture).await == HtlcChange::Fulfilled).then_some(())
+    })
+    .await;
+    fixture.wait_until_both_idle(0).await;
+}
+
+/// Has peer 0 pay a new invoice, with an expiry in 60 blocks. Returns the id and that expiry.
+async fn pay_invoice(fixture: &Fixture) -> (u64, u32) {
+    let arguments = format!("invoice --amount-msat {}", PAYMENT_SAT * 1000);
+    let output = fixture.run_command(&arguments).await.unwrap();
+    let invoice: Invoice = serde_json::from_str(&output).unwrap();
+    let cltv_expiry = fixture.ledger.mine(0).await.unwrap() + 60;
+    let payment = Payment {
+        payment_id: fixture.allocate_id().into(),
+        payment_hash: Some(invoice.payment_hash),
+        amount_msat: invoice.amount_msat,
+        cltv_expiry,
+        forward: None,
+    };
+    (fixture.send_payment(payment).await, cltv_expiry)
+}
+
+async fn get_spend(fixture: &Fixture, outpoint: OutPoint) -> Option<TransactionReport> {
+    fixture
+        .ledger
+        .get_spends(&[outpoint])
+        .await
+        .unwrap()
+        .remove(0)
+}
+
+async fn sum_balances_sat(fixture: &Fixture, scripts: &[ScriptBuf]) -> u64 {
+    let mut total_sat = 0;
+    for script in scripts {
+        total_sat += fixture.ledger.get_balance(script).await.unwrap().to_sat();
+    }
+    total_sat
+}
+
+/// Returns the fees of the confirmed descendants of `commitment` that pay one of `scripts`.
+async fn sum_fees_sat(
+    fixture: &Fixture,
+    commitment: &TransactionReport,
+    scripts: &[ScriptBuf],
+) -> u64 {
+    let (mut parents, mut fees) = (vec![commitment.clone()], BTreeMap::new());
+    while let Some(parent) = parents.pop() {
+        for vout in 0..parent.transaction.output.len() as u32 {
+            if let Some(child) = get_spend(fixture, OutPoint::new(parent.txid, vout)).await
+                && child.height.is_some()
+                && (child.transaction.output.iter())
+                    .any(|output| scripts.contains(&output.script_pubkey))
+                && fees.insert(child.txid, child.fee.to_sat()).is_none()
+            {
+                parents.push(child);
+            }
+        }
+    }
+    fees.values().sum()
+}
+
+/// The peer never acknowledges the preimage, and times the HTLC out if it can.
+async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
     let fixture = Fixture::start_with(
-        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
+        |options| (options.limits, options.starts_watchtower) = (Limits::default(), true),
         |_| {},
     )
     .await;
-    let directory = fixture.cluster.directory();
+    if wallet_sat > 0 {
+        fixture.deposit_to_wallet(wallet_sat).await;
+    }
+    let manifest = fixture
+        .cluster
+        .load_coordinator(Name::Node)
+        .unwrap()
+        .manifest;
+    let cluster = Cluster::new(manifest).unwrap();
+    let scripts = Account::ALL.map(|account| cluster.get_script(account).clone());
+    let initial_sat = sum_balances_sat(&fixture, &scripts).await;
+    let held =
+        (fixture.proxy).intercept_message(Sender::Node, fixture.incoming, "update_fulfill_htlc");
+    let (_, cltv_expiry) = pay_invoice(&fixture).await;
+    let _held = held.await;
+    let behavior = Behavior {
+        mining_sat_per_vb,
+        ..Behavior::default()
+    };
+    fixture.ledger.set_behavior(&behavior).await.unwrap();
+
+    let height = fixture.ledger.mine(0).await.unwrap();
+    fixture
+        .ledger
+        .mine(cltv_expiry - 16 - height)
+        .await
+        .unwrap();
+    let commitment = fixture.wait_for_closing(fixture.incoming).await;
+    let find_spend = async |value_sat| {
+        let outputs = (0..).zip(&commitment.transaction.output);
+        for (vout, _) in outputs.filter(|(_, output)| output.value.to_sat() == value_sat) {
+            if let Some(spend) = get_spend(&fixture, OutPoint::new(commitment.txid, vout)).await {
+                return Some(spend);
+            }
+        }
+        None
+    };
+    let needs_anchor = mining_sat_per_vb > 1;
+    if needs_anchor {
+        wait_until("the anchor spend", async || find_spend(ANCHOR_SAT).await).await;
+    }
+    fixture.ledger.mine(1).await.unwrap();
+    wait_until("the HTLC transaction", async || {
+        find_spend(PAYMENT_SAT).await
+    })
+    .await;
+    fixture.ledger.mine(1).await.unwrap();
+    let claim = find_spend(PAYMENT_SAT).await.unwrap();
+    assert!(claim.height.is_some_and(|height| height < cltv_expiry));
+
+    fixture.ledger.mine(200).await.unwrap();
+    let anchor_sat = find_spend(ANCHOR_SAT).await.map_or(0, |_| ANCHOR_SAT);
+    let expected_sat = initial_sat + PUSH_SAT + PAYMENT_SAT + anchor_sat;
+    let fee_sat = wait_until("the sweeps of the balance and the payment", async || {
+        fixture.ledger.mine(1).await.unwrap();
+        let fee_sat = sum_fees_sat(&fixture, &commitment, &scripts).await;
+        (sum_balances_sat(&fixture, &scripts).await + fee_sat == expected_sat).then_some(fee_sat)
+    })
+    .await;
+    assert!(fee_sat <= 1_500 * mining_sat_per_vb, "{fee_sat}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn received_payment_is_claimed_with_default_limits() {
+    tokio::join!(
+        claim_received_payment(0, 1),
+        claim_received_payment(0, 45),
+        claim_received_payment(25_000, 45)
+    );
+}
+
+#[tokio::test]
+async fn payment_that_the_reserve_cannot_back_gets_no_preimage() {
+    for (fee_reserve_sat, funds_fee_reserve) in [(PAYMENT_SAT, false), (PAYMENT_SAT / 2, true)] {
+        let fixture = Fixture::start_with(
+            |options| {
+                options.limits.fee_reserve_sat = fee_reserve_sat;
+                options.funds_fee_reserve = funds_fee_reserve;
+            },
+            |_| {},
+        )
+        .await;
+        let (payment_id, _) = pay_invoice(&fixture).await;
+        assert_eq!(
+            fixture.wait_for_outcome(payment_id).await,
+            HtlcChange::Failed
+        );
+        let summary = fixture.wait_until_idle(fixture.incoming, 0).await;
+        assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000);
+    }
+}
+
+#[tokio::test]
+async fn the_node_forwards_only_what_the_reserve_backs() {
+    let mut fixture = Fixture::start_with(
+        |options| {
+            (options.limits.fee_reserve_sat, options.funds_fee_reserve) = (RESERVE_SAT, false)
+        },
+        |_| {},
+    )
+    .await;
+    let directory = &fixture.cluster.directory().to_owned();
     let read_balance = || run_command(directory, "wallet balance --dir device0 --fee-reserve");
     assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
 
@@ -34,20 +209,20 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     fixture.ledger.fund(&[deposit]).await.unwrap();
     fixture.ledger.mine(1).await.unwrap();
     assert_eq!(read_balance().trim(), RESERVE_SAT.to_string());
-    wait_until("a forward after the deposit", async || {
-        (run_forward(&fixture).await == HtlcChange::Fulfilled).then_some(())
-    })
-    .await;
-    fixture.wait_until_both_idle(0).await;
+    wait_until_forwarded(&fixture).await;
     assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
     fixture.wait_until_both_idle(0).await;
 
     fixture.send_forward(Resolution::Hold).await;
     fixture.wait_until_both_idle(1).await;
     assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_both_idle(1).await;
+    assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
 
     let destination = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
-    let act = format!("withdrawal --fee-reserve --address {destination} --amount-sat 20000");
+    let act = format!("withdrawal --fee-reserve --address {destination} --amount-sat 5000");
     approve_act(directory, "withdrawal", &act);
     run_command(
         directory,
@@ -55,5 +230,76 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     );
     fixture.ledger.mine(1).await.unwrap();
     let change_sat: u64 = read_balance().trim().parse().unwrap();
-    assert!((29_000..30_000).contains(&change_sat), "{change_sat}");
+    assert!((4_000..5_000).contains(&change_sat), "{change_sat}");
+}
+
+#[tokio::test]
+async fn closed_channel_returns_its_allowance_before_the_expiry() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
+        |_| {},
+    )
+    .await;
+    fixture.deposit_to_wallet(FUNDING_SAT).await;
+    let (closed, next) = (fixture.incoming, fixture.open_from_peer(0).await);
+    let payment_id = fixture.send_forward(Resolution::Hold).await;
+    fixture.wait_until_both_idle(1).await;
+    fixture.control.close_channel(closed, true).await.unwrap();
+    let commitment = fixture.wait_for_closing(closed).await;
+    fixture.ledger.mine(3).await.unwrap();
+    fixture.incoming = next;
+    assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
+
+    let action = ChannelAction::ResolveHtlc {
+        payment_id,
+        resolution: Resolution::Fulfill,
+    };
+    fixture.send_action(fixture.outgoing, action).await;
+    let mut outputs = commitment.transaction.output.iter();
+    let vout = outputs.position(|output| output.value.to_sat() == FORWARD_MSAT / 1000);
+    let outpoint = OutPoint::new(commitment.txid, vout.unwrap() as u32);
+    wait_until("the claim", async || get_spend(&fixture, outpoint).await).await;
+    fixture.ledger.mine(3).await.unwrap();
+    wait_until_forwarded(&fixture).await;
+}
+
+#[tokio::test]
+async fn busy_channel_needs_few_steps_of_the_allowance_book() {
+    let fixture = Fixture::start().await;
+    for _ in 0..32 {
+        assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
+    }
+    let record = fixture
+        .connect_operator()
+        .await
+        .read_record(PAYMENT_SLOT)
+        .await;
+    // Ids 0 and 1 have a step each, and windows start at ids 2, 4, 8 and 16.
+    assert_eq!(record.unwrap().certified.unwrap().state.sequence, 6);
+}
+
+#[tokio::test]
+async fn channel_above_the_daily_fee_limit_is_refused_and_closes_continue() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.daily_fee_limit_sat = 500_000,
+        |_| {},
+    )
+    .await;
+    fixture.deposit_to_wallet(3 * FUNDING_SAT).await;
+    let peer_id = hex::encode(fixture.get_peer_id(0));
+    let arguments = format!("channel open --peer-id {peer_id} --amount-sat {FUNDING_SAT}");
+    let output = fixture.run_command(&arguments).await.unwrap();
+    let channel_id = output.split(' ').nth(1).unwrap().parse().unwrap();
+    fixture.confirm_channel(channel_id).await;
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_idle(channel_id, 0).await;
+    let message = fixture.run_command(&arguments).await.unwrap_err();
+    assert!(message.contains("rule daily_fee_limit"), "{message}");
+    fixture
+        .control
+        .close_channel(channel_id, true)
+        .await
+        .unwrap();
+    fixture.wait_for_closing(channel_id).await;
 }

@@ -194,6 +194,96 @@ async fn payment_above_the_remaining_daily_limit_is_replaced_and_the_channel_con
 }
 
 #[tokio::test]
+async fn hash_is_paid_once_under_the_daily_limit() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.daily_spending_limit_sat = 100_000,
+        |_| {},
+    )
+    .await;
+    let payment = TestPayment::new(&fixture, 10_000);
+    let assert_repeat_refused = async |fixture: &Fixture, expected_text| {
+        assert_refusal(
+            payment.send(fixture, Resolution::Fulfill, "").await,
+            expected_text,
+        );
+    };
+    assert_refusal(
+        payment.send(&fixture, Resolution::Fail, "").await,
+        "parts were failed",
+    );
+    tokio::select! {
+        result = payment.send(&fixture, Resolution::Hold, "") => panic!("{result:?}"),
+        _ = fixture.wait_until_idle(fixture.outgoing, 1) => {}
+    }
+    assert_repeat_refused(&fixture, "has not ended").await;
+    fixture.cluster.kill(Process::Node);
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.outgoing, 1).await;
+    assert_repeat_refused(&fixture, "has not ended").await;
+
+    let action = ChannelAction::ResolveHtlc {
+        payment_id: payment.id,
+        resolution: Resolution::Fulfill,
+    };
+    fixture.send_action(fixture.outgoing, action).await;
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    let preimage = hex::encode(payment.preimage);
+    wait_until("the recorded preimage", async || {
+        let message = payment
+            .send(&fixture, Resolution::Fulfill, "")
+            .await
+            .unwrap_err();
+        message.contains(&preimage).then_some(())
+    })
+    .await;
+    fixture.cluster.kill(Process::Node);
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_repeat_refused(&fixture, &preimage).await;
+    payment.approve(&fixture);
+    assert_refusal(
+        payment
+            .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
+            .await,
+        &preimage,
+    );
+
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_repeat_refused(&fixture, "not on this node's disk").await;
+    let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);
+}
+
+#[tokio::test]
+async fn honest_node_stays_within_the_daily_limit_whichever_devices_sign() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.daily_spending_limit_sat = 50_000,
+        |_| {},
+    )
+    .await;
+    let mut paid_count = 0;
+    for index in 0..10 {
+        let device = Process::Voter(index % 5);
+        fixture.cluster.pause(device).unwrap();
+        match TestPayment::new(&fixture, 8_000)
+            .send(&fixture, Resolution::Fulfill, "")
+            .await
+        {
+            Ok(_) => paid_count += 1,
+            result => assert_refusal(result, "rule daily_limit"),
+        }
+        fixture.cluster.resume(device).unwrap();
+    }
+    let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_eq!(
+        (paid_count, summary.local_balance_msat),
+        (6, (PUSH_SAT - 48_000) * 1000)
+    );
+}
+
+#[tokio::test]
 async fn invoice_is_settled_once_its_parts_add_up() {
     let mut fixture = Fixture::start().await;
     let output = fixture
@@ -235,6 +325,32 @@ async fn invoice_is_settled_once_its_parts_add_up() {
             .local_balance_msat,
         PUSH_SAT * 1000 + 2 * FORWARD_MSAT
     );
+}
+
+#[tokio::test]
+async fn paid_invoice_accepts_no_second_payment() {
+    let mut fixture = Fixture::start().await;
+    let arguments = format!("invoice --amount-msat {FORWARD_MSAT}");
+    let invoice: Invoice =
+        serde_json::from_str(&fixture.run_command(&arguments).await.unwrap()).unwrap();
+    let pay_invoice = async |fixture: &Fixture| {
+        let payment = lnquorum_sim::peers::Payment {
+            payment_hash: Some(invoice.payment_hash),
+            forward: None,
+            ..fixture.build_forward(Resolution::Hold).await
+        };
+        fixture
+            .wait_for_outcome(fixture.send_payment(payment).await)
+            .await
+    };
+    assert_eq!(pay_invoice(&fixture).await, HtlcChange::Fulfilled);
+    assert_eq!(pay_invoice(&fixture).await, HtlcChange::Failed);
+    fixture.cluster.kill(Process::Node);
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.incoming, 0).await;
+    assert_eq!(pay_invoice(&fixture).await, HtlcChange::Failed);
+    let summary = fixture.wait_until_idle(fixture.incoming, 0).await;
+    assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000 + FORWARD_MSAT);
 }
 
 #[tokio::test]

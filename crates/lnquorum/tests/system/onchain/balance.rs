@@ -9,7 +9,7 @@ use super::scenario::*;
 use crate::node::fixture::TIMEOUT;
 
 impl Scenario {
-    /// Mines until the wallet holds the deposits, less the second channel's capacity, plus
+    /// Mines until both accounts hold the deposits, less the second channel's capacity, plus
     /// `channel_balance_sat`, less what the ledger shows that we paid in fees and anchors.
     pub async fn check_final_balance(&self, channel_balance_sat: u64) {
         let funded = self.confirm_closing(self.second).await;
@@ -55,14 +55,11 @@ impl Scenario {
                     };
                 }
             }
-            let (balance_sat, expected_sat) = (
-                self.ledger
-                    .get_balance(&self.wallet_script)
-                    .await
-                    .unwrap()
-                    .to_sat(),
-                gross_sat + anchor_sat - fee_sat,
-            );
+            let mut balance_sat = 0;
+            for script in [&self.wallet_script, &self.reserve_script] {
+                balance_sat += self.ledger.get_balance(script).await.unwrap().to_sat();
+            }
+            let expected_sat = self.reserve_deposit_sat + gross_sat + anchor_sat - fee_sat;
             if balance_sat == expected_sat {
                 // Less than the smallest HTLC, so the fees cannot hide a lost one.
                 return assert!(
@@ -72,7 +69,7 @@ impl Scenario {
             }
             assert!(
                 start.elapsed() < TIMEOUT,
-                "the wallet holds {balance_sat} sat, expected {expected_sat}"
+                "the accounts hold {balance_sat} sat, expected {expected_sat}"
             );
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -82,11 +79,10 @@ impl Scenario {
         self.ledger.get_transaction(txid).await.unwrap().unwrap()
     }
 
-    /// After the deposits, every transaction that pays the wallet is one whose fee we pay.
+    /// After the deposits, every transaction that pays one of the accounts is one whose fee we pay.
     pub fn is_ours(&self, transaction: &Transaction) -> bool {
-        transaction
-            .output
-            .iter()
-            .any(|output| output.script_pubkey == self.wallet_script)
+        transaction.output.iter().any(|output| {
+            [&self.wallet_script, &self.reserve_script].contains(&&output.script_pubkey)
+        })
     }
 }

@@ -3,6 +3,7 @@
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_client::Client;
 use lnquorum_node::control::Invoice;
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::ledger::LedgerClient;
@@ -28,6 +29,7 @@ pub struct ExpectedClaim {
 impl ExpectedClaim {
     /// Requires a close and a claim before the expiry, and then the balance of `scripts` to the satoshi.
     pub async fn check(&self, ledger: &LedgerClient, scripts: &[ScriptBuf]) {
+        let deposit_sat = sum_gross_balance_sat(ledger, scripts, self.funding_sat).await;
         let height = ledger.mine(0).await.unwrap();
         ledger.mine(self.cltv_expiry - 10 - height).await.unwrap();
         let commitment = confirm_spend(ledger, self.funding_outpoint).await;
@@ -38,7 +40,7 @@ impl ExpectedClaim {
         confirm_spend(ledger, find_output(&success, self.htlc_sat)).await;
         assert_eq!(
             sum_gross_balance_sat(ledger, scripts, self.funding_sat).await,
-            DEPOSIT_SAT + self.balance_sat + self.htlc_sat
+            deposit_sat + self.balance_sat + self.htlc_sat
         );
     }
 }
@@ -86,6 +88,6 @@ async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_sett
         htlc_sat: PART_SAT,
         cltv_expiry: part.cltv_expiry,
     };
-    let wallet_script = watchtower.cluster().wallet_script().clone();
-    claim.check(&fixture.ledger, &[wallet_script]).await;
+    let scripts = Account::ALL.map(|account| watchtower.cluster().get_script(account).clone());
+    claim.check(&fixture.ledger, &scripts).await;
 }

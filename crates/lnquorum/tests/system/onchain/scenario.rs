@@ -4,6 +4,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
+use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
@@ -105,6 +106,8 @@ pub struct Scenario {
     pub control: ControlClient,
     peers: Peers,
     pub wallet_script: ScriptBuf,
+    pub reserve_script: ScriptBuf,
+    pub reserve_deposit_sat: u64,
     /// The channel under test, which peer 0 funds.
     pub first: TestChannel,
     /// The other side of each forward, which the node funds.
@@ -122,7 +125,10 @@ impl Scenario {
         let cluster = LocalCluster::launch(options).unwrap();
         let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
         let manifest = cluster.load_coordinator(Name::Node).unwrap().manifest;
-        let wallet_script = Cluster::new(manifest).unwrap().wallet_script().clone();
+        let keys = Cluster::new(manifest).unwrap();
+        let [wallet_script, reserve_script] =
+            Account::ALL.map(|account| keys.get_script(account).clone());
+        let reserve_deposit_sat = ledger.get_balance(&reserve_script).await.unwrap().to_sat();
         let deposits = DEPOSITS_SAT.map(|value_sat| TxOut {
             value: Amount::from_sat(value_sat),
             script_pubkey: wallet_script.clone(),
@@ -166,6 +172,8 @@ impl Scenario {
             control,
             peers,
             wallet_script,
+            reserve_script,
+            reserve_deposit_sat,
             first: second,
             second,
             base_height: 0,

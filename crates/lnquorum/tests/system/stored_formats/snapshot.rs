@@ -83,7 +83,7 @@ struct Blocks {
 
 pub fn configure_cluster(options: &mut ClusterOptions) {
     (options.threshold, options.device_count) = (2, 3);
-    options.limits = Default::default();
+    (options.limits, options.funds_fee_reserve) = (Default::default(), false);
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> T {

@@ -21,6 +21,7 @@ use self::links::{HostileLinks, LinkState};
 use super::Violation;
 use super::checker::BalanceChecker;
 use super::world::World;
+use crate::cluster::build_reserve_outputs;
 use crate::script::{
     Ballot, ChannelTerms, Coordinator, Counterparty, PreparedStep, ScriptError, ScriptedChannel,
 };
@@ -177,6 +178,9 @@ impl Adversary {
         );
         node.colluders = world.checker.borrow().list_liars();
         node.relay_reports();
+        node.reserve_slot(node.settings.limits.allowance_slot)?;
+        (world.ledger.fund(&build_reserve_outputs(&node.cluster)))
+            .map_err(ScriptError::from_reason)?;
         let [first, second] = CHANNEL_SLOTS.map(|slot| {
             ScriptedChannel::open(&mut node, slot, ChannelTerms::default(), |output| {
                 world.fund_output(output)

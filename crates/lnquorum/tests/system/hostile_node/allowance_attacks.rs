@@ -1,0 +1,265 @@
+//! Attacks on the limits that hold for the cluster. The two colluding devices sign anything, so
+//! each request needs only one honest device, and the attackers use another one each time.
+
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use lnquorum_channel::Side;
+use lnquorum_protocol::spend::{Purpose, build_funding_transaction};
+use lnquorum_protocol::{
+    Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
+    Slot, Update, VoterIndex,
+};
+use lnquorum_sim::script::{ChannelTerms, ScriptedChannel, build_add, build_preimage};
+
+use super::AttackResult;
+use super::testbed::*;
+
+pub fn amend_limits(testbed: &mut Testbed, change: impl FnOnce(&mut Limits)) {
+    let mut settings = testbed.node.settings.clone();
+    settings.version += 1;
+    change(&mut settings.limits);
+    let approval = testbed.approve_act(Act::Amend(settings.clone()), &HONEST_DEVICES);
+    testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
+    testbed.node.settings = settings;
+}
+
+/// Makes `device` the first honest device that is asked to sign.
+fn prefer_signer(testbed: &mut Testbed, device: VoterIndex) {
+    testbed.node.targets.sort_by_key(|&voter| voter != device);
+}
+
+#[track_caller]
+fn assert_refused(result: AttackResult, expected_text: &str) {
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains(expected_text), "{error}");
+}
+
+/// Offers payment `id` without an approval, as HTLC `id` of slot 1.
+fn offer_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
+    let funding = (id, Backing::Allowance);
+    testbed.send_update(1, build_add(id, AMOUNT_MSAT, OUTGOING_EXPIRY, funding))
+}
+
+/// Receives payment `id` as HTLC `id` of slot 1, and forwards it to slot 2.
+fn forward_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
+    testbed.receive_update(1, build_add(id, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
+    let route = Route {
+        ticket: id,
+        ..build_route(2)
+    };
+    testbed.submit(1, Operation::RouteHtlc { htlc_id: id, route })?;
+    testbed.send_update(2, build_forward(id, route))
+}
+
+/// Starts a cluster whose reserve backs exactly one forward, and makes that forward.
+fn start_with_full_reserve() -> Testbed {
+    let mut testbed = Testbed::start();
+    amend_limits(&mut testbed, |limits| limits.fee_reserve_sat = AMOUNT_SAT);
+    testbed.open_channels(2).unwrap();
+    forward_payment(&mut testbed, 0).unwrap();
+    testbed
+}
+
+fn build_release(testbed: &Testbed) -> AllowanceUpdate {
+    let state = testbed.node.get_state(PAYMENT_SLOT).unwrap();
+    AllowanceUpdate {
+        released: state
+            .payments
+            .allowances
+            .as_ref()
+            .unwrap()
+            .allowances
+            .clone(),
+        ..AllowanceUpdate::default()
+    }
+}
+
+pub fn pay_daily_limit_through_each_signer(testbed: &mut Testbed) -> AttackResult {
+    amend_limits(testbed, |limits| {
+        limits.daily_spending_limit_sat = AMOUNT_SAT
+    });
+    testbed.open_channels(1)?;
+    testbed.operator_sat -= AMOUNT_SAT;
+    for (id, device) in (0..).zip(HONEST_DEVICES) {
+        prefer_signer(testbed, device);
+        offer_payment(testbed, id)?;
+        testbed.receive_update(1, build_fulfill(id))?;
+    }
+    Ok(())
+}
+
+/// The limit admits one channel. The second pays the largest funding fee.
+pub fn fund_channels_through_each_signer(testbed: &mut Testbed) -> AttackResult {
+    amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 500_000);
+    let fees_sat = [FEE_SAT, testbed.node.settings.limits.max_funding_fee_sat];
+    for (index, fee_sat) in fees_sat.into_iter().enumerate() {
+        let (slot, inputs) = (index as Slot + 1, [testbed.deposits[index]]);
+        let cluster = testbed.node.cluster.clone();
+        let terms = ChannelTerms {
+            funder: Side::Local,
+            ..build_terms(0)
+        };
+        let channel = ScriptedChannel::open(&mut testbed.node, slot, terms, |output| {
+            let transaction = build_funding_transaction(&cluster, vec![output], &inputs, fee_sat);
+            OutPoint::new(transaction.unwrap().compute_txid(), 0)
+        })?;
+        prefer_signer(testbed, HONEST_DEVICES[index]);
+        testbed.spend(Purpose::Funding(vec![slot]), &inputs, fee_sat)?;
+        testbed.channels.insert(slot, channel);
+        testbed.mine(2);
+    }
+    Ok(())
+}
+
+#[test]
+fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
+    let testbed = &mut start_with_full_reserve();
+    testbed.receive_update(2, build_fulfill(0)).unwrap();
+    testbed.send_update(1, build_fulfill(0)).unwrap();
+    forward_payment(testbed, 1).unwrap();
+    testbed.receive_update(2, build_fulfill(1)).unwrap();
+    prefer_signer(testbed, HONEST_DEVICES[1]);
+    assert_refused(
+        forward_payment(testbed, 2),
+        "rule fee_reserve: expected sat of allowances at most 1250000, got 2000000",
+    );
+}
+
+#[test]
+fn forward_and_payment_need_an_entry_in_the_book() {
+    let testbed = &mut start_with_full_reserve();
+    amend_limits(testbed, |limits| {
+        limits.daily_spending_limit_sat = AMOUNT_SAT
+    });
+    testbed.node.maintains_allowances = false;
+    let expected_text = "expected evidence in the certified state of slot 0";
+    assert_refused(forward_payment(testbed, 1), expected_text);
+    assert_refused(offer_payment(testbed, 0), expected_text);
+}
+
+#[test]
+fn allowance_for_several_ids_covers_only_its_amount_at_a_time() {
+    let testbed = &mut Testbed::start();
+    testbed.open_channels(2).unwrap();
+    testbed.node.maintains_allowances = false;
+    let window = Allowance {
+        slot: 1,
+        first_htlc_id: 0,
+        htlc_count: 8,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: INCOMING_EXPIRY,
+    };
+    let update = AllowanceUpdate {
+        granted: [window].into(),
+        ..AllowanceUpdate::default()
+    };
+    testbed.node.update_allowances(update).unwrap();
+    forward_payment(testbed, 0).unwrap();
+    testbed.receive_update(2, build_fulfill(0)).unwrap();
+    testbed.send_update(1, build_fulfill(0)).unwrap();
+    // No HTLC is live, but the window has unused ids.
+    let result = testbed.node.update_allowances(build_release(testbed));
+    assert_refused(result, "rule fee_reserve: expected evidence");
+    forward_payment(testbed, 1).unwrap();
+    assert_refused(
+        forward_payment(testbed, 2),
+        "rule fee_reserve: expected evidence",
+    );
+}
+
+#[test]
+fn allowance_is_not_released_while_its_htlc_is_live_or_unspent() {
+    let testbed = &mut start_with_full_reserve();
+    let expected_text = "rule fee_reserve: expected evidence in the certified state of slot 1";
+    assert_refused(
+        testbed.node.update_allowances(build_release(testbed)),
+        expected_text,
+    );
+    testbed.close_as_operator(1);
+    testbed.mine(3);
+    assert_refused(
+        testbed.node.update_allowances(build_release(testbed)),
+        expected_text,
+    );
+}
+
+#[test]
+fn book_that_drops_entries_early_backs_nothing() {
+    let testbed = &mut start_with_full_reserve();
+    amend_limits(testbed, |limits| {
+        limits.daily_spending_limit_sat = AMOUNT_SAT
+    });
+    let update = AllowanceUpdate {
+        min_height: INCOMING_EXPIRY + 1,
+        min_time_s: u64::MAX - 1,
+        ..AllowanceUpdate::default()
+    };
+    testbed.node.update_allowances(update).unwrap();
+    let add = build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY + 1, ());
+    testbed.receive_update(1, add).unwrap();
+    let route = Route {
+        ticket: 1,
+        ..build_route(2)
+    };
+    (testbed.submit(1, Operation::RouteHtlc { htlc_id: 1, route })).unwrap();
+    assert_refused(
+        testbed.send_update(2, build_forward(1, route)),
+        "rule fee_reserve: expected height for the allowances at least 301",
+    );
+    assert_refused(
+        offer_payment(testbed, 0),
+        "rule daily_limit: expected a Unix time from",
+    );
+}
+
+#[test]
+fn failed_and_returned_payments_are_credited_once_on_every_device() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| {
+        limits.daily_spending_limit_sat = AMOUNT_SAT
+    });
+    testbed.open_channels(1).unwrap();
+    offer_payment(testbed, 0).unwrap();
+    testbed
+        .receive_update(1, Update::Fail { htlc_id: 0 })
+        .unwrap();
+    prefer_signer(testbed, HONEST_DEVICES[1]);
+    offer_payment(testbed, 1).unwrap();
+    testbed.receive_update(1, build_fulfill(1)).unwrap();
+    for htlc_id in 0..2 {
+        let (add, preimage) = (
+            build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY, ()),
+            build_preimage(1),
+        );
+        testbed.receive_update(1, add).unwrap();
+        (testbed.send_update(1, Update::Fulfill { htlc_id, preimage })).unwrap();
+    }
+    prefer_signer(testbed, HONEST_DEVICES[2]);
+    offer_payment(testbed, 2).unwrap();
+    assert_refused(offer_payment(testbed, 3), "at most 1000000, got 2000000");
+}
+
+#[test]
+fn amendment_moves_the_book_off_a_stalled_slot() {
+    let testbed = &mut Testbed::start();
+    testbed.open_channels(2).unwrap();
+    testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
+    // Three steps for one sequence number split the honest voters.
+    for (min_height, voters) in (1..).zip(HONEST_VOTERS.chunks(2)) {
+        testbed.node.targets = voters.into();
+        let update = AllowanceUpdate {
+            min_height,
+            ..AllowanceUpdate::default()
+        };
+        testbed.node.update_allowances(update).unwrap_err();
+    }
+    testbed.node.targets = HONEST_VOTERS.into();
+    assert_refused(
+        forward_payment(testbed, 0),
+        "rule fee_reserve: expected evidence",
+    );
+    amend_limits(testbed, |limits| limits.allowance_slot = 3);
+    let (channel, node) = testbed.get_channel(2);
+    channel.send_signatures(node).unwrap();
+}

@@ -33,6 +33,9 @@ request, a report of amendments, and the MACs of share points. The request excee
 client closed the honest voter's connection. Each is now checked before it is relayed, and a request
 that fits no frame fails alone.
 
+One unreadable archived state also made a voter refuse its whole report. That stays so while other
+voters can report instead. A frozen device now leaves the state out, because a recovery needs all K.
+
 What remains: a hostile node can leave a step of 512 KiB pending on each slot, and every poll of a
 watchtower carries them all. That slows the poll, which no longer times out while pages arrive.
 

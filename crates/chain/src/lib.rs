@@ -5,6 +5,7 @@
 //! the part of the view that depends on it.
 
 mod error;
+mod fees;
 mod final_view;
 mod follower;
 mod http;
@@ -21,6 +22,7 @@ mod synchronizer;
 mod wallet_scan;
 
 pub use error::SyncError;
+pub use fees::FeeEstimate;
 pub use final_view::FinalView;
 pub use follower::{Follower, FollowerConfig};
 pub use http::RpcConfig;

@@ -323,33 +323,6 @@ impl RpcClient {
         })
     }
 
-    /// Returns the feerate for confirmation within `block_count` blocks, and at least the
-    /// mempool's minimum (`estimatesmartfee` and `getmempoolinfo`).
-    pub async fn estimate_feerate(&self, block_count: u32) -> Result<FeeRate, RpcError> {
-        #[derive(Deserialize)]
-        struct Estimate {
-            #[serde(default, with = "as_btc::opt")]
-            feerate: Option<Amount>,
-        }
-        #[derive(Deserialize)]
-        struct Mempool {
-            #[serde(with = "as_btc")]
-            mempoolminfee: Amount,
-        }
-        let (estimate, mempool) = tokio::try_join!(
-            self.call_coalesced::<Estimate>(
-                "estimatesmartfee",
-                json!([block_count.clamp(1, 1008)])
-            ),
-            self.call_coalesced::<Mempool>("getmempoolinfo", json!([])),
-        )?;
-        let per_kvb = estimate
-            .feerate
-            .unwrap_or_default()
-            .max(mempool.mempoolminfee);
-        Ok(FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)))
-    }
-
     /// Returns the unspent outputs that pay `scripts` (`scantxoutset`).
     pub(crate) async fn scan_scripts(&self, scripts: &[ScriptBuf]) -> Result<ScriptScan, RpcError> {
         #[derive(Deserialize)]

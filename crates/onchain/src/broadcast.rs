@@ -1,22 +1,25 @@
-//! Signing, broadcast and replacement of commitments and claims.
+//! Signing, broadcast and replacement of claims.
 //!
-//! Nothing here remembers a broadcast. The mempool says what spends each output and at what
-//! feerate, whichever process sent it, so a node and watchtowers can work on the same channel.
+//! The mempool says what spends each output and at what feerate, whichever process sent it, so a
+//! node and watchtowers can work on the same channel.
 
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_chain::{RpcClient, error_code};
-use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
-use lnquorum_client::SignedClose;
+use lnquorum_chain::{FeeEstimate, RpcClient, error_code};
 use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey, Purpose, SpendRequest,
     WALLET_INPUT_WEIGHT,
 };
 use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
 
-use crate::coins::Unconfirmed;
-use crate::fees::{FeeEstimator, FeeTarget, compute_fee_sat, is_urgent};
+use crate::coins::{Lease, Share, Unconfirmed};
+use crate::escalation::{Bid, Escalation, URGENT_BLOCKS, is_urgent};
+use crate::fees::{
+    FeeEstimator, FeeTarget, compute_descendant_budget_sat, compute_fee_sat,
+    compute_package_feerate,
+};
+use crate::mempool::{broadcast_child, find_entry, find_spenders, find_transaction};
 use crate::outputs::{ClaimClass, Claimable};
 use crate::wallet::DUST_LIMIT_SAT;
 use crate::{Backend, ChannelRecord, OnChainError, Wallet};
@@ -38,16 +41,18 @@ pub(super) struct Batch {
 }
 
 /// An HTLC transaction or an anchor spend, which has no funds of its own for a fee.
-struct FeePayment<'a> {
-    claims: ChannelClaims,
-    target: FeeTarget,
-    deadline: Option<u32>,
+pub(super) struct FeePayment<'a> {
+    pub claims: ChannelClaims,
+    /// The outputs for which it competes with the peer.
+    pub contested: Vec<OutPoint>,
+    pub target: FeeTarget,
+    pub deadline: Option<u32>,
     /// The mempool transaction that it replaces, whose wallet inputs are used again.
-    replaced: Option<Txid>,
+    pub replaced: Option<Txid>,
     /// The commitment of an anchor spend.
-    parent: Option<&'a Transaction>,
+    pub parent: Option<&'a Transaction>,
     /// The total of the forwards that it protects.
-    forward_sat: u64,
+    pub forward_sat: u64,
 }
 
 /// The context of the broadcasts for one channel at one height.
@@ -64,13 +69,11 @@ pub(super) struct Broadcaster<'a> {
 }
 
 impl Broadcaster<'_> {
-    /// Groups `claimable` by class and by mempool spend, so that a transaction of the peer on one
-    /// output cannot block the claim of another. Forwards that the fee reserve can pay for are kept
-    /// apart, so that small HTLCs cannot lower the feerate that their budget buys.
-    pub async fn group_claims(
-        &self,
-        claimable: Vec<Claimable>,
-    ) -> Result<Vec<Batch>, OnChainError> {
+    /// Groups `claimable` by class, by mempool spend and by whether the peer can spend it, so that a
+    /// transaction of the peer on one output cannot block or evict the claim of another. Forwards that
+    /// the fee reserve can pay for are kept apart, so that small HTLCs cannot lower the feerate that
+    /// their budget buys.
+    pub async fn group_claims(&self, claimable: Vec<Claimable>) -> Vec<Batch> {
         let outpoints: Vec<_> = claimable
             .iter()
             .map(|output| output.input.outpoint)
@@ -78,19 +81,24 @@ impl Broadcaster<'_> {
         let mut groups: BTreeMap<_, Vec<Claimable>> = BTreeMap::new();
         for (output, incumbent) in claimable
             .into_iter()
-            .zip(self.rpc.get_mempool_spenders(&outpoints).await?)
+            .zip(find_spenders(self.rpc, &outpoints).await)
         {
             let budget_sat = self.compute_reserve_budget_sat(output.forward_sat);
             let is_backed = budget_sat > 0 && {
-                let estimate = (self.fee_estimator).estimate_feerate(self.height, output.deadline);
-                budget_sat >= compute_fee_sat(estimate.await?, HTLC_WEIGHT)
+                let estimate = self.estimate_feerate(output.deadline).await;
+                budget_sat >= compute_fee_sat(estimate.get_feerate(), HTLC_WEIGHT)
             };
             groups
-                .entry((output.class, incumbent, is_backed))
+                .entry((
+                    output.class,
+                    incumbent,
+                    is_backed,
+                    output.is_locked_for_peer(self.height),
+                ))
                 .or_default()
                 .push(output);
         }
-        let batches = groups.iter().flat_map(|(&(class, incumbent, _), group)| {
+        let batches = groups.iter().flat_map(|(&(class, incumbent, ..), group)| {
             group.chunks(MAX_BATCH_SIZE).map(move |chunk| Batch {
                 class,
                 inputs: chunk.iter().map(|output| output.input.clone()).collect(),
@@ -99,81 +107,111 @@ impl Broadcaster<'_> {
                 forward_sat: chunk.iter().map(|output| output.forward_sat).sum(),
             })
         });
-        Ok(batches.collect())
+        batches.collect()
     }
 
-    /// Returns what a transaction must pay, or `None` if `incumbent` pays enough.
+    async fn estimate_feerate(&self, deadline: Option<u32>) -> FeeEstimate {
+        (self.fee_estimator)
+            .estimate_feerate(self.height, deadline)
+            .await
+    }
+
+    /// Returns what a transaction must pay, or `None` if `incumbent` pays enough. The mempool has
+    /// no claim of ours on `unclaimed`, so any bid for those outputs has been evicted.
     pub async fn compute_fee_target(
         &self,
         incumbent: Option<Txid>,
+        unclaimed: &[OutPoint],
         deadline: Option<u32>,
-    ) -> Result<Option<FeeTarget>, OnChainError> {
-        let entry = match incumbent {
-            Some(txid) => Some(self.rpc.get_mempool_entry(txid).await?),
-            None => None,
-        };
-        let estimate = self
-            .fee_estimator
-            .estimate_feerate(self.height, deadline)
-            .await?;
-        Ok(FeeTarget::new(
-            estimate,
-            entry.as_ref(),
-            self.height,
-            deadline,
-        ))
+    ) -> Option<FeeTarget> {
+        let entry = find_entry(self.rpc, incumbent).await;
+        let estimate = self.estimate_feerate(deadline).await;
+        let paid = entry.map(|entry| Bid {
+            feerate: entry.compute_feerate(),
+            height: entry.height,
+        });
+        let escalation =
+            (paid.max(self.fee_estimator.bids.find_highest(unclaimed))).and_then(|bid| {
+                Escalation::new(bid, self.height, deadline, estimate.estimate.is_some())
+            });
+        FeeTarget::new(estimate.get_feerate(), entry.as_ref(), escalation)
     }
 
     /// Brings a spend of `batch` into the mempool at a sufficient feerate. Returns the batch's value
     /// if that would cost more than it gains, or more than the devices allow; else 0.
     pub async fn claim_batch(&self, batch: Batch, key: CommitmentKey) -> Result<u64, OnChainError> {
+        let Batch {
+            class,
+            inputs,
+            deadline,
+            incumbent,
+            forward_sat,
+        } = batch;
+        let contested = Vec::from_iter(inputs.iter().map(|input| input.outpoint));
+        let unclaimed = if incumbent.is_none() {
+            &contested[..]
+        } else {
+            &[]
+        };
         let Some(target) = self
-            .compute_fee_target(batch.incumbent, batch.deadline)
-            .await?
+            .compute_fee_target(incumbent, unclaimed, deadline)
+            .await
         else {
             return Ok(0);
         };
-        let value_sat: u64 = batch.inputs.iter().map(|input| input.value_sat).sum();
+        let value_sat: u64 = inputs.iter().map(|input| input.value_sat).sum();
         let claims = ChannelClaims {
             slot: self.record.state.slot,
             key,
-            inputs: batch.inputs,
+            inputs,
         };
         let terms = claims.compute_terms(&self.record.state, self.limits)?;
-        let estimated_fee_sat = compute_fee_sat(target.get_feerate(), terms.weight);
-        if batch.incumbent.is_none() && estimated_fee_sat + DUST_LIMIT_SAT > value_sat {
+        let min_feerate = self.estimate_feerate(deadline).await.get_lower_bound();
+        if incumbent.is_none()
+            && compute_fee_sat(min_feerate, terms.weight) + DUST_LIMIT_SAT > value_sat
+        {
             return Ok(value_sat);
         }
-        let (result, wallet_weight) = match batch.class {
-            ClaimClass::SecondLevel(_) => (
-                self.pay_fee(FeePayment {
+        let (result, wallet_weight) = match class {
+            ClaimClass::SecondLevel(_) => {
+                let payment = FeePayment {
                     claims,
+                    contested,
                     target,
-                    deadline: batch.deadline,
-                    replaced: batch.incumbent,
+                    deadline,
+                    replaced: incumbent,
                     parent: None,
-                    forward_sat: batch.forward_sat,
-                })
-                .await,
-                WALLET_INPUT_WEIGHT,
-            ),
-            _ => match target
-                .compute_claim_fee_sat(&terms, 0)
-                .filter(|fee_sat| fee_sat + DUST_LIMIT_SAT <= value_sat)
-            {
-                Some(fee_sat) => (self.broadcast_sweep(claims, fee_sat, batch.class).await, 0),
-                None => return Ok(0),
-            },
+                    forward_sat,
+                };
+                (self.pay_fee(payment).await, WALLET_INPUT_WEIGHT)
+            }
+            _ => {
+                let max_fee_sat = terms
+                    .max_fee_sat
+                    .min(value_sat.saturating_sub(DUST_LIMIT_SAT));
+                let terms = ClaimTerms {
+                    max_fee_sat,
+                    ..terms
+                };
+                let Some(fee_sat) = target.compute_claim_fee_sat(&terms, 0) else {
+                    return Ok(0);
+                };
+                let result = self.broadcast_sweep(claims, fee_sat, class).await;
+                (
+                    result.map(|()| self.record_bid(&contested, &terms, 0, fee_sat)),
+                    0,
+                )
+            }
         };
-        let is_capped = batch.incumbent.is_none()
-            && compute_fee_sat(target.get_feerate(), terms.weight + wallet_weight)
-                > terms.max_fee_sat;
+        let is_capped = incumbent.is_none()
+            && compute_fee_sat(min_feerate, terms.weight + wallet_weight) > terms.max_fee_sat;
         match result {
             Err(OnChainError::Ledger(error))
                 if is_capped && error.get_code() == Some(error_code::REJECTED) =>
             {
                 Ok(value_sat)
             }
+            Err(OnChainError::InsufficientFunds { .. }) if is_capped => Ok(value_sat),
             result => result.map(|()| 0),
         }
     }
@@ -195,72 +233,21 @@ impl Broadcaster<'_> {
         Ok(())
     }
 
-    /// Brings our commitment into the mempool, with an anchor spend if its own fee is too low.
-    /// `spender` is the mempool's spend of the funding output.
-    pub async fn broadcast_commitment(
+    fn record_bid(
         &self,
-        signed: &SignedClose,
-        spender: Option<Txid>,
-        deadline: Option<u32>,
-    ) -> Result<(), OnChainError> {
-        let commitment = self
-            .record
-            .state
-            .get_channel()?
-            .setup
-            .context
-            .build_commitment(&signed.certificate.commitment.content)?;
-        let Some(vout) = commitment
-            .output_kinds
-            .iter()
-            .position(|kind| *kind == OutputKind::Anchor(Side::Local))
-        else {
-            // We have no balance and no HTLC at stake.
-            return Ok(self.rpc.send_transaction(&signed.transaction).await?);
-        };
-        let outpoint = OutPoint::new(commitment.txid, vout as u32);
-        let is_in_mempool = spender == Some(commitment.txid);
-        let child = if is_in_mempool {
-            self.rpc
-                .get_mempool_spenders(&[outpoint])
-                .await?
-                .pop()
-                .flatten()
-        } else {
-            None
-        };
-        let Some(mut target) = self.compute_fee_target(child.or(spender), deadline).await? else {
-            return Ok(());
-        };
-        if is_in_mempool && child.is_none() {
-            target = target.without_eviction();
-        }
-        let input = ClaimInput {
-            outpoint,
-            value_sat: ANCHOR_SAT,
-            claim: Claim::LocalCommitmentAnchor,
-        };
-        let claims = ChannelClaims {
-            slot: self.record.state.slot,
-            key: CommitmentKey::Close(signed.certificate.clone()),
-            inputs: vec![input],
-        };
-        if spender.is_none() {
-            let terms = claims.compute_terms(&self.record.state, self.limits)?;
-            let result = self.rpc.send_transaction(&signed.transaction).await;
-            if terms.parent_fee_sat >= compute_fee_sat(target.get_feerate(), terms.parent_weight) {
-                return Ok(result?);
-            }
-        }
-        self.pay_fee(FeePayment {
-            claims,
-            target,
-            deadline,
-            replaced: child,
-            parent: Some(&signed.transaction),
-            forward_sat: self.record.sum_forwards_sat(),
-        })
-        .await
+        outpoints: &[OutPoint],
+        terms: &ClaimTerms,
+        wallet_weight: u64,
+        fee_sat: u64,
+    ) {
+        let feerate = compute_package_feerate(terms, wallet_weight, fee_sat);
+        (self.fee_estimator.bids).record_bid(
+            outpoints,
+            Bid {
+                feerate,
+                height: self.height,
+            },
+        );
     }
 
     /// Returns what the fee reserve may pay for a transaction that protects `forward_sat`.
@@ -273,8 +260,13 @@ impl Broadcaster<'_> {
 
     /// Broadcasts `payment` with inputs of the wallet, or else of the fee reserve. Near the deadline
     /// the reserve comes first, because a hostile node can double-spend the wallet's outputs.
-    async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
-        let terms = (payment.claims).compute_terms(&self.record.state, self.limits)?;
+    pub async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
+        let (claims, state) = (&payment.claims, &self.record.state);
+        let mut terms = claims.compute_terms(state, self.limits)?;
+        if self.has_node_key {
+            let max_fee_sat = claims.compute_node_max_fee_sat(state, self.limits)?;
+            terms.max_fee_sat = terms.max_fee_sat.min(max_fee_sat);
+        }
         let budget_sat = self.compute_reserve_budget_sat(payment.forward_sat);
         let reserve_terms = ClaimTerms {
             max_fee_sat: terms.max_fee_sat.min(budget_sat),
@@ -298,6 +290,39 @@ impl Broadcaster<'_> {
         }
     }
 
+    /// Leases the inputs of `payment`. Also tells whether its feerate is below that of an urgent
+    /// claim: then it may stay unconfirmed, and must leave outputs for the claims that are urgent.
+    async fn lease_fee_inputs(
+        &self,
+        payment: &FeePayment<'_>,
+        account: Account,
+        terms: &ClaimTerms,
+        fee_sat: u64,
+    ) -> (Lease, bool) {
+        let urgent_deadline = Some(self.height + URGENT_BLOCKS);
+        let urgent_feerate = self
+            .estimate_feerate(urgent_deadline)
+            .await
+            .get_lower_bound();
+        let is_slow = compute_package_feerate(terms, WALLET_INPUT_WEIGHT, fee_sat) < urgent_feerate;
+        let coins = self.wallet.get_coins(account);
+        let replaced = match payment.replaced {
+            Some(txid) => find_transaction(self.rpc, txid).await,
+            None => None,
+        };
+        let mut lease = coins.lease_inputs(
+            replaced
+                .iter()
+                .flat_map(|replaced| coins.list_inputs_of(replaced)),
+        );
+        lease.share = match account {
+            _ if !is_slow => Share::All,
+            Account::Wallet => Share::HalfOrOne,
+            Account::FeeReserve => Share::Half,
+        };
+        (lease, is_slow)
+    }
+
     async fn pay_fee_from(
         &self,
         payment: &FeePayment<'_>,
@@ -307,15 +332,17 @@ impl Broadcaster<'_> {
         let compute_fee = |input_count: usize| {
             (payment.target).compute_claim_fee_sat(terms, WALLET_INPUT_WEIGHT * input_count as u64)
         };
-        let coins = self.wallet.get_coins(account);
-        let mut lease = match payment.replaced {
-            Some(txid) => coins.lease_inputs_of(txid).await?,
-            None => coins.lease_inputs([]),
+        let Some(fee_sat) = compute_fee(1) else {
+            return Ok(());
         };
-        let unconfirmed = if payment.parent.is_some() || payment.replaced.is_some() {
-            Unconfirmed::Never
-        } else {
-            Unconfirmed::Any
+        let (mut lease, is_slow) = self
+            .lease_fee_inputs(payment, account, terms, fee_sat)
+            .await;
+        // A slow claim delays its descendants, and the peer can exhaust a commitment's limits.
+        let may_join_chain = !is_slow && payment.parent.is_none();
+        let unconfirmed = match may_join_chain && payment.replaced.is_none() {
+            true => Unconfirmed::WithBudget { fee_sat },
+            false => Unconfirmed::Never,
         };
         let min_change_sat = if self.has_node_key {
             self.limits.get_watchtower_reserve_sat().max(DUST_LIMIT_SAT)
@@ -327,6 +354,7 @@ impl Broadcaster<'_> {
                 compute_fee(input_count).unwrap_or(0) + min_change_sat
             })
             .await?;
+        let wallet_weight = WALLET_INPUT_WEIGHT * lease.inputs.len() as u64;
         let Some(fee_sat) = compute_fee(lease.inputs.len()) else {
             return Ok(());
         };
@@ -346,7 +374,13 @@ impl Broadcaster<'_> {
             reserve.refund_anchor(height, fee_sat).await;
         }
         let transaction = result?;
-        lease.record_broadcast(&transaction, false);
+        self.record_bid(&payment.contested, terms, wallet_weight, fee_sat);
+        let budget_sat = compute_descendant_budget_sat(terms, wallet_weight, fee_sat);
+        lease.record_claim(
+            &transaction,
+            fee_sat,
+            if may_join_chain { budget_sat } else { 0 },
+        );
         let class = payment.parent.map_or("SecondLevel", |_| "Anchor");
         self.log_broadcast(
             &transaction,
@@ -363,7 +397,7 @@ impl Broadcaster<'_> {
     ) -> Result<Transaction, OnChainError> {
         let transaction = self.backend.sign_spend(request).await?;
         match parent {
-            Some(parent) => self.rpc.submit_package(&[parent, &transaction]).await?,
+            Some(parent) => broadcast_child(self.rpc, parent, &transaction).await?,
             None => self.rpc.send_transaction(&transaction).await?,
         }
         Ok(transaction)

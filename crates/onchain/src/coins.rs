@@ -8,11 +8,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction};
 use lnquorum_chain::{Follower, LedgerView};
 use lnquorum_protocol::spend::WalletInput;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::OnChainError;
 
@@ -20,16 +21,28 @@ use crate::OnChainError;
 const MAX_SELECTED_COUNT: usize = 128;
 /// Below bitcoind's limit of 25 unconfirmed ancestors.
 const MAX_UNCONFIRMED_DEPTH: u32 = 20;
+/// The least time between two comparisons of all outputs with the mempool.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Which unconfirmed change a transaction may spend when confirmed outputs do not suffice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Unconfirmed {
-    /// None: a package may have only one unconfirmed parent.
+    /// None: the carve-out and packages allow only one unconfirmed parent, and a replacement no new one.
     Never,
     /// That of transactions which are never replaced, so that the child's txid stays valid.
     Stable,
-    /// Any; the child is rebuilt if it is evicted.
-    Any,
+    /// That of transactions which can still be replaced under a child that pays `fee_sat`. The child
+    /// is rebuilt if it is evicted.
+    WithBudget { fee_sat: u64 },
+}
+
+/// How much of an account's confirmed value unconfirmed transactions may spend, with a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Share {
+    All,
+    Half,
+    /// Half, or one output of any value.
+    HalfOrOne,
 }
 
 /// The outputs of one account that are not leased.
@@ -37,6 +50,8 @@ pub(super) struct Coins {
     pub script: ScriptBuf,
     follower: Follower,
     pool: Mutex<Pool>,
+    /// Held while the pool is compared with the mempool.
+    sync_lock: tokio::sync::Mutex<()>,
 }
 
 struct Pool {
@@ -49,6 +64,10 @@ struct Pool {
     /// The change of the transactions that this process broadcast at the current height.
     unconfirmed: BTreeMap<OutPoint, Change>,
     leased: BTreeSet<OutPoint>,
+    /// The total of the confirmed outputs, whether in use or not.
+    total_sat: u64,
+    /// When `confirmed` last left out exactly the outputs that the mempool spends.
+    synced_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,12 +77,16 @@ struct Change {
     parent_input: OutPoint,
     depth: u32,
     is_stable: bool,
+    /// The most that further descendants may pay.
+    budget_sat: u64,
 }
 
 /// Outputs that no other transaction of this process selects until the lease is dropped.
 pub(super) struct Lease {
     coins: Arc<Coins>,
     pub inputs: Vec<WalletInput>,
+    /// Limits [`Self::select_inputs`].
+    pub share: Share,
     unconfirmed: BTreeMap<OutPoint, Change>,
 }
 
@@ -78,11 +101,14 @@ impl Coins {
             salt: follower.get_rpc().get_time(),
             unconfirmed: BTreeMap::new(),
             leased: BTreeSet::new(),
+            total_sat: 0,
+            synced_at: None,
         };
         Arc::new(Self {
             script,
             follower,
             pool: Mutex::new(pool),
+            sync_lock: tokio::sync::Mutex::default(),
         })
     }
 
@@ -93,11 +119,9 @@ impl Coins {
 
     /// Leases those of `inputs` that are not leased, without any check.
     pub fn lease_inputs(self: &Arc<Self>, inputs: impl IntoIterator<Item = WalletInput>) -> Lease {
+        let mut inputs = Vec::from_iter(inputs);
         let mut pool = self.pool.lock();
-        let inputs: Vec<_> = inputs
-            .into_iter()
-            .filter(|input| pool.leased.insert(input.outpoint))
-            .collect();
+        inputs.retain(|input| pool.leased.insert(input.outpoint));
         for input in &inputs {
             let key = pool.build_key(input);
             pool.confirmed.remove(&key);
@@ -105,13 +129,13 @@ impl Coins {
         Lease {
             coins: self.clone(),
             inputs,
+            share: Share::All,
             unconfirmed: BTreeMap::new(),
         }
     }
 
-    /// Leases the wallet outputs that the mempool transaction `txid` spends, for its replacement.
-    pub async fn lease_inputs_of(self: &Arc<Self>, txid: Txid) -> Result<Lease, OnChainError> {
-        let transaction = self.follower.get_rpc().get_transaction(txid).await?;
+    /// Lists the confirmed outputs of this account that `transaction` spends.
+    pub fn list_inputs_of(&self, transaction: &Transaction) -> Vec<WalletInput> {
         let inputs = transaction.input.iter().filter_map(|input| {
             let output = self
                 .follower
@@ -122,7 +146,36 @@ impl Coins {
                 value_sat: output.value.to_sat(),
             })
         });
-        Ok(self.lease_inputs(Vec::from_iter(inputs)))
+        inputs.collect()
+    }
+
+    /// Takes the outputs that the mempool spends out of the pool, and returns to it those whose
+    /// spend has been evicted.
+    async fn sync_with_mempool(&self) {
+        let _guard = self.sync_lock.lock().await;
+        {
+            let mut pool = self.pool.lock();
+            pool.refresh(self);
+            if (pool.synced_at).is_some_and(|time| time.elapsed() < MIN_SYNC_INTERVAL) {
+                return;
+            }
+        }
+        let outputs = self.list_outputs();
+        let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
+        let spenders = self
+            .follower
+            .get_rpc()
+            .get_mempool_spenders(&outpoints)
+            .await;
+        let mut pool = self.pool.lock();
+        pool.synced_at = Some(Instant::now());
+        if let Ok(spenders) = spenders {
+            let unspent = outputs
+                .into_iter()
+                .zip(spenders)
+                .filter(|(_, spender)| spender.is_none());
+            pool.set_confirmed(unspent.map(|(output, _)| output));
+        }
     }
 
     /// Leases the smallest output of at least `value_sat`, else the largest.
@@ -130,6 +183,7 @@ impl Coins {
         &self,
         value_sat: u64,
         unconfirmed: Unconfirmed,
+        share: Share,
     ) -> Option<(WalletInput, Option<Change>)> {
         let mut pool = self.pool.lock();
         pool.refresh(self);
@@ -138,11 +192,15 @@ impl Coins {
             .range((value_sat, 0, OutPoint::null())..)
             .next()
             .copied();
-        let confirmed = sufficient.or(pool.confirmed.last().copied());
+        let confirmed = (sufficient.or(pool.confirmed.last().copied()))
+            .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, share));
         let is_usable = |change: &Change| {
             change.depth < MAX_UNCONFIRMED_DEPTH
-                && (unconfirmed == Unconfirmed::Any
-                    || unconfirmed == Unconfirmed::Stable && change.is_stable)
+                && match unconfirmed {
+                    Unconfirmed::Never => false,
+                    Unconfirmed::Stable => change.is_stable,
+                    Unconfirmed::WithBudget { fee_sat } => fee_sat <= change.budget_sat,
+                }
         };
         let change = sufficient
             .is_none()
@@ -224,7 +282,14 @@ impl Pool {
         if std::mem::replace(&mut self.height, height) != height {
             self.unconfirmed.clear();
         }
-        let outputs = coins.list_outputs().into_iter().filter(|(outpoint, _)| {
+        let outputs = coins.list_outputs();
+        self.total_sat = outputs.iter().map(|(_, value)| value.to_sat()).sum();
+        self.synced_at = None;
+        self.set_confirmed(outputs.into_iter());
+    }
+
+    fn set_confirmed(&mut self, outputs: impl Iterator<Item = (OutPoint, Amount)>) {
+        let outputs = outputs.filter(|(outpoint, _)| {
             !self.leased.contains(outpoint) && !self.unconfirmed.contains_key(outpoint)
         });
         self.confirmed = outputs
@@ -235,6 +300,16 @@ impl Pool {
                 })
             })
             .collect();
+    }
+
+    /// Tells whether `share` allows the spend of one more confirmed output, of `value_sat`.
+    fn is_within_share(&self, value_sat: u64, share: Share) -> bool {
+        if share == Share::All {
+            return true;
+        }
+        let free_sat: u64 = self.confirmed.iter().map(|(value_sat, ..)| value_sat).sum();
+        2 * (free_sat - value_sat) >= self.total_sat
+            || share == Share::HalfOrOne && free_sat == self.total_sat
     }
 }
 
@@ -250,23 +325,35 @@ impl Lease {
         unconfirmed: Unconfirmed,
         compute_required_sat: impl Fn(usize) -> u64,
     ) -> Result<(), OnChainError> {
+        let mut is_synced = self.share != Share::All;
+        if is_synced {
+            self.coins.sync_with_mempool().await;
+        }
         while self.inputs.is_empty()
             || self.sum_values_sat() < compute_required_sat(self.inputs.len())
         {
             let required_sat = compute_required_sat(self.inputs.len() + 1);
+            let missing_sat = required_sat.saturating_sub(self.sum_values_sat());
             let candidate = (self.inputs.len() < MAX_SELECTED_COUNT).then(|| {
-                self.coins.take_candidate(
-                    required_sat.saturating_sub(self.sum_values_sat()),
-                    unconfirmed,
-                )
+                self.coins
+                    .take_candidate(missing_sat, unconfirmed, self.share)
             });
-            let (input, change) = candidate
-                .flatten()
-                .ok_or(OnChainError::InsufficientFunds { required_sat })?;
+            let Some((input, change)) = candidate.flatten() else {
+                if std::mem::replace(&mut is_synced, true) {
+                    return Err(OnChainError::InsufficientFunds { required_sat });
+                }
+                self.coins.sync_with_mempool().await;
+                continue;
+            };
             self.inputs.push(input);
             self.unconfirmed
                 .extend(change.map(|change| (input.outpoint, change)));
-            if !self.coins.is_spendable(input.outpoint, change).await? {
+            let is_spendable = match self.coins.is_spendable(input.outpoint, change).await {
+                // A claim cannot wait for the ledger's answer, and at worst it is rejected.
+                Err(_) if unconfirmed != Unconfirmed::Stable => true,
+                result => result?,
+            };
+            if !is_spendable {
                 self.inputs.pop();
                 self.coins.pool.lock().leased.remove(&input.outpoint);
             }
@@ -276,7 +363,20 @@ impl Lease {
 
     /// Ends the lease of the inputs of the accepted `transaction`, and offers its last output, the
     /// change, to later transactions. `is_stable` promises that it is never replaced.
-    pub fn record_broadcast(mut self, transaction: &Transaction, is_stable: bool) {
+    pub fn record_broadcast(self, transaction: &Transaction, is_stable: bool) {
+        self.offer_change(transaction, is_stable, u64::MAX);
+    }
+
+    /// Like [`Self::record_broadcast`], for a claim that pays `fee_sat` and whose descendants may
+    /// pay `budget_sat`.
+    pub fn record_claim(self, transaction: &Transaction, fee_sat: u64, budget_sat: u64) {
+        let budgets =
+            (self.unconfirmed.values()).map(|parent| parent.budget_sat.saturating_sub(fee_sat));
+        let budget_sat = budgets.fold(budget_sat, u64::min);
+        self.offer_change(transaction, false, budget_sat);
+    }
+
+    fn offer_change(mut self, transaction: &Transaction, is_stable: bool, budget_sat: u64) {
         let mut pool = self.coins.pool.lock();
         for input in self.inputs.drain(..) {
             pool.leased.remove(&input.outpoint);
@@ -292,6 +392,7 @@ impl Lease {
                     .map(|parent| parent.depth)
                     .sum::<u32>(),
                 is_stable,
+                budget_sat,
             };
             pool.unconfirmed.insert(
                 OutPoint::new(

@@ -58,3 +58,9 @@ pub(super) fn compute_deadline(
         claim_height: left.claim_height.min(right.claim_height),
     })
 }
+
+/// Returns the height by which a commitment should confirm, so that the claim of its HTLC, which
+/// cannot enter the mempool before, has a quarter of the expiry gap until `claim_height`.
+pub(super) fn compute_commitment_deadline(claim_height: u32, limits: &Limits) -> u32 {
+    claim_height.saturating_sub(limits.min_expiry_gap_blocks / 4)
+}

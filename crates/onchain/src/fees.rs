@@ -3,16 +3,15 @@
 use std::{collections::HashMap, time::Duration};
 
 use bitcoin::FeeRate;
-use lnquorum_chain::{MempoolEntry, RpcClient, RpcError};
+use lnquorum_chain::{FeeEstimate, MempoolEntry, RpcClient};
 use lnquorum_protocol::spend::ClaimTerms;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::escalation::{Bids, Escalation};
+
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
-/// Within this distance of its deadline, a transaction that misses a block is replaced.
-const URGENT_BLOCKS: u32 = 12;
-const ESCALATION_PERCENT: u64 = 150;
 /// bitcoind's `incrementalrelayfee`, which a replacement pays on top of the fees that it evicts.
 const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
 const ESTIMATE_LIFETIME: Duration = Duration::from_millis(200);
@@ -20,7 +19,8 @@ const ESTIMATE_LIFETIME: Duration = Duration::from_millis(200);
 /// Fee estimates, cached so that a bulk of claims makes few calls.
 pub(super) struct FeeEstimator {
     rpc: RpcClient,
-    estimates: Mutex<HashMap<u32, (Instant, u32, FeeRate)>>,
+    estimates: Mutex<HashMap<u32, (Instant, u32, FeeEstimate)>>,
+    pub bids: Bids,
 }
 
 impl FeeEstimator {
@@ -28,30 +28,25 @@ impl FeeEstimator {
         Self {
             rpc,
             estimates: Mutex::default(),
+            bids: Bids::default(),
         }
     }
 
-    /// Returns the feerate for confirmation in at most half of the blocks until `deadline`.
-    pub async fn estimate_feerate(
-        &self,
-        height: u32,
-        deadline: Option<u32>,
-    ) -> Result<FeeRate, RpcError> {
+    /// Returns the estimate for confirmation in at most half of the blocks until `deadline`.
+    pub async fn estimate_feerate(&self, height: u32, deadline: Option<u32>) -> FeeEstimate {
         let remaining_blocks =
             deadline.map_or(u32::MAX, |deadline| deadline.saturating_sub(height));
         let target_blocks = 1 << (remaining_blocks / 2).clamp(1, MAX_TARGET_BLOCKS).ilog2();
         let cached = self.estimates.lock().get(&target_blocks).copied();
-        if let Some((estimated_at, estimate_height, feerate)) = cached
+        if let Some((estimated_at, estimate_height, estimate)) = cached
             && estimate_height == height
             && estimated_at.elapsed() < ESTIMATE_LIFETIME
         {
-            return Ok(feerate);
+            return estimate;
         }
-        let feerate = self.rpc.estimate_feerate(target_blocks).await?;
-        self.estimates
-            .lock()
-            .insert(target_blocks, (Instant::now(), height, feerate));
-        Ok(feerate)
+        let estimate = (self.rpc.get_fee_estimate(target_blocks).await).unwrap_or_default();
+        (self.estimates.lock()).insert(target_blocks, (Instant::now(), height, estimate));
+        estimate
     }
 }
 
@@ -63,17 +58,36 @@ pub(super) fn compute_fee_sat(feerate: FeeRate, weight: u64) -> u64 {
         .div_ceil(250)
 }
 
-/// Tells whether `deadline` is so near that a claim must not miss a block.
-pub(super) fn is_urgent(height: u32, deadline: Option<u32>) -> bool {
-    deadline.is_some_and(|deadline| deadline <= height + URGENT_BLOCKS)
+/// Returns the feerate that `fee_sat` buys for a claim with `terms`, together with its parent.
+pub(super) fn compute_package_feerate(
+    terms: &ClaimTerms,
+    wallet_weight: u64,
+    fee_sat: u64,
+) -> FeeRate {
+    let weight = terms.weight + wallet_weight + terms.parent_weight;
+    let package_fee_sat = fee_sat.saturating_add(terms.parent_fee_sat);
+    FeeRate::from_sat_per_kwu(package_fee_sat.saturating_mul(1000) / weight.max(1))
+}
+
+/// Returns the most that descendants may pay if a claim that pays `fee_sat` is to stay replaceable
+/// within its cap.
+pub(super) fn compute_descendant_budget_sat(
+    terms: &ClaimTerms,
+    wallet_weight: u64,
+    fee_sat: u64,
+) -> u64 {
+    // The replacement may need one more wallet input.
+    let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, terms.weight + 2 * wallet_weight);
+    terms.max_fee_sat.saturating_sub(fee_sat + increment_sat)
 }
 
 /// What a new transaction must pay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct FeeTarget {
-    feerate: FeeRate,
-    /// The fees of the mempool transactions that it evicts.
-    evicted_fee_sat: Option<u64>,
+    estimate: FeeRate,
+    escalation: Option<Escalation>,
+    /// The mempool transaction that it evicts.
+    evicted: Option<MempoolEntry>,
 }
 
 impl FeeTarget {
@@ -81,50 +95,55 @@ impl FeeTarget {
     pub fn new(
         estimate: FeeRate,
         incumbent: Option<&MempoolEntry>,
-        height: u32,
-        deadline: Option<u32>,
+        escalation: Option<Escalation>,
     ) -> Option<Self> {
-        let Some(incumbent) = incumbent else {
-            return Some(Self {
-                feerate: estimate,
-                evicted_fee_sat: None,
-            });
+        let is_too_low = |paid| {
+            estimate > paid || escalation.is_some_and(|escalation| escalation.can_exceed(paid))
         };
-        let paid_per_kwu = incumbent.compute_feerate().to_sat_per_kwu();
-        let is_urgent = incumbent.height < height && is_urgent(height, deadline);
-        let escalated = FeeRate::from_sat_per_kwu(if is_urgent {
-            paid_per_kwu.saturating_mul(ESCALATION_PERCENT) / 100
-        } else {
-            0
-        });
-        let feerate = estimate.max(escalated);
-        (feerate.to_sat_per_kwu() > paid_per_kwu).then_some(Self {
-            feerate,
-            evicted_fee_sat: Some(incumbent.fees.descendant.to_sat()),
+        (incumbent
+            .map(MempoolEntry::compute_feerate)
+            .is_none_or(is_too_low))
+        .then_some(Self {
+            estimate,
+            escalation,
+            evicted: incumbent.copied(),
         })
     }
 
     /// Returns the target for a child of the incumbent, instead of a replacement.
     pub fn without_eviction(self) -> Self {
         Self {
-            evicted_fee_sat: None,
+            evicted: None,
             ..self
         }
     }
 
-    pub fn get_feerate(&self) -> FeeRate {
-        self.feerate
+    /// Returns the feerate of a claim with `wallet_weight` of wallet inputs, before the cap.
+    pub fn compute_feerate(&self, terms: &ClaimTerms, wallet_weight: u64) -> FeeRate {
+        let max_feerate = compute_package_feerate(terms, wallet_weight, terms.max_fee_sat);
+        let escalated = (self.escalation).map(|escalation| escalation.compute_feerate(max_feerate));
+        self.estimate.max(escalated.unwrap_or(FeeRate::ZERO))
     }
 
     /// Returns the fee of a claim with `wallet_weight` of wallet inputs, within the devices' cap.
     /// Returns `None` if no fee within the cap replaces the incumbent.
     pub fn compute_claim_fee_sat(&self, terms: &ClaimTerms, wallet_weight: u64) -> Option<u64> {
-        let weight = terms.weight + wallet_weight;
-        let package_fee_sat = compute_fee_sat(self.feerate, weight)
-            + compute_fee_sat(self.feerate, terms.parent_weight)
-                .saturating_sub(terms.parent_fee_sat);
-        let replacement_fee_sat = self.evicted_fee_sat.map_or(0, |evicted_sat| {
-            evicted_sat + compute_fee_sat(INCREMENTAL_FEERATE, weight + terms.parent_weight)
+        let (feerate, weight) = (
+            self.compute_feerate(terms, wallet_weight),
+            terms.weight + wallet_weight,
+        );
+        let package_fee_sat = compute_fee_sat(feerate, weight)
+            + compute_fee_sat(feerate, terms.parent_weight).saturating_sub(terms.parent_fee_sat);
+        // A replacement pays for all that it evicts, and exceeds the incumbent's own feerate.
+        let replacement_fee_sat = self.evicted.map_or(0, |evicted| {
+            let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, weight + terms.parent_weight);
+            let same_feerate_sat = evicted
+                .fees
+                .base
+                .to_sat()
+                .saturating_mul(weight.div_ceil(4))
+                / evicted.vsize.max(1);
+            (evicted.fees.descendant.to_sat() + increment_sat).max(same_feerate_sat + 1)
         });
         (replacement_fee_sat <= terms.max_fee_sat)
             .then(|| package_fee_sat.clamp(replacement_fee_sat, terms.max_fee_sat))
@@ -137,49 +156,87 @@ mod tests {
     use lnquorum_chain::MempoolFees;
 
     use super::*;
+    use crate::escalation::Bid;
 
     const TERMS: ClaimTerms = ClaimTerms {
         weight: 400,
         parent_weight: 0,
         parent_fee_sat: 0,
-        max_fee_sat: 2_000,
+        max_fee_sat: 64_000,
+    };
+    /// A transaction of 10 sat/vB that entered at height 100.
+    const INCUMBENT: MempoolEntry = MempoolEntry {
+        height: 100,
+        vsize: 100,
+        ancestor_vsize: 100,
+        fees: MempoolFees {
+            base: Amount::from_sat(1_000),
+            ancestor: Amount::from_sat(1_000),
+            descendant: Amount::from_sat(1_000),
+        },
     };
 
-    /// Returns the fee that replaces a transaction of 10 sat/vB that entered at height 100.
     fn compute_replacement_fee_sat(
-        estimate_sat_per_vb: u64,
+        estimate_sat_per_vb: Option<u32>,
         height: u32,
         deadline: Option<u32>,
     ) -> Option<u64> {
-        let fee = Amount::from_sat(1_000);
-        let incumbent = MempoolEntry {
-            height: 100,
-            vsize: 100,
-            ancestor_vsize: 100,
-            fees: MempoolFees {
-                base: fee,
-                ancestor: fee,
-                descendant: fee,
-            },
+        let bid = Bid {
+            feerate: INCUMBENT.compute_feerate(),
+            height: INCUMBENT.height,
         };
-        FeeTarget::new(
-            FeeRate::from_sat_per_kwu(250 * estimate_sat_per_vb),
-            Some(&incumbent),
-            height,
-            deadline,
-        )?
-        .compute_claim_fee_sat(&TERMS, 0)
+        let escalation = Escalation::new(bid, height, deadline, estimate_sat_per_vb.is_some());
+        let estimate = FeeRate::from_sat_per_vb_u32(estimate_sat_per_vb.unwrap_or(1));
+        FeeTarget::new(estimate, Some(&INCUMBENT), escalation)?.compute_claim_fee_sat(&TERMS, 0)
     }
 
     #[test]
     fn a_transaction_is_replaced_only_below_the_estimate_or_after_a_missed_urgent_block() {
-        assert_eq!(compute_replacement_fee_sat(10, 101, None), None);
-        assert_eq!(compute_replacement_fee_sat(10, 100, Some(105)), None);
-        assert_eq!(compute_replacement_fee_sat(10, 101, Some(105)), Some(1_500));
-        assert_eq!(compute_replacement_fee_sat(12, 100, None), Some(1_200));
+        assert_eq!(compute_replacement_fee_sat(Some(10), 101, None), None);
+        assert_eq!(compute_replacement_fee_sat(Some(10), 101, Some(114)), None);
+        assert_eq!(compute_replacement_fee_sat(Some(10), 100, Some(105)), None);
         assert_eq!(
-            compute_replacement_fee_sat(500, 100, None),
+            compute_replacement_fee_sat(Some(10), 101, Some(113)),
+            Some(1_500)
+        );
+        assert_eq!(
+            compute_replacement_fee_sat(Some(12), 100, None),
+            Some(1_200)
+        );
+        assert_eq!(
+            compute_replacement_fee_sat(Some(5_000), 100, None),
             Some(TERMS.max_fee_sat)
+        );
+    }
+
+    #[test]
+    fn steps_reach_the_cap_at_the_deadline_but_at_most_quadruple_the_feerate() {
+        assert_eq!(
+            compute_replacement_fee_sat(Some(10), 101, Some(107)),
+            Some(2_000)
+        );
+        assert_eq!(
+            compute_replacement_fee_sat(Some(10), 101, Some(90)),
+            Some(4_000)
+        );
+        assert_eq!(
+            compute_replacement_fee_sat(None, 101, Some(125)),
+            Some(1_189)
+        );
+        assert_eq!(compute_replacement_fee_sat(None, 101, None), None);
+    }
+
+    #[test]
+    fn a_larger_replacement_exceeds_the_incumbents_feerate() {
+        // The incumbent's ancestors lower its feerate to 1 sat/vB.
+        let incumbent = MempoolEntry {
+            ancestor_vsize: 1_000,
+            ..INCUMBENT
+        };
+        let target = FeeTarget::new(FeeRate::from_sat_per_vb_u32(2), Some(&incumbent), None);
+        assert_eq!(
+            target.unwrap().compute_claim_fee_sat(&TERMS, 400),
+            Some(2_001)
         );
     }
 }

@@ -96,7 +96,7 @@ impl Wallet {
         let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
         let is_sufficient =
             terms.parent_fee_sat * 1000 >= estimate.to_sat_per_kwu() * terms.parent_weight;
-        let fee_sat = FeeTarget::new(estimate, incumbent.as_ref(), 0, None)
+        let fee_sat = FeeTarget::new(estimate, incumbent.as_ref(), None)
             .filter(|_| !is_sufficient)
             .map(|target| {
                 if child.is_some() {

@@ -9,9 +9,12 @@ mod broadcast;
 mod client_backend;
 mod closing;
 mod coins;
+mod commitment;
 mod deadlines;
+mod escalation;
 mod fees;
 mod funding;
+mod mempool;
 mod outputs;
 mod query;
 mod record;
@@ -209,13 +212,8 @@ impl OnChain {
     /// Records what the voters have just reported on all channels, finishes the closes that the
     /// records show, and checks the deadlines.
     pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
-        let previous_count = self.scheduler.count_entries();
         for record in records {
             self.scheduler.update_record(record);
-        }
-        // The follower announces no change for a spend that it knew before the record arrived.
-        if self.scheduler.count_entries() > previous_count {
-            self.scheduler.check_spends();
         }
         self.scheduler.check_deadlines();
     }

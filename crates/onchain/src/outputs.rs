@@ -36,6 +36,17 @@ pub(super) struct Claimable {
     pub forward_sat: u64,
 }
 
+impl Claimable {
+    /// Tells whether a timelock keeps the peer from spending the output in the block after `height`.
+    pub fn is_locked_for_peer(&self, height: u32) -> bool {
+        let is_timeout = matches!(
+            self.input.claim,
+            Claim::HtlcTimeout { .. } | Claim::RemoteHtlcTimeout { .. }
+        );
+        !is_timeout && self.deadline.is_some_and(|deadline| height < deadline)
+    }
+}
+
 /// The state of a closed channel's outputs.
 #[derive(Debug, Default)]
 pub(super) struct Outputs {
@@ -50,6 +61,8 @@ pub(super) struct Outputs {
     pub revealed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
     /// The payment hashes of the HTLC outputs that are not spent at depth.
     pub unsettled_hashes: BTreeSet<[u8; 32]>,
+    /// The payment hash of each offered HTLC that no block spends.
+    pub unspent_offered_htlcs: BTreeMap<OutPoint, [u8; 32]>,
 }
 
 /// The inputs of [`Self::survey_outputs`].
@@ -134,6 +147,10 @@ impl Survey<'_> {
                 }
                 if let Some(spend) = spend {
                     self.visit_htlc_spend(&mut outputs, &mut second_level, htlc, outpoint, &spend)?;
+                } else if htlc.offerer == Side::Local {
+                    outputs
+                        .unspent_offered_htlcs
+                        .insert(outpoint, htlc.payment_hash);
                 }
             }
         }

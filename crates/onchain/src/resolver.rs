@@ -13,6 +13,8 @@ use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticke
 
 use crate::broadcast::Broadcaster;
 use crate::closing::{Closing, ClosingKind};
+use crate::deadlines::compute_commitment_deadline;
+use crate::mempool::{PreimageScan, find_spender};
 use crate::outputs::{ClaimClass, Claimable, Outputs, Survey};
 use crate::scheduler::Scheduler;
 use crate::{
@@ -29,6 +31,7 @@ pub(super) struct Memo {
     signed_commitment: Option<SignedClose>,
     certificate: Option<Arc<CloseCertificate>>,
     closing: Option<Closing>,
+    preimage_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
 }
 
@@ -45,6 +48,7 @@ enum EventKey {
 pub(super) struct Progress {
     /// The mempool or confirmed transaction that spends the funding output.
     pub spending_txid: Txid,
+    /// Whether the mempool has a transaction of ours, or can get one that reveals a preimage.
     pub has_unconfirmed_transactions: bool,
     pub is_final: bool,
 }
@@ -140,17 +144,18 @@ impl<'a> Pass<'a> {
         broadcaster: &Broadcaster<'_>,
         funding_outpoint: OutPoint,
     ) -> Result<Txid, OnChainError> {
-        let spender = broadcaster
-            .rpc
-            .get_mempool_spenders(&[funding_outpoint])
-            .await?
-            .pop()
-            .flatten();
+        let deadline =
+            (self.deadline).map(|height| compute_commitment_deadline(height, broadcaster.limits));
+        let spender = find_spender(broadcaster.rpc, funding_outpoint).await;
+        let own_txid =
+            (self.memo.signed_commitment.as_ref()).map(|signed| signed.transaction.compute_txid());
         if let Some(txid) = spender
-            && broadcaster
-                .compute_fee_target(spender, self.deadline)
-                .await?
+            && (broadcaster
+                .compute_fee_target(spender, &[], deadline)
+                .await
                 .is_none()
+                || spender != own_txid
+                    && broadcaster.bump_remote_commitment(txid, deadline).await?)
         {
             return Ok(txid);
         }
@@ -164,7 +169,7 @@ impl<'a> Pass<'a> {
             }
         };
         broadcaster
-            .broadcast_commitment(signed, spender, self.deadline)
+            .broadcast_commitment(signed, spender, deadline)
             .await?;
         Ok(signed.transaction.compute_txid())
     }
@@ -328,6 +333,12 @@ impl<'a> Pass<'a> {
             preimages: &preimages,
         }
         .survey_outputs()?;
+        // The peer can keep its claim unconfirmed until the incoming HTLC has expired.
+        let scan = &mut self.memo.preimage_scan;
+        let awaits_preimage = scan
+            .scan_spends(ledger.get_rpc(), &outputs.unspent_offered_htlcs)
+            .await;
+        outputs.revealed_preimages.extend(&scan.preimages);
         // Voters need the point only for a transaction that can have HTLC outputs.
         let per_commitment_point = closing
             .get_point()
@@ -402,7 +413,7 @@ impl<'a> Pass<'a> {
         };
         result.map(|_| Progress {
             spending_txid: closing.txid,
-            has_unconfirmed_transactions: claimable_sat > abandoned_sat,
+            has_unconfirmed_transactions: claimable_sat > abandoned_sat || awaits_preimage,
             is_final: is_resolved && abandoned_sat == 0 && outputs.min_spend_depth >= final_depth,
         })
     }
@@ -465,7 +476,7 @@ impl<'a> Pass<'a> {
         closing: &Closing,
         claimable: Vec<Claimable>,
     ) -> Result<u64, OnChainError> {
-        let batches = broadcaster.group_claims(claimable).await?;
+        let batches = broadcaster.group_claims(claimable).await;
         let sweep_key = match closing.kind {
             ClosingKind::Revoked { secret, .. } => CommitmentKey::Secret(secret),
             _ => closing

@@ -126,6 +126,7 @@ impl Scheduler {
             record.is_close_requested,
         );
         let mut table = self.table.lock();
+        let is_new = !table.entries.contains_key(&slot);
         let is_changed = match table.entries.get_mut(&slot) {
             Some(entry) => entry.merge_record(record),
             None => {
@@ -149,6 +150,9 @@ impl Scheduler {
             .is_some_and(|entry| entry.closure.is_some());
         if (is_closing && is_changed) || (!is_closing && is_close_requested) {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
+        } else if is_new && self.follower.get_spend(&funding_outpoint).is_some() {
+            // The follower announces no change for a spend that it knew before the record arrived.
+            self.schedule_pass(&mut table, slot, CloseReason::FundingSpent);
         }
     }
 
@@ -252,10 +256,6 @@ impl Scheduler {
         Some(status)
     }
 
-    pub fn count_entries(&self) -> usize {
-        self.table.lock().entries.len()
-    }
-
     pub fn get_record(&self, slot: Slot) -> Option<ChannelRecord> {
         Some(self.table.lock().entries.get(&slot)?.record.clone())
     }
@@ -266,7 +266,7 @@ impl Scheduler {
     }
 
     /// Schedules a pass on every channel that is closing or has a spent funding output.
-    pub fn check_spends(&self) {
+    fn check_spends(&self) {
         self.visit_entries(|table, slot, is_closing, funding_outpoint| {
             if is_closing || self.follower.get_spend(funding_outpoint).is_some() {
                 self.schedule_pass(table, slot, CloseReason::FundingSpent);

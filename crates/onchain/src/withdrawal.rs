@@ -152,7 +152,7 @@ impl Wallet {
             parent_fee_sat: 0,
             max_fee_sat: part.max_fee_sat,
         };
-        let target = FeeTarget::new(estimate, incumbent.as_ref(), 0, None);
+        let target = FeeTarget::new(estimate, incumbent.as_ref(), None);
         let Some(fee_sat) = target.and_then(|target| target.compute_claim_fee_sat(&terms, 0))
         else {
             return Ok(None);

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{
-    Basepoint, Claim, Commitment, KeyDerivation, Side, SpendPlan, borsh_adapter,
+    Basepoint, Claim, KeyDerivation, Side, SpendPlan,
+    borsh_adapter::{self, Consensus},
 };
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
 use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
-use crate::{CloseCertificate, Facts, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState};
+use crate::{
+    Channel, CloseCertificate, Facts, Limits, LiveHtlc, Refusal, RemoteSecret, Rule, Slot,
+    SlotState,
+};
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
 const FUNDING_WITNESS_WEIGHT: u64 = 68;
@@ -35,9 +39,11 @@ pub enum CommitmentKey {
     Point(Point),
     /// The peer's per-commitment secret, which penalties need.
     Secret(RemoteSecret),
-    /// Our closed commitment, which its anchor and its HTLC transactions need. The wallet pays the
-    /// fee of these, and of no other claims.
+    /// Our closed commitment, which its anchor and its HTLC transactions need. The wallet pays
+    /// their fees.
     Close(Arc<CloseCertificate>),
+    /// A commitment of the peer, which our anchor on it needs. The wallet pays that fee too.
+    RemoteCommitment(Consensus<Transaction>),
 }
 
 /// One claimed output.
@@ -74,20 +80,36 @@ impl ChannelClaims {
         Ok(self.draft_inputs(state, limits)?.1)
     }
 
+    /// Returns the fee cap that applies to the node's key in addition. A hostile node and peer could
+    /// otherwise burn the wallet on an anchor spend for HTLCs that return to the peer. A watchtower
+    /// counts those, because it may know a preimage that the state lacks.
+    pub fn compute_node_max_fee_sat(
+        &self,
+        state: &SlotState,
+        limits: &Limits,
+    ) -> Result<u64, Refusal> {
+        if !self.inputs.iter().any(|input| is_anchor(&input.claim)) {
+            return Ok(u64::MAX);
+        }
+        let is_ours = |live: &LiveHtlc| live.get_route().is_some() || live.is_fulfilled();
+        let stake_sat = compute_anchor_stake_sat(state.get_channel()?, is_ours);
+        Ok(compute_max_fee_sat(limits, stake_sat, None))
+    }
+
     fn draft_inputs(
         &self,
         state: &SlotState,
         limits: &Limits,
     ) -> Result<(Draft, ClaimTerms), Refusal> {
-        let context = &state.get_channel()?.setup.context;
+        let channel = state.get_channel()?;
+        let context = &channel.setup.context;
         let point = self.key.compute_point()?;
-        let has_close_certificate = matches!(self.key, CommitmentKey::Close(_));
         let mut draft = Draft::new();
         let (mut stake_sat, mut uncontested_fee_sat) = (0u64, 0u64);
         for input in &self.inputs {
             Rule::ClaimDestination.require(
-                needs_close_certificate(&input.claim) == has_close_certificate,
-                "a close certificate exactly for our anchor and our HTLC transactions",
+                self.key.is_suitable(&input.claim),
+                "the commitment exactly for our anchors and our HTLC transactions",
                 format_args!("a mismatch at input {}", input.outpoint),
             )?;
             let plan = input
@@ -112,32 +134,15 @@ impl ChannelClaims {
             max_fee_sat: 0,
         };
         let mut wallet_paid_weight = None;
-        if let CommitmentKey::Close(certificate) = &self.key {
-            let content = &certificate.commitment.content;
-            let commitment = context
-                .build_commitment(content)
-                .map_err(Refusal::from_invalid)?;
+        if let Some(commitment) = self.key.build_commitment(state)? {
             self.check_outpoints(&commitment)?;
-            if self
-                .inputs
-                .iter()
-                .any(|input| input.claim == Claim::LocalCommitmentAnchor)
-            {
-                let htlc_msat: u64 = commitment
-                    .htlcs
-                    .iter()
-                    .map(|output| output.htlc.amount_msat)
-                    .sum();
-                let output_sat: u64 = commitment
-                    .transaction
-                    .output
-                    .iter()
-                    .map(|output| output.value.to_sat())
-                    .sum();
-                stake_sat = (content.get_balance_msat(Side::Local) + htlc_msat) / 1000;
-                terms.parent_weight =
-                    commitment.transaction.weight().to_wu() + FUNDING_WITNESS_WEIGHT;
-                terms.parent_fee_sat = context.parameters().funding_sat - output_sat;
+            if self.inputs.iter().any(|input| is_anchor(&input.claim)) {
+                let values = commitment.output.iter().map(|output| output.value.to_sat());
+                stake_sat = compute_anchor_stake_sat(channel, |_| true);
+                // The node chooses the witness, so its size must not raise the cap.
+                terms.parent_weight = 4 * commitment.base_size() as u64 + FUNDING_WITNESS_WEIGHT;
+                terms.parent_fee_sat =
+                    values.fold(context.parameters().funding_sat, u64::saturating_sub);
             }
             wallet_paid_weight = Some(terms.weight + terms.parent_weight + WALLET_INPUT_WEIGHT);
         }
@@ -148,13 +153,10 @@ impl ChannelClaims {
 
     /// Requires that every input is an output of `commitment`. Otherwise a hostile node could
     /// create outputs with the claimed scripts, and have the wallet pay fees for each.
-    fn check_outpoints(&self, commitment: &Commitment) -> Result<(), Refusal> {
+    fn check_outpoints(&self, commitment: &Transaction) -> Result<(), Refusal> {
+        let txid = commitment.compute_txid();
         for input in &self.inputs {
-            Rule::ClaimDestination.require_equal(
-                "input txid",
-                input.outpoint.txid,
-                commitment.txid,
-            )?;
+            Rule::ClaimDestination.require_equal("input txid", input.outpoint.txid, txid)?;
         }
         Ok(())
     }
@@ -164,12 +166,56 @@ impl CommitmentKey {
     /// Returns the per-commitment point, if the key determines one.
     pub fn compute_point(&self) -> Result<Option<Point>, Refusal> {
         Ok(match self {
-            Self::Unknown => None,
+            Self::Unknown | Self::RemoteCommitment(_) => None,
             Self::Point(point) => Some(*point),
             Self::Secret(secret) => {
                 Some(Point::from_secret(&secret.0).map_err(Refusal::from_invalid)?)
             }
             Self::Close(certificate) => Some(certificate.commitment.content.per_commitment_point),
+        })
+    }
+
+    /// Tells whether `claim` may have this key.
+    fn is_suitable(&self, claim: &Claim) -> bool {
+        match claim {
+            Claim::LocalCommitmentAnchor
+            | Claim::HtlcSuccess { .. }
+            | Claim::HtlcTimeout { .. } => {
+                matches!(self, Self::Close(_))
+            }
+            Claim::RemoteCommitmentAnchor => matches!(self, Self::RemoteCommitment(_)),
+            _ => !matches!(self, Self::Close(_) | Self::RemoteCommitment(_)),
+        }
+    }
+
+    /// Returns the commitment, if the wallet pays for the claims of its outputs.
+    fn build_commitment(&self, state: &SlotState) -> Result<Option<Transaction>, Refusal> {
+        let context = &state.get_channel()?.setup.context;
+        let build_local = |content| {
+            context
+                .build_commitment(content)
+                .map_err(Refusal::from_invalid)
+        };
+        Ok(match self {
+            Self::Close(certificate) => {
+                Some(build_local(&certificate.commitment.content)?.transaction)
+            }
+            // One spend of the funding output confirms, and only one that we signed, so the wallet
+            // pays for one anchor of each channel whichever transaction the node names.
+            Self::RemoteCommitment(Consensus(transaction)) => {
+                let number = context.extract_commitment_number(transaction);
+                let local = number.and_then(|number| state.get_local_commitment(number));
+                let local =
+                    (local.as_ref().map(|local| build_local(&local.content))).transpose()?;
+                let txid = transaction.compute_txid();
+                Rule::ClaimDestination.require(
+                    number.is_some() && local.is_none_or(|local| local.txid != txid),
+                    "a commitment of the peer on this channel",
+                    format_args!("transaction {txid}"),
+                )?;
+                Some(transaction.clone())
+            }
+            _ => None,
         })
     }
 
@@ -203,11 +249,20 @@ fn is_uncontested(claim: &Claim) -> bool {
     matches!(claim, Claim::ToLocal | Claim::ToRemote | Claim::SecondLevel)
 }
 
-fn needs_close_certificate(claim: &Claim) -> bool {
+fn is_anchor(claim: &Claim) -> bool {
     matches!(
         claim,
-        Claim::LocalCommitmentAnchor | Claim::HtlcSuccess { .. } | Claim::HtlcTimeout { .. }
+        Claim::LocalCommitmentAnchor | Claim::RemoteCommitmentAnchor
     )
+}
+
+/// Returns what a commitment's confirmation protects: our balance with the offered HTLCs, and the
+/// incoming HTLCs that `is_counted` selects.
+fn compute_anchor_stake_sat(channel: &Channel, is_counted: impl Fn(&LiveHtlc) -> bool) -> u64 {
+    let incoming = (channel.htlcs.iter().chain(&channel.replaced_htlcs))
+        .filter(|live| live.htlc.offerer == Side::Remote && is_counted(live));
+    let amounts = incoming.map(|live| live.htlc.amount_msat);
+    amounts.fold(channel.local_balance_msat, u64::saturating_add) / 1000
 }
 
 /// Returns the fee cap for `stake_sat`, and with `weight` also applies the feerate cap. A fee that
@@ -234,6 +289,7 @@ pub(super) fn draft_claims(
                 claims.slot,
             )?;
         }
+        CommitmentKey::RemoteCommitment(_) => {}
         _ => Rule::ClaimFee.require_equal(
             "wallet input count of a sweep",
             request.wallet_inputs.len(),

@@ -17,7 +17,7 @@ pub use self::claims::{ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{Approval, Facts, Limits, Refusal, Rule, Slot, Violation};
+use crate::{Approval, Facts, Refusal, Rule, Slot, Violation};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
@@ -106,13 +106,14 @@ impl SpendRequest {
         )
     }
 
-    /// Requires that a claim does not spend the fee reserve, and that one whose fee the wallet pays
-    /// leaves half of the anchor reserve as change. This applies to the node, which could otherwise
-    /// keep the watchtower from confirming any HTLC transaction.
-    pub fn check_watchtower_reserve(&self, limits: &Limits) -> Result<(), Violation> {
-        if !matches!(self.purpose, Purpose::Claims(_)) || self.wallet_inputs.is_empty() {
+    /// Applies the rules for the node's key. A claim does not spend the fee reserve, and one whose
+    /// fee the wallet pays leaves half of the anchor reserve as change: the node could otherwise
+    /// keep the watchtower from confirming any HTLC transaction. An anchor spend has a lower cap.
+    pub fn check_node_claim(&self, facts: &Facts) -> Result<(), Refusal> {
+        let (Purpose::Claims(claims), [_, ..]) = (&self.purpose, &self.wallet_inputs[..]) else {
             return Ok(());
-        }
+        };
+        let limits = &facts.settings.limits;
         Rule::FeeReserve.require(
             self.account == Account::Wallet,
             "a watchtower's key for a fee from the reserve",
@@ -125,7 +126,10 @@ impl SpendRequest {
                 .fold(0, u64::saturating_add)
                 .saturating_sub(self.fee_sat),
             limits.get_watchtower_reserve_sat(),
-        )
+        )?;
+        let max_fee_sat =
+            claims.compute_node_max_fee_sat(&*facts.get_state(claims.slot)?, limits)?;
+        Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
     }
 
     /// Returns the number of signatures, which is the number of inputs.

@@ -62,7 +62,7 @@ impl Voter {
             Subject::Spend(request) => {
                 let prepared = self.with_facts(context, |facts| {
                     if context.sender == facts.settings.node_key {
-                        request.check_watchtower_reserve(&facts.settings.limits)?;
+                        request.check_node_claim(facts)?;
                     }
                     let prepared = request.prepare(facts)?;
                     if let Some(charge) = Charge::from_spend(request, facts, facts.now_s)? {

@@ -9,6 +9,7 @@ pub mod ledger_account;
 mod ledger_faults;
 pub mod misfunding;
 mod old_breaches;
+mod pinning;
 pub mod preimages;
 pub mod scenario;
 mod spend_policy;

@@ -1,0 +1,82 @@
+//! Fee estimates, which a server may lack: it has seen too few blocks, or its estimator is disabled.
+
+use bitcoin::{Amount, FeeRate, amount::serde::as_btc};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{RpcClient, RpcError};
+
+/// Stands in for a missing estimate. The mempool's minimum says nothing about what is mined.
+const FALLBACK_FEERATE: FeeRate = FeeRate::from_sat_per_vb_u32(20);
+
+/// What the server knows about fees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeeEstimate {
+    /// The feerate for confirmation within the requested number of blocks.
+    pub estimate: Option<FeeRate>,
+    /// The lowest feerate that the mempool accepts.
+    pub minimum: FeeRate,
+}
+
+impl Default for FeeEstimate {
+    fn default() -> Self {
+        Self {
+            estimate: None,
+            minimum: FeeRate::BROADCAST_MIN,
+        }
+    }
+}
+
+impl FeeEstimate {
+    /// Returns the feerate to pay: the estimate or else 20 sat/vB, and at least the minimum.
+    pub fn get_feerate(&self) -> FeeRate {
+        self.estimate.unwrap_or(FALLBACK_FEERATE).max(self.minimum)
+    }
+
+    /// Returns the feerate below which a transaction is known to pay too little.
+    pub fn get_lower_bound(&self) -> FeeRate {
+        self.estimate.unwrap_or(self.minimum).max(self.minimum)
+    }
+}
+
+impl RpcClient {
+    /// Returns the estimate for `block_count` blocks (`estimatesmartfee` and `getmempoolinfo`).
+    /// Fails only if the server answers neither call.
+    pub async fn get_fee_estimate(&self, block_count: u32) -> Result<FeeEstimate, RpcError> {
+        #[derive(Deserialize)]
+        struct Estimate {
+            #[serde(default, with = "as_btc::opt")]
+            feerate: Option<Amount>,
+        }
+        #[derive(Deserialize)]
+        struct Mempool {
+            #[serde(with = "as_btc")]
+            mempoolminfee: Amount,
+        }
+        let results = futures::join!(
+            self.call_coalesced::<Estimate>(
+                "estimatesmartfee",
+                json!([block_count.clamp(1, 1008)])
+            ),
+            self.call_coalesced::<Mempool>("getmempoolinfo", json!([])),
+        );
+        let convert = |per_kvb: Amount| FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4));
+        match results {
+            (Err(error), Err(_)) => Err(error),
+            (estimate, mempool) => Ok(FeeEstimate {
+                estimate: estimate
+                    .ok()
+                    .and_then(|estimate| estimate.feerate)
+                    .map(convert),
+                minimum: mempool.map_or(FeeRate::BROADCAST_MIN, |mempool| {
+                    convert(mempool.mempoolminfee)
+                }),
+            }),
+        }
+    }
+
+    /// Returns [`FeeEstimate::get_feerate`] for `block_count` blocks.
+    pub async fn estimate_feerate(&self, block_count: u32) -> Result<FeeRate, RpcError> {
+        Ok(self.get_fee_estimate(block_count).await?.get_feerate())
+    }
+}

@@ -1,0 +1,205 @@
+//! Commitments that the peer keeps in the mempool, at a feerate that is not mined.
+
+use lnquorum_channel::ANCHOR_SAT;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::ledger::TransactionReport;
+use lnquorum_sim::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior};
+
+use super::testbed::*;
+use crate::node::fixture::{FUNDING_SAT, PUSH_SAT};
+
+/// The most descendants of one transaction, without the carve-out.
+const MAX_DESCENDANT_COUNT: u32 = 24;
+
+/// Requires that the first block after the watchtower's margin confirms `commitment`.
+async fn confirm_with_anchor(
+    testbed: &Testbed,
+    commitment: &TransactionReport,
+    forward: TestForward,
+) {
+    testbed.mine_to_height(forward.outgoing_expiry + 4).await;
+    let anchors = list_outputs(commitment, ANCHOR_SAT);
+    testbed
+        .confirm_claim(&anchors, forward.outgoing_expiry + 5)
+        .await;
+}
+
+async fn confirm_timeout(testbed: &Testbed, commitment: &TransactionReport, forward: TestForward) {
+    let htlc = find_output(commitment, OUTGOING_SAT);
+    testbed
+        .confirm_claim(&[htlc], forward.outgoing_expiry + 6)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_peers_commitment_is_confirmed_despite_the_descendant_count_limit() {
+    let testbed = Testbed::start(2, false).await;
+    let forward = testbed.start_forward().await;
+    testbed.set_feerate(20).await;
+    let commitment = testbed
+        .broadcast_as_peer(testbed.outgoing, CommitmentChoice::Latest)
+        .await;
+    testbed
+        .attach_descendants(testbed.outgoing, &commitment, MAX_DESCENDANT_COUNT)
+        .await;
+    confirm_with_anchor(&testbed, &commitment, forward).await;
+    confirm_timeout(&testbed, &commitment, forward).await;
+    testbed
+        .check_final_balance(FAILED_BALANCE_SAT, 20_000)
+        .await;
+}
+
+/// The wallet is empty, so the reserve pays.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_watchtower_confirms_the_peers_older_commitment_despite_a_large_child() {
+    let mut testbed = Testbed::start(0, true).await;
+    let forward = testbed.start_forward().await;
+    testbed
+        .misbehave(testbed.outgoing, Misbehavior::WithholdRevocation)
+        .await;
+    testbed.send_forward(20_000, 0).await;
+    wait_until("a second unrevoked commitment", async || {
+        let snapshot = testbed.fixture.describe_peer(testbed.outgoing.id).await;
+        (snapshot.htlcs.len() == 2).then_some(())
+    })
+    .await;
+    testbed.fixture.cluster.kill(Process::Node);
+    testbed.set_feerate(20).await;
+    let commitment = testbed
+        .broadcast_as_peer(testbed.outgoing, CommitmentChoice::OldestUnrevoked)
+        .await;
+    assert_eq!(list_outputs(&commitment, 20_000), []);
+    testbed
+        .spend_as_peer(testbed.outgoing, &commitment, build_large_spend(ANCHOR_SAT))
+        .await;
+    confirm_with_anchor(&testbed, &commitment, forward).await;
+    confirm_timeout(&testbed, &commitment, forward).await;
+    testbed
+        .check_final_balance(FAILED_BALANCE_SAT, 20_000)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pinned_revoked_commitment_is_confirmed_and_punished() {
+    let testbed = Testbed::start(2, false).await;
+    let forward = testbed.start_forward().await;
+    testbed.set_feerate(20).await;
+    let commitment = testbed
+        .broadcast_as_peer(testbed.outgoing, CommitmentChoice::NewestRevoked)
+        .await;
+    testbed
+        .spend_as_peer(testbed.outgoing, &commitment, build_large_spend(ANCHOR_SAT))
+        .await;
+    confirm_with_anchor(&testbed, &commitment, forward).await;
+    testbed
+        .check_final_balance(PUSH_SAT + sum_penalty_sat(&commitment), 20_000)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn our_commitment_is_confirmed_through_the_carve_out() {
+    let testbed = Testbed::start(1, false).await;
+    testbed.start_forward().await;
+    let commitment = testbed.force_close(testbed.outgoing).await;
+    testbed
+        .attach_descendants(testbed.outgoing, &commitment, MAX_DESCENDANT_COUNT)
+        .await;
+    testbed.set_feerate(10).await;
+    testbed.mine(1).await;
+    let anchors = list_outputs(&commitment, ANCHOR_SAT);
+    let first = testbed.wait_for_claim(&anchors, None).await;
+    testbed.set_feerate(20).await;
+    let height = testbed.mine(1).await;
+    testbed.wait_for_claim(&anchors, Some(first.txid)).await;
+    testbed.confirm_claim(&anchors, height + 1).await;
+    testbed
+        .check_final_balance(FAILED_BALANCE_SAT, 20_000)
+        .await;
+}
+
+/// Replaces the incoming channel with one whose commitment 0 has no output of ours, and receives a
+/// forward on it. Then the peer broadcasts that commitment with `descendant_count` descendants.
+async fn pin_commitment_without_anchor(
+    testbed: &mut Testbed,
+    descendant_count: u32,
+) -> TransactionReport {
+    let request_id = testbed.fixture.allocate_id();
+    let command = Command::OpenChannel {
+        peer_index: 0,
+        request_id,
+        funding_sat: FUNDING_SAT,
+        push_msat: 0,
+    };
+    testbed.fixture.send_command(command).await;
+    let select = |id, event: &ChannelEvent| match *event {
+        ChannelEvent::Funded {
+            request_id: actual,
+            funding_outpoint: funding,
+        } if actual == Some(request_id) => Some(TestChannel { id, funding }),
+        _ => None,
+    };
+    testbed.incoming = testbed
+        .fixture
+        .wait_for_event("funding_signed", select)
+        .await;
+    testbed.fixture.incoming = testbed.incoming.id;
+    testbed.fixture.confirm_channel(testbed.incoming.id).await;
+    testbed
+        .misbehave(testbed.incoming, Misbehavior::SaveCommitment)
+        .await;
+    testbed
+        .fulfill_forwards(&[testbed.start_forward().await])
+        .await;
+    testbed.fixture.wait_until_both_idle(0).await;
+    testbed.set_feerate(20).await;
+    let commitment = testbed
+        .broadcast_as_peer(testbed.incoming, CommitmentChoice::Saved)
+        .await;
+    assert_eq!(commitment.transaction.output.len(), 2);
+    testbed
+        .attach_descendants(testbed.incoming, &commitment, descendant_count)
+        .await;
+    commitment
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commitment_without_our_anchor_is_replaced_by_a_package() {
+    let mut testbed = Testbed::start(2, false).await;
+    let pinned = pin_commitment_without_anchor(&mut testbed, 1).await;
+    assert_ne!(
+        testbed.force_close(testbed.incoming).await.txid,
+        pinned.txid
+    );
+    testbed
+        .check_final_balance(PUSH_SAT + FORWARDING_FEE_SAT, 20_000)
+        .await;
+}
+
+/// The remaining case of `docs/security.md`: no package replaces a transaction with two descendants.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_irreplaceable_commitment_without_our_anchor_is_punished_once_it_confirms() {
+    let mut testbed = Testbed::start(2, false).await;
+    let pinned = pin_commitment_without_anchor(&mut testbed, 2).await;
+    wait_until("the rejection of our package", async || {
+        let error = testbed
+            .fixture
+            .control
+            .close_channel(testbed.incoming.id, true)
+            .await
+            .err()?;
+        error
+            .to_string()
+            .contains("package RBF failed")
+            .then_some(())
+    })
+    .await;
+    testbed
+        .fixture
+        .ledger
+        .mine_transactions(std::slice::from_ref(&pinned.transaction))
+        .await
+        .unwrap();
+    testbed
+        .check_final_balance(PUSH_SAT - OUTGOING_SAT + sum_penalty_sat(&pinned), 20_000)
+        .await;
+}

@@ -1,0 +1,6 @@
+//! Peers that use the mempool's policy against us, and ledgers without a usable fee estimate.
+
+mod commitments;
+mod fees;
+mod htlcs;
+mod testbed;

@@ -1,6 +1,7 @@
 //! Channel establishment up to the first commitments, as funder and as fundee.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
@@ -166,6 +167,7 @@ pub(crate) async fn open_channel(
             hex::encode(request.peer_id)
         ))
     })?;
+    check_peer_features(&connection, request.funding_sat)?;
     let push_approval = crate::control::decode_approval(&request.push_approval)?;
     let limits = &node.client.get_settings().limits;
     node.client.check_daily_fee_limit(request.funding_sat)?;
@@ -417,6 +419,18 @@ fn build_local_config(
         max_accepted_htlcs: (node.limits.max_accepted_htlcs.get()).min(MAX_HTLC_COUNT as u16),
         max_htlc_value_in_flight_msat: funding_sat.saturating_mul(1000),
         htlc_minimum_msat: 1,
+    }
+}
+
+fn check_peer_features(connection: &Connection, funding_sat: u64) -> Result<(), ControlError> {
+    match connection.max_funding_sat.load(Ordering::Relaxed) {
+        0 => Err(ControlError::Refused(
+            "the peer lacks option_simple_taproot or option_independent_secrets".into(),
+        )),
+        max_sat if funding_sat > max_sat => Err(ControlError::Refused(format!(
+            "the peer lacks option_support_large_channel: expected amount_sat at most {max_sat}, got {funding_sat}"
+        ))),
+        _ => Ok(()),
     }
 }
 

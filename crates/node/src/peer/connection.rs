@@ -31,6 +31,8 @@ pub(crate) struct Connection {
     pub peer_id: PeerId,
     /// The opening tasks that wait for a message, by temporary or final channel id.
     pub negotiations: Mutex<HashMap<ChannelId, mpsc::Sender<Box<Message>>>>,
+    /// The largest channel that the features of the peer's `init` allow.
+    pub max_funding_sat: AtomicU64,
     output: Mutex<Output>,
     has_unsent_bytes: Notify,
     closed: CancellationToken,
@@ -58,6 +60,7 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             peer_id,
             negotiations: Mutex::default(),
+            max_funding_sat: AtomicU64::new(0),
             output: Mutex::new(Output {
                 socket: Some(Box::pin(socket)),
                 encoder,

@@ -1,6 +1,7 @@
 //! Checks a peer's `init`, and hands each later message to its channel.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use lnquorum_channel::wire::{ChannelId, Init, Message};
 
@@ -18,7 +19,7 @@ pub(crate) fn format_peer_reason(data: &[u8]) -> String {
         .to_string()
 }
 
-pub(super) fn check_init(node: &Node, init: &Init) -> Result<(), String> {
+pub(super) fn accept_init(node: &Node, connection: &Connection, init: &Init) -> Result<(), String> {
     if let Some(bit) = init.features.find_unsupported_init_bit() {
         return Err(format!("init requires the unsupported feature bit {bit}"));
     }
@@ -33,6 +34,7 @@ pub(super) fn check_init(node: &Node, init: &Init) -> Result<(), String> {
             node.get_chain_hash()
         ));
     }
+    (connection.max_funding_sat).store(init.features.get_max_funding_sat(), Ordering::Relaxed);
     Ok(())
 }
 

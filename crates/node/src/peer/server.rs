@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::Decoder;
 
 use super::budget::{BufferBudget, CountedBuffer, UNCOUNTED_BUFFER_SIZE};
-use super::dispatch::{check_init, dispatch_message};
+use super::dispatch::{accept_init, dispatch_message};
 use super::{Connection, PeerId};
 use crate::monitor;
 use crate::node::Node;
@@ -151,7 +151,7 @@ impl PeerServer {
         update_protection(&mut reader.buffer);
         let first_message = timeout(HANDSHAKE_TIMEOUT, reader.read_message()).await;
         let result = first_message.ok()??.and_then(|message| match message {
-            Message::Init(init) => check_init(node, &init),
+            Message::Init(init) => accept_init(node, connection, &init),
             other => Err(format!("expected init, got {}", other.get_name())),
         });
         if let Err(reason) = result {

@@ -62,6 +62,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
     let text = decode_text(&read_file(path)?).ok_or_else(|| {
         SetupError::from_invalid_file(path, "the file is not text; save it as UTF-8")
     })?;
+    // An empty limits file would silently mean the defaults.
+    if text.trim().is_empty() {
+        return Err(SetupError::from_invalid_file(path, "the file is empty"));
+    }
     toml::from_str(&text).map_err(|error| SetupError::from_invalid_file(path, error))
 }
 

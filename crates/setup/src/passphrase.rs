@@ -7,6 +7,7 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::SetupError;
@@ -24,9 +25,9 @@ const ARGON2_PASS_COUNT: u32 = 6;
 #[derive(Clone)]
 pub struct Passphrase {
     bytes: Zeroizing<Vec<u8>>,
-    /// The file's content with its byte order mark, which key files of formats 1 and 2 may be
-    /// encrypted with.
-    undecoded: Option<Box<Self>>,
+    /// The input before normalization, if it differs. Key files of formats 1 and 2 were encrypted
+    /// with that.
+    verbatim_bytes: Option<Zeroizing<Vec<u8>>>,
 }
 
 /// Bytes encrypted with XChaCha20-Poly1305 under a key that Argon2id derives from a passphrase.
@@ -38,16 +39,27 @@ pub(crate) struct Ciphertext {
 }
 
 impl Passphrase {
-    /// Takes `bytes` without their trailing line ending. Refuses an empty passphrase.
+    /// Takes the text in `bytes` without a byte order mark or trailing white space, in Unicode's
+    /// form NFC, so that it is the same from every editor and terminal. Other bytes lose only their
+    /// trailing line ending. Refuses an empty passphrase.
     pub fn new(bytes: Vec<u8>) -> Result<Self, SetupError> {
-        let mut bytes = Zeroizing::new(bytes);
-        while bytes.pop_if(|byte| matches!(byte, b'\n' | b'\r')).is_some() {}
-        if bytes.is_empty() {
-            return Err(SetupError::Passphrase("the passphrase is empty".into()));
+        let mut verbatim = Zeroizing::new(bytes);
+        let text = decode_text(&verbatim).map(Zeroizing::new);
+        while verbatim
+            .pop_if(|byte| matches!(byte, b'\n' | b'\r'))
+            .is_some()
+        {}
+        let bytes = match text {
+            Some(text) => Zeroizing::new(String::from_iter(text.trim_end().nfc()).into_bytes()),
+            None => verbatim.clone(),
+        };
+        if bytes.is_empty() && verbatim.is_empty() {
+            return Err(build_empty_error());
         }
+        let verbatim_bytes = (verbatim != bytes).then_some(verbatim);
         Ok(Self {
             bytes,
-            undecoded: None,
+            verbatim_bytes,
         })
     }
 
@@ -65,17 +77,9 @@ impl Passphrase {
         find_passphrase_file().map_or_else(Self::prompt_new, |path| Self::read_file(&path))
     }
 
-    /// Reads a passphrase from the file at `path`. A file that is not text is taken as it is.
+    /// Reads a passphrase from the file at `path`.
     pub fn read_file(path: &Path) -> Result<Self, SetupError> {
-        let bytes = read_file(path)?;
-        let text = decode_text(&bytes);
-        let undecoded = Self::new(bytes)?;
-        let Some(text) = text else {
-            return Ok(undecoded);
-        };
-        let mut passphrase = Self::new(text.into_bytes())?;
-        passphrase.undecoded = (passphrase.bytes != undecoded.bytes).then(|| undecoded.into());
-        Ok(passphrase)
+        Self::new(read_file(path)?)
     }
 
     /// Asks twice on the terminal.
@@ -88,8 +92,11 @@ impl Passphrase {
     }
 
     pub(crate) fn encrypt(&self, plaintext: &[u8]) -> Result<Ciphertext, SetupError> {
+        if self.bytes.is_empty() {
+            return Err(build_empty_error());
+        }
         let (salt, nonce): ([u8; 16], [u8; 24]) = rand::random();
-        let bytes = self.derive_cipher(&salt)?.encrypt(&nonce.into(), plaintext);
+        let bytes = derive_cipher(&self.bytes, &salt)?.encrypt(&nonce.into(), plaintext);
         let bytes = bytes.map_err(|_| SetupError::Passphrase("encryption failed".into()))?;
         Ok(Ciphertext { salt, nonce, bytes })
     }
@@ -98,24 +105,15 @@ impl Passphrase {
         &self,
         ciphertext: &Ciphertext,
     ) -> Result<Zeroizing<Vec<u8>>, SetupError> {
-        self.derive_cipher(&ciphertext.salt)?
-            .decrypt(&ciphertext.nonce.into(), &ciphertext.bytes[..])
-            .map(Zeroizing::new)
-            .or_else(|_| match &self.undecoded {
-                Some(undecoded) => undecoded.decrypt(ciphertext),
-                None => Err(SetupError::Passphrase(
-                    "wrong passphrase for the key file".into(),
-                )),
-            })
-    }
-
-    fn derive_cipher(&self, salt: &[u8; 16]) -> Result<XChaCha20Poly1305, SetupError> {
-        let mut key = Zeroizing::new([0; 32]);
-        Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, 1, None)
-            .map(|params| Argon2::new(Algorithm::Argon2id, Version::V0x13, params))
-            .and_then(|argon2| argon2.hash_password_into(&self.bytes, salt, &mut *key))
-            .map_err(|error| SetupError::Passphrase(format!("key derivation failed: {error}")))?;
-        Ok(XChaCha20Poly1305::new((&*key).into()))
+        for bytes in [&self.bytes].into_iter().chain(&self.verbatim_bytes) {
+            let cipher = derive_cipher(bytes, &ciphertext.salt)?;
+            if let Ok(plaintext) = cipher.decrypt(&ciphertext.nonce.into(), &ciphertext.bytes[..]) {
+                return Ok(Zeroizing::new(plaintext));
+            }
+        }
+        Err(SetupError::Passphrase(
+            "wrong passphrase for the key file".into(),
+        ))
     }
 
     fn prompt(prompt: &str) -> Result<Self, SetupError> {
@@ -127,6 +125,19 @@ impl Passphrase {
         })?;
         Self::new(text.into_bytes())
     }
+}
+
+fn derive_cipher(passphrase: &[u8], salt: &[u8; 16]) -> Result<XChaCha20Poly1305, SetupError> {
+    let mut key = Zeroizing::new([0; 32]);
+    Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, 1, None)
+        .map(|params| Argon2::new(Algorithm::Argon2id, Version::V0x13, params))
+        .and_then(|argon2| argon2.hash_password_into(passphrase, salt, &mut *key))
+        .map_err(|error| SetupError::Passphrase(format!("key derivation failed: {error}")))?;
+    Ok(XChaCha20Poly1305::new((&*key).into()))
+}
+
+fn build_empty_error() -> SetupError {
+    SetupError::Passphrase("the passphrase is empty".into())
 }
 
 fn find_passphrase_file() -> Option<PathBuf> {
@@ -143,11 +154,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keys_that_were_encrypted_with_a_byte_order_mark_still_open() {
-        let (file, content) = (tempfile::NamedTempFile::new().unwrap(), "\u{feff}words\n");
-        std::fs::write(&file, content).unwrap();
-        let ciphertext = Passphrase::new(content.into()).unwrap().encrypt(b"keys");
-        let passphrase = Passphrase::read_file(file.path()).unwrap();
-        assert_eq!(*passphrase.decrypt(&ciphertext.unwrap()).unwrap(), b"keys");
+    fn keys_that_were_encrypted_without_normalization_still_open() {
+        for text in ["\u{feff}words", "words ", "wo\u{308}rds", " "] {
+            let verbatim = Passphrase {
+                bytes: Zeroizing::new(text.into()),
+                verbatim_bytes: None,
+            };
+            let ciphertext = verbatim.encrypt(b"keys").unwrap();
+            let passphrase = Passphrase::new(format!("{text}\n").into()).unwrap();
+            assert_eq!(*passphrase.decrypt(&ciphertext).unwrap(), b"keys");
+        }
+    }
+
+    #[test]
+    fn forms_of_one_text_are_one_passphrase() {
+        for text in [
+            "\u{feff}w\u{f6}rds\r\n",
+            "wo\u{308}rds",
+            "w\u{f6}rds  \n \n",
+        ] {
+            let passphrase = Passphrase::new(text.into()).unwrap();
+            assert_eq!(*passphrase.bytes, "w\u{f6}rds".as_bytes());
+        }
+        let blank = Passphrase::new("\u{feff}\r\n".into()).unwrap();
+        assert!(blank.encrypt(b"keys").is_err());
     }
 }

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use bitcoin::Address;
 use bitcoin::address::NetworkUnchecked;
 use lnquorum_admin::recovery::{
-    ChannelOverview, FundingStatus, Recovery, StartOptions, SweepOptions, start_recovery,
+    ChannelOverview, FundingStatus, Progress, Recovery, StartOptions, SweepOptions, start_recovery,
 };
 use lnquorum_admin::{Operator, format_address, parse_devices};
 use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::DeviceSet;
+use lnquorum_node::control::ControlError;
 use lnquorum_protocol::Act;
 use lnquorum_setup::{ApprovalError, ProposalFile};
 
@@ -217,9 +218,17 @@ async fn sweep_funds(directory: &Path, plan_path: &Path, drains_early: bool) -> 
         drains_early,
     };
     let recovery = Recovery::open(directory).await?;
-    let progress = recovery
-        .sweep_funds(options, |progress| println!("{progress}"))
-        .await?;
+    let mut has_started = false;
+    let print_progress = |progress: &Progress| {
+        has_started = true;
+        println!("{progress}");
+    };
+    let progress = match recovery.sweep_funds(options, print_progress).await {
+        Err(error) if has_started => anyhow::bail!(ControlError::Pending(format!(
+            "the sweep has stopped, and its transactions can still confirm; run it again: {error}"
+        ))),
+        result => result?,
+    };
     let remaining_sat = progress.abandoned_sat + progress.wallet_sat;
     println!(
         "Recovery is complete: the funds are at {destination}, except {remaining_sat} sat that are worth less than their fee."

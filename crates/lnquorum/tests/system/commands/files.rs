@@ -141,3 +141,11 @@ async fn commands_finish_although_their_output_is_closed_or_full() {
         assert_eq!(run("channel list --dir .", full).await, Some(4));
     }
 }
+
+#[test]
+fn empty_limits_file_is_not_taken_for_the_defaults() {
+    let stored = StoredCluster::copy();
+    fs::write(stored.get_path("limits.toml"), "").unwrap();
+    let roster = "setup roster --exchange exchange --threshold 2 --devices 3 --witnesses 1 --network regtest --local --limits limits.toml";
+    assert_failure(&mut stored.build_command(roster), "the file is empty");
+}

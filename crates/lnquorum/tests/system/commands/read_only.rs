@@ -56,6 +56,7 @@ async fn audit_of_killed_voters_reads_their_journals_and_writes_nothing() {
     assert!(report.release_count > 0 && report.read_voters.len() == 7);
     for voter in 0..7 {
         fixture.cluster.start(Process::Voter(voter)).unwrap();
+        (fixture.cluster.wait_until_listening(Process::Voter(voter))).unwrap();
     }
     assert_eq!(audit(), stopped);
 }

@@ -94,11 +94,11 @@ impl Index {
 
     /// Stops watching `outpoint` and its descendants.
     pub fn remove_root(&mut self, outpoint: &OutPoint) {
-        if self.is_root(outpoint) {
-            self.entries.remove(outpoint);
-            if self.spent_roots.remove(outpoint) {
-                self.remove_unreachable_entries();
-            }
+        // It stays if it is also a descendant of another root.
+        if let Some(entry) = (self.entries.get_mut(outpoint)).filter(|entry| entry.level == 0) {
+            entry.level = 1;
+            self.spent_roots.remove(outpoint);
+            self.remove_unreachable_entries();
         }
     }
 

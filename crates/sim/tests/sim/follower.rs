@@ -367,3 +367,17 @@ async fn stored_index_follows_a_reorganization_and_is_rebuilt_if_damaged() {
     assert_spend(&follower, outpoint, &spend);
     follower.store_index().await.unwrap();
 }
+
+/// A peer can name an output of another channel's commitment as its funding output.
+#[tokio::test(start_paused = true)]
+async fn unwatched_outpoint_stays_in_the_view_as_a_descendant_of_another() {
+    let test = TestLedger::create();
+    let (outpoint, spend) = test.confirm_old_spend(1);
+    let descendant = OutPoint::new(spend.compute_txid(), 0);
+    let follower = test.start_follower(FollowerConfig::default(), &[outpoint, descendant]);
+    wait_until_synced(&follower).await;
+    follower.unwatch_outpoint(&descendant);
+    assert_eq!(follower.get_unspent_output(&descendant).unwrap().depth, 1);
+    follower.unwatch_outpoint(&outpoint);
+    assert_eq!(follower.get_unspent_output(&descendant), None);
+}

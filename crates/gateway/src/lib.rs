@@ -3,11 +3,13 @@
 mod credentials;
 mod error;
 mod format;
+mod listener;
 mod parse;
 mod service;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
@@ -15,8 +17,8 @@ use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;
 use tokio::net::TcpListener;
-use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Server, ServerTlsConfig};
+use tokio_rustls::TlsAcceptor;
+use tonic::transport::Server;
 
 pub use self::credentials::{CREDENTIALS_DIRECTORY, build_client_tls_config};
 pub use self::error::GatewayError;
@@ -31,12 +33,14 @@ pub mod proto {
 
 /// The most calls in progress on one connection; later ones wait in HTTP/2 flow control.
 const MAX_CONCURRENT_CALL_COUNT: u32 = 4096;
+/// A caller gets an HTTP/2 ping this often, and is disconnected if it does not answer.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A coordinator with the credentials to serve it.
 pub struct Gateway {
     client: Client,
     follower: Follower,
-    tls_config: ServerTlsConfig,
+    acceptor: TlsAcceptor,
 }
 
 impl Gateway {
@@ -53,7 +57,7 @@ impl Gateway {
         Ok(Self {
             client,
             follower,
-            tls_config: credentials::load_server_tls_config(path)?,
+            acceptor: credentials::load_tls_acceptor(path)?,
         })
     }
 
@@ -65,9 +69,9 @@ impl Gateway {
     ) -> Result<(), GatewayError> {
         let serve = async {
             let service = Service::start(self.client.clone(), self.follower).await;
-            let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+            let incoming = listener::accept_callers(listener, self.acceptor);
             let mut server = Server::builder()
-                .tls_config(self.tls_config)?
+                .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
                 .max_concurrent_streams(MAX_CONCURRENT_CALL_COUNT);
             Ok(server
                 .add_service(SignerServer::new(service))

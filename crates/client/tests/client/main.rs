@@ -7,6 +7,7 @@ mod channel;
 mod closing;
 mod cluster;
 mod faults;
+mod fencing;
 mod history;
 mod liars;
 mod measurements;

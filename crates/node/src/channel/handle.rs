@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use bitcoin::Txid;
 use lnquorum_channel::wire::{ChannelId, Message};
 use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Backing, ChannelSetup, Evidence, Generation, Phase, Route, Slot, SlotState, Ticket,
 };
@@ -274,7 +275,7 @@ impl ChannelHandle {
     }
 
     /// Sends `error`, and hands the channel to the resolver, which retries until it is closed.
-    pub fn fail_channel(&self, node: &Arc<Node>, reason: &str) {
+    pub fn fail_channel(self: &Arc<Self>, node: &Arc<Node>, reason: &str) {
         if !self.mark_closing(node, reason) {
             return;
         }
@@ -282,12 +283,40 @@ impl ChannelHandle {
         if let Some(connection) = node.registry.find_connection(&self.setup.peer_id) {
             connection.send_error(self.id, reason);
         }
-        let (node, slot) = (node.clone(), self.slot);
+        let (node, handle) = (node.clone(), self.clone());
         tokio::spawn(async move {
-            if let Err(error) = node.onchain.force_close(slot).await {
-                tracing::warn!(slot, %error, "the force close is delayed");
+            if handle.wait_until_funded(&node).await
+                && let Err(error) = node.onchain.force_close(handle.slot).await
+            {
+                tracing::warn!(handle.slot, %error, "the force close is delayed");
             }
         });
+    }
+
+    /// A funder that never got `funding_signed` forgets the channel, and leaves nothing to close.
+    /// Returns `false` if the channel ends before its funding output is seen.
+    async fn wait_until_funded(&self, node: &Node) -> bool {
+        let is_opening = (self.get_state().channel.as_ref())
+            .is_some_and(|channel| channel.phase == Phase::Opening);
+        let is_unproven = is_opening && self.setup.context.parameters().funder == Side::Remote;
+        let mut ledger_changes = node.ledger_changes.subscribe();
+        while is_unproven && self.get_funding_depth(node) == 0 {
+            let is_closed = self.shared.lock().get_phase() == ChannelPhase::Closed;
+            if is_closed || ledger_changes.changed().await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns 0 unless the funding outpoint is unspent and has the channel's script and amount.
+    pub(super) fn get_funding_depth(&self, node: &Node) -> u32 {
+        let context = &self.setup.context;
+        (node
+            .follower
+            .get_unspent_output(&context.parameters().funding_outpoint))
+        .filter(|confirmed| confirmed.output == context.build_funding_output())
+        .map_or(0, |confirmed| confirmed.depth)
     }
 
     /// Closes the channel without a transaction.

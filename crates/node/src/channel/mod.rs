@@ -302,6 +302,7 @@ impl ChannelTask {
                 self.node.log_failure.send_replace(Some(error));
                 std::future::pending().await
             }
+            (_, ClientError::Fenced) => std::future::pending().await,
             (_, error @ ClientError::Superseded) => {
                 self.needs_resume = true;
                 self.drop_session(&error.to_string());

@@ -140,7 +140,7 @@ impl ChannelTask {
     /// Broadcasts our funding transaction, exchanges `channel_ready` at depth, and announces the channel.
     pub(super) async fn advance_opening(&mut self) -> Result<bool, Interruption> {
         if self.is_awaiting_funding() {
-            let depth = self.get_funding_depth();
+            let depth = self.handle.get_funding_depth(&self.node);
             if depth == 0 {
                 self.broadcast_funding().await;
                 self.check_funding_timeout().await;
@@ -187,18 +187,6 @@ impl ChannelTask {
         Ok(true)
     }
 
-    /// Returns 0 unless the funding outpoint is unspent and has the channel's script and amount.
-    fn get_funding_depth(&self) -> u32 {
-        let context = &self.handle.setup.context;
-        let confirmed = self
-            .node
-            .follower
-            .get_unspent_output(&context.parameters().funding_outpoint);
-        confirmed
-            .filter(|confirmed| confirmed.output == context.build_funding_output())
-            .map_or(0, |confirmed| confirmed.depth)
-    }
-
     /// Makes sure, once for each block, that our funding transaction is in the mempool and pays enough.
     async fn broadcast_funding(&mut self) {
         let height = self.node.follower.get_height();
@@ -227,7 +215,7 @@ impl ChannelTask {
         let outpoint = self.handle.setup.context.parameters().funding_outpoint;
         self.node.follower.watch_outpoint(outpoint);
         if self.node.follower.is_history_known(&outpoint)
-            && self.get_funding_depth() == 0
+            && self.handle.get_funding_depth(&self.node) == 0
             && self.node.follower.get_spend(&outpoint).is_none()
         {
             self.release_funding_plan();

@@ -51,6 +51,7 @@ macro_rules! call_twice {
 }
 
 // Declared after the macro, which they use.
+mod connections;
 mod contract;
 mod fixture;
 mod replays;

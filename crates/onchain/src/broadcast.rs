@@ -64,6 +64,8 @@ pub(super) struct Broadcaster<'a> {
     pub record: &'a ChannelRecord,
     pub limits: &'a Limits,
     pub height: u32,
+    /// What the fee reserve protects by a timely close of the channel.
+    pub forward_sat: u64,
     /// Whether requests are signed with the node's key, which may not spend the reserves.
     pub has_node_key: bool,
 }

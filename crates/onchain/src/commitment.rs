@@ -127,7 +127,7 @@ impl Broadcaster<'_> {
             deadline,
             replaced: child,
             parent: Some(commitment),
-            forward_sat: self.record.sum_forwards_sat(),
+            forward_sat: self.forward_sat,
         })
         .await
     }

@@ -11,6 +11,7 @@ use lnquorum_protocol::{Channel, Limits};
 
 use crate::OnChainError;
 use crate::closing::{Closing, ClosingKind};
+use crate::record::get_protected_msat;
 
 /// Claims of one class can share a transaction, and the peer can conflict with only some classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -302,7 +303,7 @@ impl Survey<'_> {
         };
         let forward_sat = remote_signature
             .and_then(|_| self.channel.find_htlc(htlc.offerer, htlc.id))
-            .map_or(0, |live| live.get_forward_msat() / 1000);
+            .map_or(0, |live| get_protected_msat(live, self.preimages) / 1000);
         Some(if htlc.offerer == Side::Local {
             let action = match remote_signature {
                 Some(remote_signature) => Action::new(

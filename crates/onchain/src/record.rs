@@ -1,12 +1,13 @@
 //! What the voters know about a channel, including steps that may have a hidden certificate.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    Backing, Channel, LiveHtlc, Operation, Outcome, RemoteSecret, SignedStep, SlotState, Ticket,
-    Update,
+    Backing, Channel, Link, LiveHtlc, Operation, Outcome, RemoteSecret, SignedStep, SlotState,
+    Ticket, Update,
 };
 
 /// The record of one slot.
@@ -31,6 +32,17 @@ pub(super) struct OfferedHtlc {
     pub is_fulfilled: bool,
     pub ticket: Ticket,
     pub backing: Backing,
+}
+
+/// Returns the amount of `live` that the fee reserve protects. A received payment counts as soon as
+/// `preimages` has its hash, because its settlement cannot be signed while the peer is offline.
+pub(super) fn get_protected_msat(live: &LiveHtlc, preimages: &BTreeMap<[u8; 32], [u8; 32]>) -> u64 {
+    match live.link {
+        Link::Incoming(None) if preimages.contains_key(&live.htlc.payment_hash) => {
+            live.htlc.amount_msat
+        }
+        _ => live.get_forward_msat(),
+    }
 }
 
 impl ChannelRecord {
@@ -111,11 +123,11 @@ impl ChannelRecord {
 
     /// Returns the total of what the fee reserve protects by a timely close: received payments, the
     /// forwards that the incoming HTLCs back, and the offered ones, also in pending steps.
-    pub(super) fn sum_forwards_sat(&self) -> u64 {
+    pub(super) fn sum_forwards_sat(&self, preimages: &BTreeMap<[u8; 32], [u8; 32]>) -> u64 {
         let incoming = (self.list_live_htlcs()).filter(|live| live.get_backing().is_none());
         let offered = (self.list_offered_htlcs())
             .filter(|offered| matches!(offered.backing, Backing::Forward(_)));
-        (incoming.map(LiveHtlc::get_forward_msat))
+        (incoming.map(|live| get_protected_msat(live, preimages)))
             .chain(offered.map(|offered| offered.amount_msat))
             .fold(0, u64::saturating_add)
             / 1000

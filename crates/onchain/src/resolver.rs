@@ -134,6 +134,7 @@ impl<'a> Pass<'a> {
             record,
             limits,
             height,
+            forward_sat: record.sum_forwards_sat(&self.scheduler.collect_preimages(self.slot)),
             has_node_key: self.scheduler.config.has_node_key,
         }
     }

@@ -46,10 +46,10 @@ impl ExpectedClaim {
 }
 
 /// The node reveals an invoice's preimage for the second part, while the peer of the first is offline.
+/// The wallet is empty, so the fee reserve pays for the claim.
 #[tokio::test(flavor = "multi_thread")]
 async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_settle() {
     let mut fixture = Fixture::start().await;
-    fixture.deposit_to_wallet(DEPOSIT_SAT).await;
     let invoice = format!("invoice --amount-msat {}", 2 * PART_SAT * 1000);
     let invoice: Invoice =
         serde_json::from_str(&fixture.run_command(&invoice).await.unwrap()).unwrap();

@@ -38,3 +38,15 @@ nothing, returns the old status. One flag in `LockedSlot` applies this to every 
 `ErrorPolicy` in the client decides from the error and from what the call was for. A refusal by K voters
 fails the channel only if it lasts one second on one state. Counting refusals, as the node did, would let a
 caller that retries at once fail the channel within milliseconds.
+
+## Fencing
+
+`resume_slot` confirms the process's epoch with one round, and every gateway call used it. A call that
+certifies a step needs no such round, because the voters fence the step. So the gateway confirms the epoch
+only in `GetChannel`, for a replay, and before `FAILED_PRECONDITION` or `ABORTED`. This was not timed.
+
+## What remains
+
+A charge enters the allowance book before the devices sign. If they then refuse a funding transaction that
+passed the gateway's own checks, `SignFunding` returns `FAILED_PRECONDITION`, and the charge still counts
+against `daily_fee_limit_sat`. The channel is unchanged, and a repetition adds no second charge.

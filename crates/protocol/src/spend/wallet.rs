@@ -137,12 +137,15 @@ pub(super) fn draft_withdrawal(
             .into());
     };
     check_expiry(approval.proposal.expires_at_s, facts.now_s)?;
-    let part = (withdrawal.parts.iter())
-        .find(|part| part.account == request.account && part.inputs == request.wallet_inputs)
-        .ok_or_else(|| {
-            Rule::Withdrawal
-                .build_violation("the inputs of an approved transaction", "other inputs")
-        })?;
+    let index = (withdrawal.parts.iter())
+        .position(|part| part.account == request.account && part.inputs == request.wallet_inputs);
+    Rule::Withdrawal.require(
+        index.is_some(),
+        "the inputs of an approved transaction",
+        "other inputs",
+    )?;
+    let part = (withdrawal.parts.get(index.unwrap_or_default()))
+        .ok_or_else(|| Refusal::from_invalid("the withdrawal has no transaction"))?;
     Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, part.max_fee_sat)?;
     let mut draft = Draft::new();
     draft
@@ -154,8 +157,8 @@ pub(super) fn draft_withdrawal(
         }));
     draft.complete(
         facts.cluster,
-        part.account,
-        &part.inputs,
+        request.account,
+        &request.wallet_inputs,
         request.fee_sat,
         part.amount_sat
             .is_none()

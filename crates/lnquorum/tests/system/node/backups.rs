@@ -51,9 +51,9 @@ async fn scenario_2_close_after_a_return_from_old_backups_broadcasts_the_latest_
 }
 
 /// Returns the slot on which `voter` is locked on a step.
-async fn find_pending_slot(operator: &Client, voter: u8) -> Option<Slot> {
-    for record in operator.list_records().await.ok()? {
-        let response = operator
+async fn find_pending_slot(watchtower: &Client, voter: u8) -> Option<Slot> {
+    for record in watchtower.list_records().await.ok()? {
+        let response = watchtower
             .request(voter, Request::GetRecord(record.slot))
             .await;
         if matches!(response, Ok(Response::Record(report)) if !report.pending.is_empty()) {
@@ -67,12 +67,12 @@ async fn find_pending_slot(operator: &Client, voter: u8) -> Option<Slot> {
 /// Returns the payment behind the step, and its slot.
 async fn kill_node_during_vote(
     fixture: &mut Fixture,
-    operator: &Client,
+    watchtower: &Client,
     voter_count: u8,
 ) -> (u64, Slot) {
     wait_until("the last certificates", async || {
         for voter in 0..7 {
-            find_pending_slot(operator, voter)
+            find_pending_slot(watchtower, voter)
                 .await
                 .is_none()
                 .then_some(())?;
@@ -84,12 +84,17 @@ async fn kill_node_during_vote(
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;
     let mut slots = Vec::new();
     for voter in 0..voter_count {
-        slots.push(wait_until("a vote", async || find_pending_slot(operator, voter).await).await);
+        slots.push(
+            wait_until("a vote", async || {
+                find_pending_slot(watchtower, voter).await
+            })
+            .await,
+        );
     }
     fixture.cluster.kill(Process::Node);
     // The restart discards the proposal that the partition holds back.
     for voter in voter_count..7 {
-        assert_eq!(find_pending_slot(operator, voter).await, None);
+        assert_eq!(find_pending_slot(watchtower, voter).await, None);
         fixture.cluster.restart(Process::Voter(voter)).unwrap();
     }
     fixture.set_voter_links(0..7, LinkConditions::default());
@@ -100,8 +105,8 @@ async fn kill_node_during_vote(
 async fn scenario_8_channel_resumes_and_closes_after_the_node_dies_with_one_or_two_votes() {
     for voter_count in 1..=2 {
         let mut fixture = Fixture::start().await;
-        let operator = fixture.connect_operator().await;
-        let (payment_id, _) = kill_node_during_vote(&mut fixture, &operator, voter_count).await;
+        let watchtower = fixture.connect_watchtower().await;
+        let (payment_id, _) = kill_node_during_vote(&mut fixture, &watchtower, voter_count).await;
         fixture.start_node().await;
         assert_eq!(
             fixture.wait_for_outcome(payment_id).await,
@@ -109,9 +114,9 @@ async fn scenario_8_channel_resumes_and_closes_after_the_node_dies_with_one_or_t
         );
         fixture.wait_until_both_idle(0).await;
 
-        let (_, slot) = kill_node_during_vote(&mut fixture, &operator, voter_count).await;
+        let (_, slot) = kill_node_during_vote(&mut fixture, &watchtower, voter_count).await;
         let close = wait_until("the force close", async || {
-            operator.force_close(slot).await.ok()
+            watchtower.force_close(slot).await.ok()
         })
         .await;
         fixture

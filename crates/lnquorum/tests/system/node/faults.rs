@@ -94,10 +94,10 @@ async fn scenario_11_voters_on_both_sides_of_the_expiry_margin() {
     let payment_id = fixture.send_forward(Resolution::Fulfill).await;
     let lost_message = interception.await;
     let height = fixture.ledger.mine(95).await.unwrap();
-    let operator = fixture.connect_operator().await;
+    let watchtower = fixture.connect_watchtower().await;
     for device in 2..5 {
         wait_until("a device to see the blocks", async || {
-            match operator
+            match watchtower
                 .request(device, lnquorum_protocol::Request::GetStatus)
                 .await
             {
@@ -128,7 +128,7 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
             .unwrap();
     };
     let fixture = Fixture::start_with(|_| {}, extend_merge_timeout).await;
-    let operator = fixture.connect_operator().await;
+    let watchtower = fixture.connect_watchtower().await;
     let mut events = fixture.control.subscribe_events().await.unwrap();
     let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
 
@@ -156,9 +156,9 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
         })
     {}
     fixture.set_voter_links(0..5, PARTITIONED);
-    let operations = wait_for_pending_revocation(&operator, 6, slot).await;
+    let operations = wait_for_pending_revocation(&watchtower, 6, slot).await;
     assert!(operations.iter().any(|operation| matches!(operation, Operation::SignRemote { updates, .. } if matches!(updates[..], [Update::Add { .. }]))), "{operations:?}");
-    operator.certify_close(slot, 0).await.unwrap();
+    watchtower.certify_close(slot, 0).await.unwrap();
     fixture.set_voter_links(0..5, LinkConditions::default());
 
     fixture.wait_for_closing(fixture.outgoing).await;
@@ -222,11 +222,11 @@ async fn scenario_14_node_key_is_replaced_while_a_step_has_three_votes() {
 
 /// Leaves the step that holds the peer's `update_fee` with three votes, and amends the settings.
 async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Settings)) {
-    let operator = fixture.connect_operator().await;
+    let watchtower = fixture.connect_watchtower().await;
     let slot = fixture.wait_until_idle(fixture.incoming, 0).await.slot;
     let mut settings = Settings {
         version: 1,
-        ..Settings::clone(&operator.get_settings())
+        ..Settings::clone(&watchtower.get_settings())
     };
     amend(&mut settings);
     let approval = approve_locally(
@@ -252,9 +252,12 @@ async fn amend_during_fee_update(fixture: &Fixture, amend: impl FnOnce(&mut Sett
     fixture.set_voter_links(0..4, PARTITIONED);
     commitment.deliver();
     for voter in 4..7 {
-        wait_for_pending_step(&operator, voter, slot).await;
+        wait_for_pending_step(&watchtower, voter, slot).await;
     }
-    operator.submit_approval(Arc::new(approval)).await.unwrap();
+    watchtower
+        .submit_approval(Arc::new(approval))
+        .await
+        .unwrap();
 }
 
 async fn check_fee_update(fixture: &Fixture) {
@@ -268,20 +271,20 @@ async fn check_fee_update(fixture: &Fixture) {
 
 /// Like [`wait_for_pending_step`], for the step that revokes commitment 0. A voter outside the
 /// previous quorum can still have the previous step pending.
-async fn wait_for_pending_revocation(operator: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
+async fn wait_for_pending_revocation(watchtower: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
     let is_revocation =
         |operation: &Operation| matches!(operation, Operation::RevokeLocal { number: 0, .. });
     wait_until("a vote on the revocation", async || {
-        let operations = wait_for_pending_step(operator, voter, slot).await;
+        let operations = wait_for_pending_step(watchtower, voter, slot).await;
         operations.iter().any(is_revocation).then_some(operations)
     })
     .await
 }
 
 /// Returns the operations of the step on `slot` that `voter` has voted for without a certificate.
-async fn wait_for_pending_step(operator: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
+async fn wait_for_pending_step(watchtower: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
     wait_until("a vote", async || {
-        match operator
+        match watchtower
             .request(voter, lnquorum_protocol::Request::GetRecord(slot))
             .await
         {
@@ -315,8 +318,8 @@ async fn step_that_is_refused_for_good_ends_in_a_force_close() {
     fixture.start_node().await;
     fixture.wait_until_both_idle(0).await;
     fixture.send_forward(Resolution::Fulfill).await;
-    let operator = fixture.connect_operator().await;
-    wait_for_pending_revocation(&operator, 5, slot).await;
+    let watchtower = fixture.connect_watchtower().await;
+    wait_for_pending_revocation(&watchtower, 5, slot).await;
 
     for voter in [1, 2] {
         fixture.cluster.start(Process::Voter(voter)).unwrap();

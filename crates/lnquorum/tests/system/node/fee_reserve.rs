@@ -270,7 +270,7 @@ async fn busy_channel_needs_few_steps_of_the_allowance_book() {
         assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
     }
     let record = fixture
-        .connect_operator()
+        .connect_watchtower()
         .await
         .read_record(PAYMENT_SLOT)
         .await;

@@ -445,7 +445,7 @@ impl Fixture {
     }
 
     /// Connects to the voters with the watchtower's key, past the node's links.
-    pub async fn connect_operator(&self) -> Client {
+    pub async fn connect_watchtower(&self) -> Client {
         let mut directory = self.cluster.load_coordinator(Name::Watchtower(0)).unwrap();
         let get_entry = |voter| {
             (

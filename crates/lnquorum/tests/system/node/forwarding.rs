@@ -72,7 +72,7 @@ async fn ticket_lists_do_not_grow_with_finished_forwards() {
     }
     let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
     let record = fixture
-        .connect_operator()
+        .connect_watchtower()
         .await
         .read_record(slot)
         .await

@@ -260,3 +260,21 @@ fn deterministic_ledgers_give_equal_responses() {
     assert!(run_calls().contains("bestblock"));
     assert_eq!(run_calls(), run_calls());
 }
+
+#[test]
+fn one_block_takes_2000_packages_that_waited_for_144_blocks() {
+    let (ledger, coins) = create_coins(2_000);
+    ledger.set_min_feerate(FeeRate::from_sat_per_vb_u32(5));
+    for coin in &coins {
+        let parent = build_transaction(&[*coin], COIN_SAT, 300, 3);
+        ledger
+            .submit(&[parent.clone(), build_child(&parent, 0, 2_000, 0)])
+            .unwrap();
+    }
+    ledger.set_min_feerate(FeeRate::from_sat_per_vb_u32(10));
+    ledger.mine(144);
+    assert_eq!(ledger.get_mempool_size(), 4_000);
+    ledger.set_min_feerate(FeeRate::from_sat_per_vb_u32(5));
+    ledger.mine(1);
+    assert_eq!(ledger.get_mempool_size(), 0);
+}

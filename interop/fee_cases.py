@@ -2,10 +2,13 @@
 
 import json
 
-from checks import require_true, wait_until
-from cluster import Cluster
-from peer import build_addition
-from registry import register_node_case
+import grpc
+
+from checks import CheckError, require_true, wait_until
+from cluster import Cluster, format_error
+from gateway_channel import GatewayChannel
+from peer import FEE_UPDATE, PEER, build_addition
+from registry import register_gateway_case, register_node_case
 from wire_channel import UPDATE_ADD, UPDATE_FAIL, UPDATE_FEE, UPDATE_FULFILL, WireChannel
 from wire_setup import accept_wire_channel, get_summary, open_ready_channel, open_wire_channel
 
@@ -120,3 +123,16 @@ def refuse_payment_above_dust_exposure(cluster: Cluster) -> None:
     channel.commit_updates()
     htlc_id = int.from_bytes(channel.expect_message(UPDATE_FAIL)[32:40])
     require_true(htlc_id == 25, f"expected the failure of HTLC 25, got {htlc_id}")
+
+
+@register_gateway_case
+def refuse_allowance_after_high_fee(cluster: Cluster) -> None:
+    """As refuse_payment_after_high_fee, for a node that uses the gateway."""
+    channel = GatewayChannel(cluster)
+    for update in ({"feerate_per_kw": 800_000}, FEE_UPDATE, build_addition(249_941_000, cluster.get_height() + 200)):
+        channel.commit_updates(PEER, update)
+    try:
+        channel.call_slot("RequestAllowance", htlc_id=0)
+    except grpc.RpcError as error:
+        return require_true("fee_exposure" in format_error(error), format_error(error))
+    raise CheckError("expected a refusal of RequestAllowance, got OK")

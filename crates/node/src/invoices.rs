@@ -7,11 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::{Htlc, Side, compute_payment_hash};
+use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{
-    Evidence, Refusal, SlotState, Source, check_dust_exposure, check_fee_exposure,
-};
+use lnquorum_protocol::{Evidence, SlotState, Source};
 use parking_lot::Mutex;
 
 use crate::append_log::{AppendLog, FileLog, append_records, read_records};
@@ -192,26 +190,9 @@ fn is_claimable(node: &Node, state: &SlotState, htlc: &Htlc) -> bool {
     let has_margin = (node.follower.get_height())
         .is_some_and(|height| htlc.cltv_expiry.saturating_sub(height) > margin_blocks);
     has_margin
-        && check_exposure(node, state, htlc)
-            .inspect_err(|error| tracing::warn!(htlc.id, state.slot, "refusing a payment: {error}"))
-            .is_ok()
         && (node.client.request_allowance(state, htlc))
             .inspect_err(|error| tracing::warn!(htlc.id, state.slot, "refusing a payment: {error}"))
             .is_ok()
-}
-
-/// Applies to a payment the voters' rules on what a close would leave to the miners.
-fn check_exposure(node: &Node, state: &SlotState, htlc: &Htlc) -> Result<(), Refusal> {
-    let (channel, limits) = (state.get_channel()?, &node.client.get_settings().limits);
-    if (channel.find_htlc(Side::Remote, htlc.id)).is_some_and(|live| channel.is_dust(live)) {
-        // Later HTLCs do not count, so that the first ones of a batch are settled.
-        check_dust_exposure(channel, limits, |live| {
-            live.htlc.offerer == Side::Remote
-                && live.htlc.id <= htlc.id
-                && (live.removal.is_none() || live.is_fulfilled())
-        })?;
-    }
-    Ok(check_fee_exposure(channel, limits)?)
 }
 
 async fn settle_invoice(node: Arc<Node>, payment_hash: [u8; 32], sources: Vec<Source>) {

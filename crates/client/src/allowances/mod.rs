@@ -39,12 +39,14 @@ pub(crate) struct Allowances {
 impl Client {
     /// Checks that the fee reserve can pay for the claim of the incoming `htlc` of the channel with
     /// `state`, and sets that part aside. It does not wait, and a repeated call changes nothing.
+    /// It also applies the limits of the rules `dust_exposure` and `fee_exposure`.
     ///
     /// Call it before releasing the preimage of a received payment, and fail the HTLC on an error.
     /// A forward needs no call, but one before `RouteHtlc` avoids a commitment that is refused.
     pub fn request_allowance(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
         let channel = state.get_channel()?;
         self.with_current_facts(|facts| {
+            channel.check_incoming_exposure(&facts.settings.limits, htlc)?;
             if facts.settings.limits.needs_allowance(channel, htlc) {
                 check_reserve_balance(facts)?;
                 self.queue_allowance(state.slot, channel, htlc, facts)?;

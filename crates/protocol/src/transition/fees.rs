@@ -3,8 +3,9 @@
 //! HTLC transactions pay no fee, so the feerate trims no HTLC. The peer's fee can cost us only in a
 //! revoked commitment, where no penalty recovers it; [`check_fee_exposure`] bounds that.
 
-use lnquorum_channel::{ANCHOR_SAT, Side, compute_funder_cost_sat, is_htlc_trimmed};
+use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, compute_funder_cost_sat, is_htlc_trimmed};
 
+use super::updates::check_dust_exposure;
 use crate::{Channel, Generation, Limits, LiveHtlc, Rule, Stage, Violation};
 
 /// The minimum relay feerate of 1 sat/vB, rounded up.
@@ -114,15 +115,32 @@ pub(super) fn record_fee_exposure(channel: &mut Channel, limits: &Limits) -> Res
 
 /// Requires that a penalty on any commitment of the peer would recover our balance with all of
 /// the peer's pending HTLCs, less at most `max_dust_exposure_sat`.
-///
-/// Check it before giving anything in return for an incoming HTLC.
 pub fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(), Violation> {
+    if channel.extension.peak_fee_exposure_sat == 0 {
+        return Ok(());
+    }
     Rule::FeeExposure.require_at_least(
         "peer's remaining sat",
         get_balance_sat(channel, Side::Local, Side::Remote),
         i128::from(channel.extension.peak_fee_exposure_sat)
             - i128::from(limits.max_dust_exposure_sat),
     )
+}
+
+impl Channel {
+    /// Bounds what a close can leave to the miners if we accept the incoming `htlc` as a payment, which
+    /// has no route and so no vote.
+    pub fn check_incoming_exposure(&self, limits: &Limits, htlc: &Htlc) -> Result<(), Violation> {
+        if (self.find_htlc(Side::Remote, htlc.id)).is_some_and(|live| self.is_dust(live)) {
+            // Later HTLCs do not count, so that the first ones of a batch are accepted.
+            check_dust_exposure(self, limits, |live| {
+                live.htlc.offerer == Side::Remote
+                    && live.htlc.id <= htlc.id
+                    && (live.removal.is_none() || live.is_fulfilled())
+            })?;
+        }
+        check_fee_exposure(self, limits)
+    }
 }
 
 /// Requires an HTLC or a balance of at least `dust_limit_sat` in the newest commitment of `owner`.

@@ -83,7 +83,7 @@ fn peer_fee_update_is_accepted_while_it_leaves_an_output() {
 #[test]
 fn peer_htlcs_cannot_take_our_commitment_below_the_relay_fee() {
     let (_cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
-    // The peer keeps its reserve and the anchors, which pays 1,000 sat for 14,552 vB.
+    // The peer keeps its reserve and the anchors, which pays 1,000 sat for 14,561 vB.
     let mut updates: Vec<_> = (0..332)
         .map(|id| build_add(id, 3_000_000, 400, ()))
         .collect();

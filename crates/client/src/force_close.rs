@@ -10,10 +10,11 @@ use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    CloseAuthority, CloseCertificate, CloseRequest, LocalCommitment, Refusal, Request, Response,
-    Slot, Subject, VoterIndex,
+    CloseAuthority, CloseCertificate, CloseRequest, ClosingVersion, LocalCommitment, Refusal,
+    Request, Response, Slot, Subject, VoterIndex,
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::Client;
 use crate::certification::VoteCollector;
@@ -24,6 +25,9 @@ use crate::records::find_certificate;
 
 /// How long a stored close certificate is tried before the close moves to the newest commitment.
 const STORED_CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a close waits for a quorum of the other voters after one has asked for a ballot.
+const BALLOT_DELAY: Duration = Duration::from_millis(500);
 
 /// Our commitment, ready to broadcast.
 #[derive(Clone, Debug)]
@@ -49,18 +53,71 @@ impl Client {
                 Err(_) => tracing::debug!(slot, "a stored close certificate got too few shares"),
             }
         }
+        let needs_ballot = CancellationToken::new();
+        if !self.cluster().quorums().allows_merged_steps {
+            return self.close_in_one_round(slot, &needs_ballot).await;
+        }
+        // One voter's word is enough: it may be honest, and needed because K-1 others are silent.
+        let wait_for_others = async {
+            needs_ballot.cancelled().await;
+            sleep(BALLOT_DELAY).await;
+        };
+        if let Either::Left((result, _)) = select(
+            pin!(self.close_in_one_round(slot, &needs_ballot)),
+            pin!(wait_for_others),
+        )
+        .await
+            && (result.is_ok() || !needs_ballot.is_cancelled())
+        {
+            return result;
+        }
+        let commitment = self.require_newest_commitment(slot)?;
+        self.close_with_ballots(self.request_close(&commitment)?)
+            .await
+    }
+
+    /// Cancels `needs_ballot` if a voter says so.
+    async fn close_in_one_round(
+        &self,
+        slot: Slot,
+        needs_ballot: &CancellationToken,
+    ) -> Result<SignedClose> {
         loop {
-            let commitment = self.require_state(slot)?.get_newest_local_commitment();
-            let commitment = commitment
-                .ok_or_else(|| ClientError::from_invalid("the slot holds no commitment of ours"))?;
-            let result = match self.collect_close_votes(commitment, true).await {
-                Ok(certificate) => self.collect_close_shares(certificate, true).await,
+            let commitment = self.require_newest_commitment(slot)?;
+            let result = match self
+                .collect_close_votes(commitment, Some(needs_ballot))
+                .await
+            {
+                Ok(certificate) => {
+                    self.collect_close_shares(certificate, Some(needs_ballot))
+                        .await
+                }
                 Err(error) => Err(error),
             };
             if !matches!(result, Err(ClientError::Superseded)) {
                 return result;
             }
         }
+    }
+
+    fn require_newest_commitment(&self, slot: Slot) -> Result<LocalCommitment> {
+        Ok(ClosingVersion::from_state(&*self.require_state(slot)?)?.commitment)
+    }
+
+    /// Signs a request to close with `commitment`, after which this client proposes no step on its slot.
+    fn request_close(&self, commitment: &LocalCommitment) -> Result<Arc<CloseRequest>> {
+        let id = commitment.compute_id();
+        let request = Arc::new(CloseRequest {
+            commitment: id,
+            signature: self.sign_request(&id),
+        });
+        let entry = self.require_entry(id.slot)?;
+        entry
+            .data
+            .lock()
+            .close_request
+            .get_or_insert(request.clone());
+        Ok(request)
     }
 
     /// Returns a close certificate for our commitment `number`, which has already confirmed.
@@ -86,19 +143,19 @@ impl Client {
         let commitment = commitment.ok_or_else(|| {
             ClientError::from_invalid(format_args!("commitment {number} is revoked or not held"))
         })?;
-        self.collect_close_votes(commitment, false).await
+        self.collect_close_votes(commitment, None).await
     }
 
     /// Collects the shares of any K devices on the commitment of `certificate`.
     pub async fn sign_close(&self, certificate: Arc<CloseCertificate>) -> Result<SignedClose> {
-        self.collect_close_shares(certificate, false).await
+        self.collect_close_shares(certificate, None).await
     }
 
-    /// `can_move` is as in [`Self::collect_close_votes`].
+    /// `needs_ballot` is as in [`Self::collect_close_votes`].
     async fn collect_close_shares(
         &self,
         certificate: Arc<CloseCertificate>,
-        can_move: bool,
+        needs_ballot: Option<&CancellationToken>,
     ) -> Result<SignedClose> {
         let local = &certificate.commitment;
         let state = self.require_state(local.slot)?;
@@ -116,7 +173,9 @@ impl Client {
                 .await?
             {
                 (device, Response::CloseShare(share)) => shares.push((device, share)),
-                (device, response) if self.is_superseded(local, device, &response) && can_move => {
+                (device, response)
+                    if self.is_superseded(local, device, &response, needs_ballot) =>
+                {
                     return Err(ClientError::Superseded);
                 }
                 (device, response) => refusals.insert(device, response),
@@ -168,24 +227,18 @@ impl Client {
         Ok(prepared.attach_signatures(&signatures))
     }
 
-    /// If `can_move`, fails with `Superseded` as soon as a later commitment is proven to be held.
+    /// With `needs_ballot` the close may move: it fails with `Superseded` as soon as a later
+    /// commitment is proven to be held, and cancels the token if a voter asks for a ballot.
     async fn collect_close_votes(
         &self,
         commitment: LocalCommitment,
-        can_move: bool,
+        needs_ballot: Option<&CancellationToken>,
     ) -> Result<Arc<CloseCertificate>> {
         let (id, cluster) = (commitment.compute_id(), self.cluster());
-        let request = Arc::new(CloseRequest {
-            commitment: id,
-            signature: self.sign_request(&id),
-        });
-        self.require_entry(id.slot)?
-            .data
-            .lock()
-            .close_request
-            .get_or_insert(request.clone());
+        let request = self.request_close(&commitment)?;
         let mut exchange = Exchange::start(self, self.list_voters(), Request::VoteClose(request));
-        let mut votes = VoteCollector::new(cluster.hash_statement(&id), cluster.quorums().close);
+        let mut votes =
+            VoteCollector::new(cluster.hash_statement(&id), cluster.quorums().close_votes);
         let mut refusals = Refusals::default();
         let deadline = self.compute_deadline();
         while !votes.has_quorum() {
@@ -199,13 +252,13 @@ impl Client {
                     }
                 }
                 (voter, response)
-                    if self.is_superseded(&commitment, voter, &response) && can_move =>
+                    if self.is_superseded(&commitment, voter, &response, needs_ballot) =>
                 {
                     return Err(ClientError::Superseded);
                 }
                 (voter, response) => refusals.insert(voter, response),
             }
-            refusals.check_count(self.list_voters().len() - cluster.quorums().close + 1)?;
+            refusals.check_count(self.list_voters().len() - cluster.quorums().close_votes + 1)?;
         }
         Ok(Arc::new(CloseCertificate {
             commitment,
@@ -213,18 +266,25 @@ impl Client {
         }))
     }
 
-    /// Adopts the state in a `Superseded`, and tells whether a commitment after `commitment` is held.
+    /// Adopts the state in a `Superseded`, and tells whether the close can move to a commitment
+    /// after `commitment`.
     fn is_superseded(
         &self,
         commitment: &LocalCommitment,
         voter: VoterIndex,
         response: &Response,
+        needs_ballot: Option<&CancellationToken>,
     ) -> bool {
+        if let (Response::Refused(Refusal::NeedsBallot), Some(token)) = (response, needs_ballot) {
+            token.cancel();
+        }
         let Response::Refused(Refusal::Superseded(certified)) = response else {
             return false;
         };
         self.adopt_state(voter, certified);
-        self.get_state(commitment.slot)
-            .is_some_and(|state| state.get_next_local_number() > commitment.content.number + 1)
+        needs_ballot.is_some()
+            && self
+                .get_state(commitment.slot)
+                .is_some_and(|state| state.get_next_local_number() > commitment.content.number + 1)
     }
 }

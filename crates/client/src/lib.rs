@@ -13,6 +13,8 @@
 
 mod allowances;
 mod approvals;
+mod ballot_tally;
+mod ballots;
 mod catch_up;
 mod certification;
 mod claims;
@@ -47,6 +49,7 @@ mod takeover;
 mod tls;
 mod vote_lock;
 
+pub use ballot_tally::VersionCandidates;
 pub use client::Client;
 pub use error::{Action, ClientError, ErrorPolicy, Origin};
 pub use force_close::SignedClose;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    Backing, Channel, Link, LiveHtlc, Operation, Outcome, RemoteSecret, SignedStep, SlotState,
-    Ticket, Update,
+    Backing, Channel, ClosingVersion, Link, LiveHtlc, Operation, Outcome, RemoteSecret, SignedStep,
+    SlotState, Ticket, Update,
 };
 
 /// The record of one slot.
@@ -19,6 +19,8 @@ pub struct ChannelRecord {
     /// and they may be invalid, so they only supply deadlines and values that prove themselves:
     /// preimages, and points, secrets and HTLCs that match a transaction on the ledger.
     pub pending_steps: Vec<Arc<SignedStep>>,
+    /// The versions of our commitment that a ballot has prepared. No step need have them.
+    pub ballot_versions: Vec<ClosingVersion>,
     /// Whether a current coordinator key has requested a force close.
     pub is_close_requested: bool,
 }
@@ -51,6 +53,7 @@ impl ChannelRecord {
         Self {
             state,
             pending_steps: Vec::new(),
+            ballot_versions: Vec::new(),
             is_close_requested: false,
         }
     }
@@ -63,7 +66,7 @@ impl ChannelRecord {
             .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
     }
 
-    /// Lists a superset of the HTLCs in the peer's unrevoked commitments.
+    /// Lists a superset of the HTLCs in the unrevoked commitments.
     pub(super) fn list_candidate_htlcs(&self) -> Vec<Htlc> {
         let mut htlcs: Vec<Htlc> = self.list_live_htlcs().map(|live| live.htlc).collect();
         for operation in self.list_pending_operations() {
@@ -80,6 +83,9 @@ impl ChannelRecord {
                 ),
                 _ => {}
             }
+        }
+        for version in &self.ballot_versions {
+            htlcs.extend(&version.commitment.content.htlcs);
         }
         htlcs
     }
@@ -133,7 +139,7 @@ impl ChannelRecord {
             / 1000
     }
 
-    /// Returns the preimage of `payment_hash` if the state or a pending step has it.
+    /// Returns the preimage of `payment_hash` if the state, a pending step or a ballot has it.
     pub(super) fn find_preimage(&self, payment_hash: &[u8; 32]) -> Option<[u8; 32]> {
         let channel = self.state.channel.as_ref()?;
         let same_hash = self
@@ -163,6 +169,11 @@ impl ChannelRecord {
                 _ => {}
             }
         }
+        candidates.extend(
+            self.ballot_versions
+                .iter()
+                .flat_map(|version| &version.preimages),
+        );
         candidates
             .into_iter()
             .find(|preimage| compute_payment_hash(preimage) == *payment_hash)

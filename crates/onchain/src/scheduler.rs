@@ -535,7 +535,8 @@ impl Table {
 }
 
 impl Entry {
-    /// Keeps the later state, and the pending steps that may follow it. Returns whether either changed.
+    /// Keeps the later state, the pending steps that may follow it, and every version of a ballot.
+    /// Returns whether any of them changed.
     fn merge_record(&mut self, mut record: ChannelRecord) -> bool {
         let is_newer = record.state.sequence > self.record.state.sequence;
         if is_newer {
@@ -553,7 +554,13 @@ impl Entry {
         if is_newer || has_new_steps {
             self.record.pending_steps = record.pending_steps;
         }
-        is_newer || has_new_steps
+        let known_count = self.record.ballot_versions.len();
+        for version in record.ballot_versions {
+            if !self.record.ballot_versions.contains(&version) {
+                self.record.ballot_versions.push(version);
+            }
+        }
+        is_newer || has_new_steps || self.record.ballot_versions.len() > known_count
     }
 }
 

@@ -5,8 +5,8 @@ use lnquorum_channel::Commitment;
 use lnquorum_crypto::CommitmentSession;
 
 use crate::{
-    CommitmentId, CoordinatorSignature, Facts, LocalCommitment, Missing, Refusal, Rule, SlotState,
-    Statement, Vote,
+    BallotCommit, BallotNumber, CommitmentId, CoordinatorSignature, Facts, LocalCommitment,
+    Refusal, Rule, SlotState, Statement, Vote,
 };
 
 impl Statement for CommitmentId {
@@ -38,10 +38,18 @@ pub enum CloseAuthority {
     Votes(Vec<Vote>),
     /// The device's recovery plan.
     Recovery,
+    /// An update quorum in one ballot.
+    Ballot {
+        /// The ballot.
+        ballot: BallotNumber,
+        /// The commit votes, in voter order.
+        votes: Vec<Vote>,
+    },
 }
 
 impl CloseCertificate {
-    /// Checks the authority. It does not look at a watermark.
+    /// Checks the authority. It does not look at a watermark, and accepts the smaller close quorum
+    /// that formats 1 and 2 stored, under which a device signs only HTLC and anchor spends.
     pub fn verify(&self, facts: &Facts) -> Result<(), Refusal> {
         let id = self.commitment.compute_id();
         let cluster = facts.cluster;
@@ -55,17 +63,22 @@ impl CloseCertificate {
                     .map_or(&[][..], |plan| &plan.commitments);
                 let index = commitments.binary_search_by_key(&id.slot, |planned| planned.slot);
                 let is_planned = index.is_ok_and(|index| commitments[index] == id);
-                Rule::ConsoleApproval.require(
+                Ok(Rule::ConsoleApproval.require(
                     is_planned,
                     "a commitment of the recovery plan",
                     format_args!("commitment {}", id.number),
-                )?;
-                // An operator cannot check a digest, so the version must also be a certified one.
-                let certified = facts.get_state(id.slot)?.get_local_commitment(id.number);
-                if certified.as_ref() != Some(&self.commitment) {
-                    return Err(Missing::State(id.slot).into());
-                }
-                Ok(())
+                )?)
+            }
+            &CloseAuthority::Ballot { ballot, ref votes } => {
+                let commit = BallotCommit {
+                    ballot,
+                    commitment: id,
+                };
+                cluster.verify_quorum(
+                    &cluster.hash_statement(&commit),
+                    votes,
+                    cluster.quorums().update,
+                )
             }
         }
     }

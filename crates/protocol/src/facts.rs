@@ -14,6 +14,11 @@ pub trait StateSource: Sync {
 
     /// Returns the states that would result from uncertified steps on `slot`.
     fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>>;
+
+    /// Returns the preimages that only a version from a ballot on `slot` reveals.
+    fn list_ballot_preimages(&self, _slot: Slot) -> Vec<[u8; 32]> {
+        Vec::new()
+    }
 }
 
 /// The inputs of the rules that look beyond one slot.

@@ -6,10 +6,12 @@
 //! | what is certified | [`SlotState`], [`Step`], [`Operation`] |
 //! | the rules of a step | [`Transition`], [`Rule`] |
 //! | what devices sign | [`Subject`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
+//! | a close after a split vote | [`BallotEntry`], [`BallotProposal`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
 
 mod approval;
+mod ballot;
 mod close;
 mod cluster;
 mod epoch;
@@ -35,6 +37,7 @@ mod transition;
 mod voter;
 
 pub use approval::*;
+pub use ballot::*;
 pub use close::*;
 pub use cluster::*;
 pub use epoch::{Epoch, SignedEpoch};

@@ -13,9 +13,10 @@ use lnquorum_crypto::{
 
 use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
-    Approval, Attested, Certificate, CertifiedState, CloseCertificate, CloseRequest, Freeze,
-    Refusal, RemoteSecret, SignedEpoch, SignedStep, Slot, SlotStatement, Statement, StepHeader,
-    Subject, TermStatement, Vote, VoteRecord, VoterIndex,
+    Approval, Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, Certificate,
+    CertifiedState, CloseCertificate, CloseRequest, Freeze, Refusal, RemoteSecret, SignedEpoch,
+    SignedStep, Slot, SlotStatement, Statement, StepHeader, Subject, TermStatement, Vote,
+    VoteRecord, VoterIndex,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -163,6 +164,26 @@ pub enum Request {
     GetPreimages(Vec<Slot>),
     /// Puts the connection under an epoch, and fences the connections under lower ones. Node only.
     ClaimEpoch(Arc<SignedEpoch>),
+    /// Asks a voter to enter the ballots of a close, or a later ballot, and for its entry.
+    EnterBallot {
+        /// The coordinator's request to close.
+        request: Arc<CloseRequest>,
+        /// The latest entries of the voters, in voter order.
+        entries: Vec<Attested<BallotEntry>>,
+    },
+    /// Asks for a prepare vote. Only the ballot's owner may.
+    PrepareBallot {
+        /// The ballot.
+        ballot: BallotNumber,
+        /// The version to prepare.
+        proposal: Arc<BallotProposal>,
+        /// The entries that justify it, in voter order.
+        entries: Vec<Attested<BallotEntry>>,
+    },
+    /// Asks for a commit vote on a prepared version.
+    CommitBallot(Arc<BallotLock>),
+    /// Gives a frozen device a version that a recovery plan may name.
+    AdoptRecoveryVersion(Arc<BallotProposal>),
 }
 
 impl Request {
@@ -180,7 +201,13 @@ impl Request {
             | Self::RecordPreimages { slot, .. }
             | Self::GetRecord(slot) => Some(*slot),
             Self::Sign { subject, .. } => subject.slot(),
-            Self::VoteClose(request) => Some(request.commitment.slot),
+            Self::VoteClose(request) | Self::EnterBallot { request, .. } => {
+                Some(request.commitment.slot)
+            }
+            Self::PrepareBallot { proposal, .. } | Self::AdoptRecoveryVersion(proposal) => {
+                Some(proposal.get_slot())
+            }
+            Self::CommitBallot(lock) => Some(lock.version.commitment.slot),
             Self::SignClose(certificate) => Some(certificate.commitment.slot),
             _ => None,
         }
@@ -217,7 +244,7 @@ pub enum Response {
     SlotPoints(Vec<Attested<SlotStatement>>),
     /// To `CheckSecrets`, in claim order.
     Verdicts(Vec<Verdict>),
-    /// To `VoteClose`.
+    /// To `VoteClose`, `PrepareBallot` and `CommitBallot`.
     CloseVote(Vote),
     /// To `SignClose`.
     CloseShare(SignatureShare),
@@ -249,6 +276,13 @@ pub enum Response {
     Preimages(Vec<Vec<[u8; 32]>>),
     /// To `ClaimEpoch`: the highest epoch, which is durable.
     Epoch(Arc<SignedEpoch>),
+    /// To `EnterBallot`.
+    BallotEntry {
+        /// The voter's entry.
+        entry: Attested<BallotEntry>,
+        /// Its record, which has the state, the hold and the locks that the entry names.
+        report: Box<SlotReport>,
+    },
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -364,7 +398,7 @@ impl Statement for Report {
 }
 
 /// A voter's record of one slot. Nothing in it is trustworthy until its signatures are verified.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SlotReport {
     /// The slot.
     pub slot: Slot,
@@ -377,6 +411,10 @@ pub struct SlotReport {
     pub close_request: Option<Arc<CloseRequest>>,
     /// The certificates under which the device signed our commitments. Only `GetRecord` fills it.
     pub close_certificates: Vec<Arc<CloseCertificate>>,
+    /// The devices' statements that the hold of a pending merged step needs.
+    pub offer_statements: Vec<Vote>,
+    /// The voter's highest lock on each commitment number, if it is in a ballot.
+    pub locks: Option<Vec<Arc<BallotLock>>>,
 }
 
 /// One page of all that a voter keeps about its slots.

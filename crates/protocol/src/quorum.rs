@@ -11,8 +11,14 @@ pub type VoterIndex = u8;
 pub struct Quorums {
     /// Votes that certify a step.
     pub update: usize,
-    /// Votes that certify a force close.
+    /// Voters that share an honest one with every update quorum: enough to read the latest state.
     pub close: usize,
+    /// Votes that certify a force close. With merged steps that is an update quorum, so that any
+    /// K devices include one that knows the version.
+    pub close_votes: usize,
+    /// Whether a step may hold a commitment and revoke the one before. A close can then need
+    /// Byzantine agreement, which takes 3K-2 voters.
+    pub allows_merged_steps: bool,
 }
 
 /// More witnesses were requested than the threshold allows.
@@ -45,6 +51,8 @@ impl Quorums {
         Ok(Self {
             update: honest_majority.max(all_but_faulty),
             close: honest_majority.min(all_but_faulty),
+            close_votes: all_but_faulty,
+            allows_merged_steps: all_but_faulty >= honest_majority,
         })
     }
 
@@ -72,6 +80,8 @@ mod tests {
                 assert!(quorums.close <= quorums.update);
                 assert!(quorums.close >= witness_count + k);
                 assert!(quorums.close + k - 1 <= voter_count);
+                assert!((quorums.close..=quorums.update).contains(&quorums.close_votes));
+                assert_eq!(quorums.allows_merged_steps, voter_count >= 3 * k - 2);
                 if witness_count == max_witness_count {
                     assert!(quorums.update + k - 1 <= voter_count);
                 }

@@ -62,6 +62,9 @@ pub enum Refusal {
     /// The connection belongs to a node process that a later one has replaced.
     #[error("a later node process has claimed a higher epoch")]
     Fenced,
+    /// The voter is in a ballot, or has voted for a merged step that revokes the commitment.
+    #[error("the close needs a ballot")]
+    NeedsBallot,
 }
 
 /// What a voter lacks before it can serve a request.

@@ -66,12 +66,11 @@ const PATCHES: &[(&str, &str, &str)] = &[
             && records.dirty_keys.iter().all(|key| matches!(key, RecordKey::Votes(_)));
         let dirty_keys = if is_deferred { BTreeSet::new() } else { mem::take(&mut records.dirty_keys) };"#,
     ),
-    // One step may hold n+1 and revoke n.
+    // A close never falls back to ballots.
     (
-        "crates/protocol/src/transition/commitments.rs",
-        "self.parent.get_next_local_number(),",
-        r#"if crate::is_mutated("merged_hold_and_revoke") { &self.state } else { self.parent }
-            .get_next_local_number(),"#,
+        "crates/client/src/force_close.rs",
+        "!self.cluster().quorums().allows_merged_steps",
+        r#"!self.cluster().quorums().allows_merged_steps || lnquorum_protocol::is_mutated("no_ballots")"#,
     ),
     // The resolver takes no deadline from a step whose certificate may be hidden.
     (

@@ -198,7 +198,7 @@ fn get_reason_label(refusal: &Refusal) -> &'static str {
         Refusal::SignCheck { .. } => "sign_check",
         Refusal::Superseded(_) => "superseded",
         Refusal::Conflict => "conflict",
-        Refusal::Closing { .. } => "closing",
+        Refusal::Closing { .. } | Refusal::NeedsBallot => "closing",
         Refusal::UnknownNonce => "unknown_nonce",
         Refusal::Frozen => "frozen",
         Refusal::Unauthorized => "unauthorized",

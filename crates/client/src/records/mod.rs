@@ -21,12 +21,12 @@ use rayon::prelude::*;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::exchange::{Exchange, compute_backoff};
+use crate::{Client, VersionCandidates};
 
 /// The most pending steps or close certificates that an honest voter reports for one slot.
-const MAX_ITEM_COUNT: usize = 2;
+pub(crate) const MAX_ITEM_COUNT: usize = 2;
 
 /// How long a page waits for other voters to confirm an expired amendment in it. Silent voters
 /// must not hold the page up, and the supervisor goes on asking.
@@ -48,6 +48,8 @@ pub struct SlotRecord {
     /// The certificates under which our commitments were signed, newest first.
     /// Only [`Client::read_record`] fills it.
     pub close_certificates: Vec<Arc<CloseCertificate>>,
+    /// The versions of our commitment that a ballot or a recovery may close with.
+    pub candidates: VersionCandidates,
 }
 
 /// The verified items that voters reported for one slot, apart from what the slot's entry keeps.
@@ -56,6 +58,8 @@ struct ReportedItems {
     /// Each step with its number of reporters.
     steps: Vec<(Arc<SignedStep>, usize)>,
     close_certificates: Vec<Arc<CloseCertificate>>,
+    /// The reports with a lock or a merged step, which are judged once the latest state is known.
+    ballot_reports: Vec<SlotReport>,
 }
 
 /// What the readers of one collection of reports share.
@@ -68,6 +72,10 @@ struct Collection {
 
 impl ReportedItems {
     fn add_report(&mut self, report: SlotReport) {
+        let is_merged = |signed: &Arc<SignedStep>| signed.step.find_merged_hold().is_some();
+        if report.locks.is_some() || report.pending.iter().any(is_merged) {
+            self.ballot_reports.push(report.clone());
+        }
         for step in report.pending {
             match self
                 .steps
@@ -334,7 +342,7 @@ impl Client {
                     client.merge_slot_report(voter, report)
                 });
             let mut page = merged.collect::<Option<Vec<_>>>()?;
-            page.retain(|report| !report.pending.is_empty());
+            page.retain(|report| !report.pending.is_empty() || report.locks.is_some());
             Some((page, next_slot))
         })
         .await
@@ -414,7 +422,7 @@ impl Client {
         report.close_certificates.truncate(MAX_ITEM_COUNT);
         report.close_certificates.retain(|certificate| {
             certificate.commitment.slot == slot
-                && matches!(certificate.authority, CloseAuthority::Votes(_))
+                && certificate.authority != CloseAuthority::Recovery
                 && self
                     .with_facts(&self.get_settings(), |facts| certificate.verify(facts))
                     .is_ok()
@@ -440,6 +448,9 @@ impl Client {
             .iter()
             .filter_map(|signed| self.replay_step(certified.as_deref(), &signed.step).ok());
         let pending_states = transitions.map(|transition| transition.state).collect();
+        let mut candidates = VersionCandidates::default();
+        (items.ballot_reports.iter())
+            .for_each(|report| self.add_candidates(report, &mut candidates));
         let mut close_certificates = items.close_certificates;
         close_certificates
             .sort_by_key(|certificate| Reverse(certificate.commitment.content.number));
@@ -450,6 +461,7 @@ impl Client {
             pending_states,
             close_request,
             close_certificates,
+            candidates,
         }
     }
 }

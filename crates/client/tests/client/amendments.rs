@@ -89,7 +89,7 @@ fn build_conflicting_report(channel: &TestChannel, key: &IdentityKey) -> SlotRep
             commitment,
             signature: sign_request(cluster.hash_request(&commitment)),
         })),
-        close_certificates: Vec::new(),
+        ..Default::default()
     }
 }
 

@@ -46,7 +46,7 @@ async fn close_moves_to_the_next_commitment_if_the_first_is_revoked_meanwhile() 
         certified: channel.client.get_certified(channel.slot),
         pending: Vec::new(),
         close_request: None,
-        close_certificates: Vec::new(),
+        ..Default::default()
     }));
     channel.run_update().await;
     for voter in 0..7 {

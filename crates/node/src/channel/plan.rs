@@ -96,6 +96,12 @@ impl Plan {
         (operations, is_signing)
     }
 
+    fn holds_new_updates(&self) -> bool {
+        (self.required.iter()).any(
+            |operation| matches!(operation, Operation::HoldLocal { updates, .. } if !updates.is_empty()),
+        )
+    }
+
     fn stores_secret(&self) -> bool {
         self.next_peer_nonce.is_some()
     }
@@ -131,27 +137,29 @@ impl ChannelTask {
             .session
             .as_ref()
             .is_some_and(|session| session.is_usable);
-        let is_revoking = is_online && channel.local_versions.len() > 1;
+        let client = self.node.client.clone();
+        let mut is_revoking = is_online && channel.local_versions.len() > 1;
         if is_revoking {
-            plan.required.push(
-                self.node
-                    .client
-                    .prepare_revocation(self.handle.slot)
-                    .await?,
-            );
+            plan.required
+                .push(client.prepare_revocation(self.handle.slot).await?);
         } else if let Some(deadline) = self.get_merge_deadline().filter(|_| is_online) {
             self.schedule_wakeup(deadline);
             return Ok(None);
         }
         let is_holding = is_online && self.plan_peer_messages(&mut plan, is_revoking);
+        if is_holding && client.cluster().quorums().allows_merged_steps {
+            plan.required
+                .push(client.prepare_revocation(self.handle.slot).await?);
+            is_revoking = true;
+        }
 
         // A signature next to a hold would not be answered before the revocation in the next step.
         let is_window_open = !channel.is_awaiting_revocation() || plan.stores_secret();
-        let can_sign = is_online && is_window_open && !is_holding;
+        let can_sign = is_online && is_window_open && (is_revoking || !is_holding);
         let is_acknowledging = is_revoking
-            && channel
-                .list_updates()
-                .any(|update| update == (Side::Remote, Stage::Proposed));
+            && (plan.holds_new_updates()
+                || (channel.list_updates())
+                    .any(|update| update == (Side::Remote, Stage::Proposed)));
         plan.is_commitment_due =
             can_sign && (is_acknowledging || channel.is_commitment_due(Side::Remote));
 

@@ -17,8 +17,7 @@ impl ChannelTask {
         let Some(mut plan) = self.plan_step().await? else {
             return Ok(false);
         };
-        let has_returned_offer = (self.get_channel().htlcs.iter())
-            .any(|live| live.htlc.offerer == Side::Local && live.stage == Stage::Returned);
+        let committed_count = self.count_committed_offers();
         // Nearly every plan is valid, so the dry runs wait until one is rejected.
         let mut result = self.submit_plan(&plan).await;
         if matches!(result, Err(ClientError::Rejected(_))) {
@@ -31,13 +30,14 @@ impl ChannelTask {
         }
         let step = result?;
 
+        let has_committed_offer = self.count_committed_offers() > committed_count;
         let Some(session) = &mut self.session else {
             return Ok(true);
         };
         session.queue.drain(..plan.message_count);
         session.peer_nonce = plan.next_peer_nonce.or(session.peer_nonce);
         session.is_removal_expected =
-            has_returned_offer && step.secret.is_some() && step.signatures.is_none();
+            has_committed_offer && step.secret.is_some() && step.signatures.is_none();
         let connection = session.connection.clone();
         // Without its outputs the step cannot be followed on this connection, but reestablish recovers it.
         let send_outputs = async {
@@ -63,6 +63,15 @@ impl ChannelTask {
         send_outputs
             .await
             .inspect_err(|_: &Interruption| connection.close())
+    }
+
+    /// Counts our irrevocably committed HTLCs that the peer has not begun to remove.
+    fn count_committed_offers(&self) -> usize {
+        let offers =
+            (self.get_channel().htlcs.iter()).filter(|live| live.htlc.offerer == Side::Local);
+        offers
+            .filter(|live| live.stage == Stage::Committed && live.removal.is_none())
+            .count()
     }
 
     async fn submit_plan(&mut self, plan: &Plan) -> Result<CertifiedStep, ClientError> {

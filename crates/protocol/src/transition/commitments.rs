@@ -11,8 +11,8 @@ use super::opening::require_initial_commitments;
 use super::{CryptographicCheck, Draft, Effects, get_channel, refuse_order, require_phase};
 use crate::history::{HistoryEntry, HtlcRecord};
 use crate::{
-    Backing, Channel, Link, LiveHtlc, LocalUpdate, PeerSignatures, Phase, PointProposal,
-    RemoteSecret, RemoteUpdate, Rule, Stage, Update, Violation,
+    Backing, Channel, Cluster, Link, LiveHtlc, LocalUpdate, Operation, PeerSignatures, Phase,
+    PointProposal, RemoteSecret, RemoteUpdate, Rule, Stage, Update, Violation, find_hold,
 };
 
 impl Draft<'_> {
@@ -153,7 +153,8 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// `RevokeLocal(n)`: an earlier, certified step holds n+1. The voter adds the watermark check.
+    /// `RevokeLocal(n)`: an earlier, certified step holds n+1, or this one is a merged step. The
+    /// voter adds the watermark check.
     pub(super) fn revoke_local(
         &mut self,
         number: u64,
@@ -166,7 +167,7 @@ impl Draft<'_> {
         )?;
         Rule::CommitmentOrder.require_at_least(
             "commitments held by certified steps",
-            self.parent.get_next_local_number(),
+            self.parent.get_next_local_number() + u64::from(self.is_mergeable),
             number + 2,
         )?;
         Rule::CommitmentPoint.require_equal(
@@ -204,6 +205,16 @@ impl Draft<'_> {
         channel.phase = Phase::Shutdown;
         Ok(())
     }
+}
+
+/// A merged step starts with its hold, which a ballot can then validate by itself. It stores no
+/// secret for a commitment that it signs, so the peer's new updates stay revocable until a later step.
+pub(super) fn is_mergeable(cluster: &Cluster, operations: &[Operation]) -> bool {
+    let mut from_signing = (operations.iter())
+        .skip_while(|operation| !matches!(operation, Operation::SignRemote { .. }));
+    cluster.quorums().allows_merged_steps
+        && find_hold(operations).is_some()
+        && !from_signing.any(|operation| matches!(operation, Operation::StoreRemoteSecret { .. }))
 }
 
 /// Commitment 0 comes before `Ready` and has no update. A later one follows the oldest unrevoked one.

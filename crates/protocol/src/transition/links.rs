@@ -3,7 +3,9 @@
 //! Missing evidence is always "not yet", never a violation: the voter may just be lagging.
 
 use bitcoin::{OutPoint, Transaction};
-use lnquorum_channel::{ChannelContext, ChannelError, Htlc, Side, extract_preimage};
+use lnquorum_channel::{
+    ChannelContext, ChannelError, Htlc, Side, compute_payment_hash, extract_preimage,
+};
 use lnquorum_crypto::Point;
 
 use super::Transition;
@@ -119,7 +121,10 @@ fn check_release(
         .chain([channel]);
     let is_fulfilled = channels
         .flat_map(|channel| &channel.tickets.fulfilled)
-        .any(|fulfillment| fulfillment.ticket == route.ticket);
+        .any(|fulfillment| fulfillment.ticket == route.ticket)
+        // Likewise, an update quorum is locked on the version that a ballot has closed with.
+        || (facts.states.list_ballot_preimages(route.slot).iter())
+            .any(|preimage| compute_payment_hash(preimage) == payment_hash);
     Rule::FailBack.require(
         !is_fulfilled,
         "no fulfilled forward",

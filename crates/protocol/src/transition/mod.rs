@@ -67,6 +67,8 @@ struct Draft<'a> {
     cluster: &'a Cluster,
     limits: &'a Limits,
     parent: &'a SlotState,
+    /// Whether the step may revoke the commitment before the one that it holds.
+    is_mergeable: bool,
     state: SlotState,
     effects: Effects,
 }
@@ -108,6 +110,7 @@ impl Transition {
                     cluster,
                     limits: &settings.limits,
                     parent,
+                    is_mergeable: commitments::is_mergeable(cluster, operations),
                     state,
                     effects: Effects::default(),
                 };

@@ -51,6 +51,10 @@ impl Role {
             | Request::Adopt(_)
             | Request::GetNonces { .. }
             | Request::VoteClose(_)
+            | Request::EnterBallot { .. }
+            | Request::PrepareBallot { .. }
+            | Request::CommitBallot(_)
+            | Request::AdoptRecoveryVersion(_)
             | Request::RecordPreimages { .. }
             | Request::GetPreimages(_)
             | Request::SignClose(_)

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use lnquorum_crypto::SignatureShare;
 
+use super::pending_holds::PendingHolds;
 use super::records::Records;
-use super::slot_record::Output;
+use super::slot_record::{Output, SlotRecord};
 use super::{Context, Reply, Voter};
-use crate::{CloseCertificate, CloseRequest, Missing, Refusal, Response, Slot, StateSource};
+use crate::{
+    CloseAuthority, CloseCertificate, CloseRequest, Missing, Refusal, Response, Slot, StateSource,
+};
 
 impl Voter {
     /// Votes to close with the certified version of a commitment that this voter has not revoked.
@@ -20,11 +23,16 @@ impl Voter {
             .get_local_commitment(id.number)
             .map(|commitment| commitment.compute_id());
 
+        let holds = self.validate_pending_holds(id.slot);
         let mut records = self.records.lock();
         if records.restart.is_starting(&self.cluster) {
             return Err(Missing::Reports.into());
         }
-        records.check_signable(id.slot, id.number)?;
+        records.check_signable(id.slot, id.number, &holds)?;
+        // A ballot or a recovery may have chosen another version than the certified one.
+        if records.slots[&id.slot].votes.get_ballots().is_some() {
+            return Err(Refusal::NeedsBallot);
+        }
         if held_id.ok_or(Missing::State(id.slot))? != id {
             return Err(Refusal::from_invalid(
                 "the version is not the certified one",
@@ -59,8 +67,10 @@ impl Voter {
         let (_, session) = certificate.commitment.build_session(&state)?;
         let share = keys.sign_commitment_share(&session);
 
+        let holds = self.validate_pending_holds(slot);
         let mut records = self.lock_for_close()?;
-        records.check_signable(slot, number)?;
+        records.check_signable(slot, number, &holds)?;
+        self.check_version(&certificate, &records.slots[&slot])?;
         let votes = &mut records.modify_votes(slot).votes;
         votes.bind_base_nonce(session.base_nonce_index(), session.compute_digest())?;
         votes.lower_sign_watermark(number);
@@ -69,13 +79,53 @@ impl Voter {
         }
         Ok(share)
     }
+
+    /// Requires that no other device can sign another version of the commitment.
+    fn check_version(
+        &self,
+        certificate: &CloseCertificate,
+        record: &SlotRecord,
+    ) -> Result<(), Refusal> {
+        let commitment = &certificate.commitment;
+        match &certificate.authority {
+            CloseAuthority::Votes(votes) if votes.len() < self.cluster.quorums().close_votes => {
+                Err(Refusal::from_invalid(
+                    "the close certificate has fewer votes than an update quorum",
+                ))
+            }
+            CloseAuthority::Votes(_) | CloseAuthority::Ballot { .. } => Ok(()),
+            // An operator cannot check a digest, so the device compares the plan with its records.
+            CloseAuthority::Recovery => {
+                let own = record.certified.as_ref().and_then(|certified| {
+                    (record.votes)
+                        .find_recovery_commitment(&certified.state, commitment.content.number)
+                });
+                if own.as_ref() != Some(commitment) {
+                    return Err(Missing::State(commitment.slot).into());
+                }
+                Ok(())
+            }
+        }
+    }
 }
 
 impl Records {
     /// A voter that has revoked `number` answers with its state, which holds a later commitment.
-    fn check_signable(&self, slot: Slot, number: u64) -> Result<(), Refusal> {
+    /// If only a pending merged step holds one, the close needs a ballot.
+    pub(super) fn check_signable(
+        &self,
+        slot: Slot,
+        number: u64,
+        holds: &PendingHolds,
+    ) -> Result<(), Refusal> {
         let record = self.slots.get(&slot).ok_or(Missing::State(slot))?;
         if record.votes.is_signable(number) {
+            if holds
+                .list_binding(self)
+                .any(|(_, revoked)| number <= revoked)
+            {
+                return Err(Refusal::NeedsBallot);
+            }
             return Ok(());
         }
         Err(record

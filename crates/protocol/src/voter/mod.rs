@@ -9,10 +9,12 @@ mod administration;
 mod allowance;
 mod approval_order;
 mod archive;
+mod ballots;
 mod closing;
 mod fencing;
 mod nonces;
 mod overview;
+mod pending_holds;
 mod points;
 mod preimages;
 mod records;
@@ -44,10 +46,11 @@ use crate::{
 };
 
 pub use self::archive::RecordReader;
+pub use self::ballots::BallotRecord;
 pub use self::fencing::ConnectionEpoch;
 pub use self::records::{EncodedRecords, RecordError, RecordKey, StoredRecord, Writes};
 pub use self::reply::{Progress, Reply};
-pub use self::slot_record::{Output, VoteRecord};
+pub use self::slot_record::{MergedVotes, Output, VoteRecord};
 pub use self::step_log::CertifiedStep;
 pub use self::sync::SyncProof;
 pub use self::voting::RecordedVote;
@@ -265,6 +268,22 @@ impl Voter {
             }
             Request::CheckSecrets(claims) => Response::Verdicts(self.check_secrets(&claims)?),
             Request::VoteClose(request) => return Ok(self.vote_on_close(request)?.into()),
+            Request::EnterBallot { request, entries } => {
+                return Ok(self.enter_ballot(request, &entries, context)?.into());
+            }
+            Request::PrepareBallot {
+                ballot,
+                proposal,
+                entries,
+            } => {
+                return Ok(self
+                    .prepare_ballot(ballot, &proposal, &entries, context)?
+                    .into());
+            }
+            Request::CommitBallot(lock) => return Ok(self.commit_ballot(&lock)?.into()),
+            Request::AdoptRecoveryVersion(proposal) => {
+                self.adopt_recovery_version(&proposal, context)?
+            }
             Request::SignClose(certificate) => {
                 Response::CloseShare(self.sign_close(certificate, context)?)
             }
@@ -393,6 +412,15 @@ impl StateSource for Voter {
         }
         drop(records);
         self.read_stored_state(slot).ok()
+    }
+
+    fn list_ballot_preimages(&self, slot: Slot) -> Vec<[u8; 32]> {
+        let records = self.records.lock();
+        let ballots = (records.slots.get(&slot)).and_then(|record| record.votes.get_ballots());
+        let locks = ballots.into_iter().flat_map(|ballots| &ballots.locks);
+        locks
+            .flat_map(|lock| lock.version.preimages.clone())
+            .collect()
     }
 
     fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>> {

@@ -24,6 +24,10 @@ use crate::{
 /// The first byte of every stored value. Each version only adds variants to the one before.
 const RECORD_FORMAT_VERSION: u8 = 3;
 
+/// The Borsh tags of [`StoredRecord::Votes`] and [`StoredRecord::Checkpoint`].
+const VOTES_TAG: u8 = 1;
+const CHECKPOINT_TAG: u8 = 5;
+
 /// What must be durable before the replies that were collected earlier are released.
 #[derive(Debug, Default)]
 pub struct Writes {
@@ -132,6 +136,10 @@ impl StoredRecord {
     /// Parses a stored value.
     pub fn decode(mut value: &[u8]) -> Result<Self, RecordError> {
         match u8::deserialize(&mut value)? {
+            // These two end with a `VoteRecord`, whose last field is new in version 3.
+            1 | 2 if matches!(value.first(), Some(&(VOTES_TAG | CHECKPOINT_TAG))) => {
+                Ok(borsh::from_slice(&[value, &[0]].concat())?)
+            }
             1..=RECORD_FORMAT_VERSION => Ok(borsh::from_slice(value)?),
             version => Err(RecordError::UnsupportedVersion(version)),
         }

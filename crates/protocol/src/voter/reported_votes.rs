@@ -9,8 +9,8 @@ use std::sync::Arc;
 use super::Voter;
 use super::records::Records;
 use crate::{
-    CloseRequest, Cluster, Refusal, SignedStep, Slot, SlotReport, StateSource, Transition,
-    VoterIndex,
+    BallotLock, CloseRequest, Cluster, Refusal, SignedStep, Slot, SlotReport, StateSource,
+    Transition, Vote, VoterIndex,
 };
 
 /// The valid items of each slot, by reporter.
@@ -19,7 +19,10 @@ pub(super) type ReportedVotes = BTreeMap<Slot, BTreeMap<VoterIndex, SlotVotes>>;
 /// What one reporter has voted for on one slot.
 pub(super) struct SlotVotes {
     steps: Vec<(Arc<SignedStep>, Transition)>,
+    offer_statements: Vec<Vote>,
     close_request: Option<Arc<CloseRequest>>,
+    /// The valid locks, if the reporter claims to be in a ballot.
+    locks: Option<Vec<Arc<BallotLock>>>,
 }
 
 impl Voter {
@@ -28,22 +31,34 @@ impl Voter {
         // An honest witness may be locked on a step that devices refuse, so that is no lie.
         let steps: Vec<_> = (report.pending.iter().take(2))
             .filter(|signed| signed.step.header.slot == report.slot)
-            .filter_map(|signed| Some((signed.clone(), self.validate_step(signed).ok()?)))
+            .filter_map(|signed| {
+                Some((
+                    signed.clone(),
+                    self.validate_step(signed, &report.offer_statements).ok()?,
+                ))
+            })
             .collect();
         let close_request = report.close_request.clone().filter(|request| {
             request.commitment.slot == report.slot
                 && (self.verify_coordinator_signature(&request.signature, &request.commitment))
                     .is_ok()
         });
-        (!steps.is_empty() || close_request.is_some()).then_some(SlotVotes {
+        let locks = report.list_valid_locks(&self.cluster);
+        (!steps.is_empty() || close_request.is_some() || locks.is_some()).then(|| SlotVotes {
             steps,
+            offer_statements: report.offer_statements.clone(),
             close_request,
+            locks,
         })
     }
 
-    /// The checks that span slots can only say "not yet", and reports lack the devices' offer
-    /// statements, so both are left for the vote.
-    fn validate_step(&self, signed: &SignedStep) -> Result<Transition, Refusal> {
+    /// The checks that span slots can only say "not yet", so they are left for the vote. So are the
+    /// devices' offer `statements`, except for a merged step, whose hold a ballot may need.
+    fn validate_step(
+        &self,
+        signed: &SignedStep,
+        statements: &[Vote],
+    ) -> Result<Transition, Refusal> {
         let header = &signed.step.header;
         self.verify_coordinator_signature(&signed.signature, header)?;
         signed.step.check_size()?;
@@ -51,7 +66,14 @@ impl Voter {
             self.compute_transition(&signed.step, self.get_certified(header.slot).as_deref())?;
         transition.check_size()?;
         self.check_own_evidence(&transition)?;
-        self.check_peer_signatures(&transition)?;
+        if signed.step.find_merged_hold().is_some() {
+            (transition.effects.checked_offer.iter())
+                .try_for_each(|offer| offer.verify(&self.cluster, statements))?;
+            // A witness too, or an invalid step could take the place of a valid one.
+            transition.check_peer_signatures()?;
+        } else {
+            self.check_peer_signatures(&transition)?;
+        }
         Ok(transition)
     }
 }
@@ -66,8 +88,13 @@ impl Records {
     pub fn adopt_reported_votes(&mut self, cluster: &Cluster, reported: ReportedVotes) {
         let required_count = usize::from(cluster.threshold().k()).min(cluster.quorums().close - 1);
         for (slot, reports) in reported {
-            let list_steps = || reports.values().flat_map(|votes| &votes.steps);
-            for (signed, transition) in list_steps() {
+            let steps = (reports.values()).flat_map(|votes| {
+                votes
+                    .steps
+                    .iter()
+                    .map(|step| (step, &votes.offer_statements))
+            });
+            for ((signed, transition), statements) in steps {
                 let has_step = |votes: &&SlotVotes| {
                     (votes.steps.iter()).any(|(_, other)| other.header == transition.header)
                 };
@@ -76,7 +103,7 @@ impl Records {
                     && (self.administration.is_coordinator(&signed.signature.key)
                         || reports.values().filter(has_step).count() >= required_count)
                 {
-                    self.lock_on_step(signed.clone(), transition);
+                    self.lock_on_step(signed.clone(), transition, statements);
                 }
             }
             let list_requests = || reports.values().flat_map(|votes| &votes.close_request);
@@ -91,6 +118,20 @@ impl Records {
                     (self.modify_votes(slot).votes).record_close_request(request.clone());
                 }
             }
+            for locks in reports.values().flat_map(|votes| &votes.locks) {
+                self.adopt_reported_locks(slot, locks);
+            }
+        }
+    }
+
+    /// A lock proves itself. The mere claim to be in a ballot counts only on a slot that is closing.
+    fn adopt_reported_locks(&mut self, slot: Slot, locks: &[Arc<BallotLock>]) {
+        let is_closing =
+            (self.slots.get(&slot)).is_some_and(|record| record.votes.close_request.is_some());
+        if is_closing || !locks.is_empty() {
+            let ballots = self.modify_votes(slot).votes.modify_ballots();
+            ballots.enter_ballot(1);
+            locks.iter().for_each(|lock| ballots.adopt_lock(lock));
         }
     }
 }

@@ -79,6 +79,12 @@ impl Restart {
     }
 }
 
+impl SlotReport {
+    fn has_votes(&self) -> bool {
+        !self.pending.is_empty() || self.close_request.is_some() || self.locks.is_some()
+    }
+}
+
 impl SlotRecord {
     fn build_report(&self, slot: Slot, known_step_count: u64) -> SlotReport {
         SlotReport {
@@ -90,6 +96,12 @@ impl SlotRecord {
             pending: self.votes.pending.clone(),
             close_request: self.votes.close_request.clone(),
             close_certificates: Vec::new(),
+            offer_statements: (self.votes.merged.iter())
+                .flat_map(|merged| merged.offer_statements.clone())
+                .collect(),
+            locks: (self.votes.get_ballots())
+                .filter(|ballots| ballots.ballot > 0)
+                .map(|ballots| ballots.locks.clone()),
         }
     }
 }
@@ -137,7 +149,7 @@ impl Voter {
                 .map_or(0, |count| *count);
             let report = record.build_report(slot, known_count);
             let is_later = record.count_steps() > known_count;
-            if is_later || !report.pending.is_empty() || report.close_request.is_some() {
+            if is_later || report.has_votes() {
                 candidates.push((report, is_later));
             }
         }
@@ -206,9 +218,8 @@ impl Voter {
         let version = self.get_settings().version;
         let reported_version =
             u64::from(report.request.settings_version) + report.amendments.len() as u64;
-        let has_unjudged_votes = reported_version > version.into()
-            && (report.slots.iter())
-                .any(|slot| !slot.pending.is_empty() || slot.close_request.is_some());
+        let has_unjudged_votes =
+            reported_version > version.into() && (report.slots.iter()).any(SlotReport::has_votes);
         let votes: Vec<_> = report
             .slots
             .par_iter()

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, SignatureShare, Terms};
 
+use super::BallotRecord;
 use crate::{
-    CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, StepHeader, Transition,
+    BallotNumber, CertifiedState, CloseCertificate, CloseRequest, LocalCommitment, Refusal,
+    SignedStep, SlotState, StepHeader, Transition, Vote,
 };
 
 /// Releases that the output log keeps. An earlier one precedes them, and is of a lower number.
@@ -33,7 +35,8 @@ pub(super) struct ArchivedState {
 pub struct VoteRecord {
     /// The step that the voter is locked on. With two, it votes for neither.
     pub pending: Vec<Arc<SignedStep>>,
-    /// The revoke watermark plus one: no commitment below this number is ever signed.
+    /// The revoke watermark plus one: no commitment below this number is ever signed. A pending
+    /// merged step does not raise it, but has the same effect while it can be certified.
     pub revoked_count: u64,
     /// The sign watermark: no commitment from this number on is ever revoked.
     pub sign_watermark: Option<u64>,
@@ -45,6 +48,17 @@ pub struct VoteRecord {
     pub close_certificates: Vec<Arc<CloseCertificate>>,
     /// Every share of our commitments' signatures and the latest terms, in the order of output.
     pub outputs: Vec<Output>,
+    /// What merged steps add, if anything.
+    pub merged: Option<Box<MergedVotes>>,
+}
+
+/// The part of a [`VoteRecord`] that a close after a merged step needs.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct MergedVotes {
+    /// The devices' statements that the hold of a pending merged step needs.
+    pub offer_statements: Vec<Vote>,
+    /// The ballots, once one has started or a recovery has chosen a version.
+    pub ballots: Option<BallotRecord>,
 }
 
 /// Something that left a device, for the audit.
@@ -92,6 +106,10 @@ impl SlotRecord {
         if self.votes.pending.is_empty() {
             self.votes.pending = Vec::new();
             self.validated = None;
+            self.votes.merged.take_if(|merged| {
+                merged.offer_statements.clear();
+                merged.ballots.is_none()
+            });
         }
         if let Some(certified) = &self.certified {
             self.votes
@@ -111,6 +129,47 @@ pub(super) fn abridge_steps(steps: &mut [Arc<SignedStep>]) {
 }
 
 impl VoteRecord {
+    /// Returns the record of the slot's ballots, if it has one.
+    pub fn get_ballots(&self) -> Option<&BallotRecord> {
+        self.merged.as_ref()?.ballots.as_ref()
+    }
+
+    pub(super) fn modify_ballots(&mut self) -> &mut BallotRecord {
+        (self.merged.get_or_insert_default().ballots).get_or_insert_default()
+    }
+
+    pub(super) fn get_ballot(&self) -> BallotNumber {
+        self.get_ballots().map_or(0, |ballots| ballots.ballot)
+    }
+
+    /// Returns the one version of commitment `number` that this device may sign under a recovery
+    /// plan. Any K devices include one that has signed, is locked on or has certified whichever
+    /// version other devices may have signed. `state` is the device's certified state.
+    pub fn find_recovery_commitment(
+        &self,
+        state: &SlotState,
+        number: u64,
+    ) -> Option<LocalCommitment> {
+        let signed = self
+            .close_certificates
+            .iter()
+            .map(|signed| &signed.commitment);
+        let locked = (self
+            .get_ballots()
+            .and_then(|ballots| ballots.find_lock(number)))
+        .map(|lock| &lock.version.commitment);
+        let certified = state.get_local_commitment(number);
+        let uncertified = (self
+            .get_ballots()
+            .and_then(|ballots| ballots.recovery_version.as_ref()))
+        .filter(|(step_count, _)| *step_count == state.sequence + 1)
+        .map(|(_, version)| &version.commitment);
+        let mut candidates = signed.chain(locked).chain(&certified).chain(uncertified);
+        candidates
+            .find(|commitment| commitment.content.number == number)
+            .cloned()
+    }
+
     /// Returns the pending step with `header`.
     pub(super) fn find_pending_step(&self, header: &StepHeader) -> Option<&Arc<SignedStep>> {
         self.pending
@@ -123,8 +182,12 @@ impl VoteRecord {
         self.find_pending_step(header).is_some()
     }
 
-    /// A voter votes for at most one step a sequence number.
+    /// A voter votes for at most one step a sequence number, and for none once it is in a ballot.
     pub(super) fn check_lock(&self, signed: &SignedStep) -> Result<(), Refusal> {
+        if self.get_ballot() > 0 {
+            let sign_watermark = self.sign_watermark.unwrap_or(self.revoked_count);
+            return Err(Refusal::Closing { sign_watermark });
+        }
         if self
             .pending
             .iter()

@@ -68,7 +68,7 @@ impl Voter {
                 }
                 self.check_own_evidence(&transition)?;
                 self.check_links(&transition, context)?;
-                self.record_vote(signed, &transition)?;
+                self.record_vote(signed, &transition, statements)?;
                 Arc::new(transition)
             }
         };
@@ -124,7 +124,12 @@ impl Voter {
     }
 
     /// Checks the lock and the sign watermark, and records the vote, in one critical section.
-    fn record_vote(&self, signed: Arc<SignedStep>, transition: &Transition) -> Result<(), Refusal> {
+    fn record_vote(
+        &self,
+        signed: Arc<SignedStep>,
+        transition: &Transition,
+        statements: &[Vote],
+    ) -> Result<(), Refusal> {
         let slot = transition.header.slot;
         let mut records = self.lock_for_update()?;
         check_vote(&records, &signed)?;
@@ -135,7 +140,7 @@ impl Voter {
         {
             record.votes.check_revocable(number)?;
         }
-        records.lock_on_step(signed, transition);
+        records.lock_on_step(signed, transition, statements);
         Ok(())
     }
 
@@ -337,14 +342,32 @@ impl Records {
         }
     }
 
-    /// Records a step as pending, with the revocation and the peer's secret in it.
-    pub(super) fn lock_on_step(&mut self, signed: Arc<SignedStep>, transition: &Transition) {
+    /// Records a step as pending, with the revocation and the peer's secret in it. If it is a merged
+    /// step that needs `statements`, they are verified.
+    pub(super) fn lock_on_step(
+        &mut self,
+        signed: Arc<SignedStep>,
+        transition: &Transition,
+        statements: &[Vote],
+    ) {
         let slot = transition.header.slot;
         let votes = &mut self.modify_votes(slot).votes;
-        votes.raise_revoke_watermark(transition.state.revoked_count);
-        // Two conflicting steps already exclude every vote, so a third need not be kept.
-        if votes.pending.len() < 2 && !votes.is_locked_on(&transition.header) {
-            votes.pending.push(signed);
+        let count_hold =
+            |signed: &SignedStep| signed.step.find_merged_hold().map(|(hold, _)| hold.len());
+        let hold_length = count_hold(&signed);
+        if hold_length.is_none() {
+            votes.raise_revoke_watermark(transition.state.revoked_count);
+        } else if transition.effects.checked_offer.is_some() {
+            votes.merged.get_or_insert_default().offer_statements = statements.to_vec();
+        }
+        if !votes.is_locked_on(&transition.header) {
+            // Two conflicting steps already exclude every vote, so a third is kept only in place of
+            // the second, which also came from a report, and only if its hold ranks higher.
+            if votes.pending.len() < 2 {
+                votes.pending.push(signed);
+            } else if hold_length > count_hold(&votes.pending[1]) {
+                votes.pending[1] = signed;
+            }
         }
         self.append_history(transition);
     }

@@ -104,7 +104,7 @@ fn corrupt_content(world: &World, liar: &Colluder, request: &Request, response: 
                 certified: None,
                 pending: Vec::new(),
                 close_request: None,
-                close_certificates: Vec::new(),
+                ..Default::default()
             };
         }
         _ => *response = Response::Recorded,

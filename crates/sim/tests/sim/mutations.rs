@@ -44,10 +44,7 @@ fn simulation_catches_each_broken_quorum_rule() {
     for (mutation, expected_message) in [
         ("quorum_of_k", "violation of P1"),
         ("vote_before_sync", "before its sync"),
-        (
-            "merged_hold_and_revoke",
-            "violation of P2: the watchtower cannot close",
-        ),
+        ("no_ballots", "violation of P2: the watchtower cannot close"),
         ("no_watermark", "violation of P1"),
         ("peer_secret", "violation of P5"),
         ("commitment_point", "violation of P2: a forged point"),

@@ -1,6 +1,7 @@
 //! Getting a commitment confirmed, ours or the peer's, with a spend of our anchor.
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use lnquorum_chain::error_code;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_client::SignedClose;
@@ -37,8 +38,9 @@ impl Broadcaster<'_> {
     }
 
     /// Raises the feerate of the mempool's `txid` if it is a commitment of the peer, of any version,
-    /// with an anchor of ours. Returns whether it is. A child costs less than a replacement, which
-    /// would have to pay for the peer's descendants, and the peer cannot keep it out.
+    /// with an anchor of ours. A child costs less than a replacement, which would have to pay for
+    /// the peer's descendants. Returns false if only a replacement is left, as on a mempool without
+    /// the carve-out.
     pub async fn bump_remote_commitment(
         &self,
         txid: Txid,
@@ -65,9 +67,15 @@ impl Broadcaster<'_> {
         {
             return Ok(false);
         }
-        self.spend_anchor(&commitment, claims, Some(txid), deadline)
-            .await?;
-        Ok(true)
+        match self
+            .spend_anchor(&commitment, claims, Some(txid), deadline)
+            .await
+        {
+            Err(OnChainError::Ledger(error)) if error.get_code() == Some(error_code::REJECTED) => {
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
     }
 
     fn build_anchor_claims(

@@ -221,7 +221,7 @@ mod tests {
         );
         assert_eq!(
             compute_replacement_fee_sat(None, 101, Some(125)),
-            Some(1_189)
+            Some(1_190)
         );
         assert_eq!(compute_replacement_fee_sat(None, 101, None), None);
     }

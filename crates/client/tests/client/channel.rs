@@ -136,8 +136,13 @@ impl TestChannel {
             amount_msat: OFFER_MSAT,
             valid_until_s: u64::MAX,
         };
+        self.add_charges((0..CHARGED_OFFER_COUNT).map(build_charge).collect())
+            .await;
+    }
+
+    pub async fn add_charges(&self, charged: Vec<Charge>) {
         let update = AllowanceUpdate {
-            charged: (0..CHARGED_OFFER_COUNT).map(build_charge).collect(),
+            charged,
             ..AllowanceUpdate::default()
         };
         self.client.reserve_payment_slot().await.unwrap();

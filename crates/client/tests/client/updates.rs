@@ -5,14 +5,15 @@ use std::sync::Arc;
 use futures::future::join_all;
 use lnquorum_client::{Action, ClientError};
 use lnquorum_protocol::{
-    Act, Operation, PAYMENT_SLOT, Refusal, RemoteSecret, Rule, SecretClaim, Settings, Verdict,
+    Act, Charge, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, Refusal, RemoteSecret, Rule,
+    SecretClaim, Settings, Verdict,
 };
 
 use crate::channel::{
     TestChannel, build_offer, derive_peer_nonce, derive_peer_point, derive_peer_secret,
     start_with_channel,
 };
-use crate::cluster::{HEIGHT, wait_until};
+use crate::cluster::{HEIGHT, NOW_S, wait_until};
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_channels_update_and_all_voters_record_them() {
@@ -234,4 +235,37 @@ async fn amendment_reaches_the_node_and_a_voter_that_was_down() {
     );
     wait_until(|| cluster.get_sequence(6, channel.slot) == Some(channel.get_state().sequence))
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn charge_counts_until_a_day_after_its_validity() {
+    for (age_s, is_signed) in [(DAY_S - 600, false), (DAY_S + 600, true)] {
+        let (cluster, log, mut channel) = start_with_channel(2).await;
+        let charge = Charge {
+            subject: ChargeSubject::Payment {
+                slot: channel.slot,
+                ticket: 999,
+                payment_hash: [2; 32],
+            },
+            amount_msat: 1000
+                * channel
+                    .client
+                    .get_settings()
+                    .limits
+                    .daily_spending_limit_sat,
+            valid_until_s: NOW_S - age_s,
+        };
+        channel.add_charges(vec![charge]).await;
+        channel.client.shut_down().await;
+        channel.client = cluster.start_node(&log).await;
+        match channel
+            .sign_remote(vec![build_offer(1000, HEIGHT + 100)])
+            .await
+        {
+            Err(ClientError::SignCheck { violation, .. }) if !is_signed => {
+                assert_eq!(violation.rule, Rule::DailyLimit)
+            }
+            result => assert_eq!(result.is_ok(), is_signed, "{result:?}"),
+        }
+    }
 }

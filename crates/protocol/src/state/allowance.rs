@@ -15,7 +15,7 @@ use lnquorum_channel::{ANCHOR_SAT, Htlc, Side};
 use crate::{Channel, Charge, Facts, Phase, Rule, Slot, Violation};
 
 /// The most allowances in the book.
-pub const MAX_ALLOWANCE_COUNT: usize = 49_152;
+pub const MAX_ALLOWANCE_COUNT: usize = 98_304;
 
 /// The most charges in the book.
 pub const MAX_CHARGE_COUNT: usize = 8_192;
@@ -193,5 +193,47 @@ impl Facts<'_> {
             .get_certified(self.settings.limits.allowance_slot))
         .and_then(|certified| certified.state.payments.allowances.clone())
         .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ChargeSubject, MAX_STATE_BYTES, PaymentBook};
+
+    #[test]
+    fn full_book_round_trips_and_leaves_room_in_a_state() {
+        let build_allowance = |slot| Allowance {
+            slot,
+            first_htlc_id: 0,
+            htlc_count: 1,
+            amount_msat: 1_000_000,
+            cltv_expiry: 500,
+        };
+        let build_charge = |slot| Charge {
+            subject: ChargeSubject::Payment {
+                slot,
+                ticket: 0,
+                payment_hash: [1; 32],
+            },
+            amount_msat: 1,
+            valid_until_s: 2,
+        };
+        let book = AllowanceBook {
+            allowances: (0..MAX_ALLOWANCE_COUNT as Slot)
+                .map(build_allowance)
+                .collect(),
+            charges: (0..MAX_CHARGE_COUNT as Slot).map(build_charge).collect(),
+            ..AllowanceBook::default()
+        };
+        book.check_size().unwrap();
+        let payments = PaymentBook {
+            allowances: Some(Arc::new(book)),
+            ..PaymentBook::default()
+        };
+        let bytes = borsh::to_vec(&payments).unwrap();
+        assert_eq!(borsh::from_slice::<PaymentBook>(&bytes).unwrap(), payments);
+        assert!(bytes.len() <= MAX_STATE_BYTES / 4 * 3, "{}", bytes.len());
+        assert_eq!(borsh::to_vec(&PaymentBook::default()).unwrap(), [0; 12]);
     }
 }

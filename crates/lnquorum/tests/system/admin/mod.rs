@@ -76,7 +76,7 @@ pub fn approve_act(directory: &Path, file: &str, act: &str) {
 
 /// Proposes, approves and submits the amendment `act`.
 #[track_caller]
-fn amend_settings(directory: &Path, file: &str, act: &str) {
+pub fn amend_settings(directory: &Path, file: &str, act: &str) {
     approve_act(directory, file, act);
     run_command(directory, &format!("approval submit --dir device4 {file}"));
 }

@@ -14,7 +14,7 @@ use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use super::proxy::Sender;
-use crate::admin::{approve_act, run_command};
+use crate::admin::{amend_settings, approve_act, run_command};
 
 /// Backs one forward at a time.
 const RESERVE_SAT: u64 = FORWARD_MSAT / 1000;
@@ -302,4 +302,28 @@ async fn channel_above_the_daily_fee_limit_is_refused_and_closes_continue() {
         .await
         .unwrap();
     fixture.wait_for_closing(channel_id).await;
+}
+
+#[tokio::test]
+async fn node_moves_the_allowances_in_flight_to_an_amended_slot() {
+    let mut fixture = Fixture::start_with(
+        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
+        |_| {},
+    )
+    .await;
+    let payment_id = fixture.send_forward(Resolution::Hold).await;
+    fixture.wait_until_both_idle(1).await;
+    let slot = fixture.run_command("channel reserve").await.unwrap();
+    let act = format!("limits allowance_slot={}", slot.trim());
+    amend_settings(fixture.cluster.directory(), "move", &act);
+    fixture.cluster.kill(Process::Node);
+    fixture.start_node().await;
+    fixture.wait_until_both_idle(1).await;
+    assert_eq!(run_forward(&fixture).await, HtlcChange::Failed);
+    let action = ChannelAction::ResolveHtlc {
+        payment_id,
+        resolution: Resolution::Fulfill,
+    };
+    fixture.send_action(fixture.outgoing, action).await;
+    fixture.check_forwarding().await;
 }

@@ -35,8 +35,8 @@ last entry checks the total. No channel state changes, and no channel makes a st
 - **Release.** An allowance goes when a certified state shows that its ids are finished, when the ledger
   shows that their outputs are spent, or at its expiry. The first two stay true and are vote rules. For
   expiry the book only records a height, and devices below it do not sign. Time works the same way.
-- **Off the critical path.** The client queues the entry with the step that first holds the HTLC. Two
-  more steps and a round trip to the peer pass before the forward is signed. The client is the only
+- **Off the critical path.** The client queues the entry with the step that first holds the HTLC. At
+  least one more step and a round trip to the peer pass before the forward is signed. The client is the only
   proposer, so it accepts or refuses from its own copy at once.
 - **Windows.** From its third HTLC on, a channel gets as many ids as it has used, up to 1,024. 32
   forwards in sequence take 6 steps of the book. An idle channel's window stays until it expires, so
@@ -49,6 +49,9 @@ last entry checks the total. No channel state changes, and no channel makes a st
 The cost is that each step of the book hashes all of it: 26 bytes an allowance, about 0.8 MB with the 30,000
 held forwards of the 100,000-channel workloads. A payment without an approval waits for the book's step,
 and takes five rounds instead of three.
+
+With a debug build on a loaded machine, 10 s of `peak.toml` (2,000 channels) completed 4,004 of 4,004 arrivals,
+with none refused. The cost in a release build, and a run with 100,000 channels, were not measured here.
 
 ## The size of the reserve
 

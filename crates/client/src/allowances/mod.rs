@@ -1,7 +1,7 @@
 //! Upkeep of the allowance book. See `journal/allowances.md`.
 //!
-//! An incoming HTLC's allowance is requested with the step that first has the HTLC. BOLT 2 needs
-//! two more steps before the HTLC can be forwarded, so the book's step runs beside them.
+//! An incoming HTLC's allowance is requested with the step that first has the HTLC. The book's step
+//! runs beside the steps and the round trip to the peer that make the HTLC irrevocable.
 
 mod plan;
 
@@ -91,10 +91,12 @@ impl Client {
         }
         self.with_current_facts(|facts| {
             let mut is_ready = true;
-            for live in (channel.htlcs.iter()).filter(|live| live.stage == Stage::Proposed) {
-                if live.htlc.offerer == Side::Local {
+            for live in (channel.htlcs.iter()).filter(|live| live.stage < Stage::Committed) {
+                if live.is_newly_offered() {
                     is_ready &= has_book_entry(state.slot, live, facts);
-                } else if facts.settings.limits.needs_allowance(channel, &live.htlc) {
+                } else if live.htlc.offerer == Side::Remote
+                    && facts.settings.limits.needs_allowance(channel, &live.htlc)
+                {
                     // BOLT 2 cannot decline the HTLC. A refusal is repeated for its forward.
                     (self.queue_allowance(state.slot, channel, &live.htlc, facts)).ok();
                 }

@@ -16,6 +16,7 @@ mod payments;
 mod peer;
 mod registry;
 mod reservations;
+mod resumption;
 mod startup;
 #[cfg(test)]
 mod stored_formats;

@@ -8,7 +8,7 @@ use lnquorum_chain::Follower;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError};
 use lnquorum_onchain::{OnChain, OnChainConfig};
-use lnquorum_protocol::{Backing, Slot, Source, Ticket};
+use lnquorum_protocol::{Backing, PAYMENT_SLOT, Slot, SlotState, Source, Ticket};
 use lnquorum_setup::NodeLimits;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -24,6 +24,7 @@ use crate::payments::{self, Payments};
 use crate::peer::PeerServer;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
+use crate::resumption::spawn_resumption;
 
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
 
@@ -47,6 +48,8 @@ pub(crate) struct Node {
     pub log_failure: watch::Sender<Option<LogError>>,
     /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.
     pub unrebuilt_slot_count: AtomicUsize,
+    /// Slots without a channel at the start, which a pending step may still open.
+    pub unresumed_slot_count: AtomicUsize,
 }
 
 /// Everything that a node takes from its environment, apart from connections and `tokio::time`.
@@ -98,6 +101,7 @@ impl NodeHandle {
             target_feerate_per_kw: AtomicU32::new(0),
             log_failure: watch::Sender::new(None),
             unrebuilt_slot_count: AtomicUsize::new(1),
+            unresumed_slot_count: AtomicUsize::new(0),
         });
         let (rebuilt_sender, rebuilt) = watch::channel(false);
         let handle = Self {
@@ -199,6 +203,11 @@ impl Node {
     /// Registers every channel before any starts, so that each finds the targets of its routes.
     fn start_channels(self: &Arc<Self>) {
         let states = self.client.list_states();
+        let is_reserved =
+            |state: &&Arc<SlotState>| state.channel.is_none() && state.slot != PAYMENT_SLOT;
+        for state in states.iter().filter(is_reserved) {
+            spawn_resumption(self, state.slot);
+        }
         let handles: Vec<_> = states
             .into_iter()
             .filter_map(|state| self.registry.insert_channel(state))

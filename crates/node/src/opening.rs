@@ -26,7 +26,7 @@ use crate::negotiation::Negotiation;
 use crate::node::Node;
 use crate::peer::Connection;
 use crate::reservations::{SlotLease, find_push_slot, lease_slot};
-use lnquorum_onchain::FundingPlan;
+use lnquorum_onchain::{FundingPlan, OnChainError};
 
 const DUST_LIMIT_SAT: u64 = 354;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -259,13 +259,22 @@ pub(crate) async fn open_channel(
         result.inspect_err(|_| node.onchain.get_wallet().cancel_funding(&plan))
     };
     let result = negotiate.await;
-    result.inspect_err(|error| {
+    let (opened, is_signed) = result.inspect_err(|error| {
         connection.send_error(negotiation.get_channel_id(), &error.to_string())
-    })
+    })?;
+    // Only this host has the transaction, so a takeover before the next attempt loses the channel.
+    let reason = format!(
+        "channel {} waits for the signatures on its funding",
+        opened.channel_id
+    );
+    is_signed
+        .then_some(opened)
+        .ok_or(ControlError::Pending(reason))
 }
 
-/// Exchanges the first signatures. Once our commitment is certified it returns `Ok`, because the
-/// channel's task repeats a broadcast that fails here.
+/// Exchanges the first signatures, and also returns whether the voters were available to sign the
+/// funding. Once our commitment is certified it returns `Ok`, because the channel's task repeats a
+/// broadcast that fails here.
 async fn fund_channel(
     node: &Arc<Node>,
     connection: &Arc<Connection>,
@@ -274,7 +283,7 @@ async fn fund_channel(
     opening: Opening,
     peer_nonce: PublicNonce,
     plan: &FundingPlan,
-) -> Result<OpenedChannel, ControlError> {
+) -> Result<(OpenedChannel, bool), ControlError> {
     let channel_id = ChannelId::from_funding_outpoint(&opening.funding_outpoint);
     let _guard = node
         .registry
@@ -319,20 +328,28 @@ async fn fund_channel(
             true => ControlError::Pending(format!("channel {channel_id} may still open: {error}")),
             false => error.into(),
         })?;
+    let mut is_signed = true;
     if let Some(handle) = node.registry.insert_channel(step.state) {
         negotiation.finish(node, &handle);
-        let is_broadcast = node
+        let result = node
             .onchain
             .get_wallet()
             .broadcast_funding(plan, handle.slot)
-            .await
-            .is_ok();
-        ChannelTask::spawn_opened(node.clone(), handle, connection.clone(), note, is_broadcast);
+            .await;
+        is_signed = !matches!(result, Err(OnChainError::Unavailable(_)));
+        ChannelTask::spawn_opened(
+            node.clone(),
+            handle,
+            connection.clone(),
+            note,
+            result.is_ok(),
+        );
     }
-    Ok(OpenedChannel {
+    let opened = OpenedChannel {
         channel_id,
         funding_txid: plan.txid,
-    })
+    };
+    Ok((opened, is_signed))
 }
 
 /// Returns the slot's keys, its point 0 and its nonce 0.

@@ -71,8 +71,9 @@ fn dispatch_to_channel(
     message: Message,
 ) {
     // Read before the look-up: a channel is registered before it stops opening.
-    let is_opening =
-        matches!(message, Message::ChannelReestablish(_)) && node.registry.is_opening(&channel_id);
+    let is_opening = matches!(message, Message::ChannelReestablish(_))
+        && (node.unresumed_slot_count.load(Ordering::SeqCst) > 0
+            || node.registry.is_opening(&channel_id));
     let handle = node
         .registry
         .find_by_id(&channel_id)

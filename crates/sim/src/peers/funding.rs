@@ -4,7 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{TxOut, Txid};
+use bitcoin::opcodes::OP_TRUE;
+use bitcoin::{
+    Amount, OutPoint, Script, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction,
+};
 use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::ChannelId;
 use tokio::sync::mpsc;
@@ -14,6 +17,8 @@ use super::peer::Input;
 
 /// Requests are batched, and confirmations are polled, at this interval.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Enough for a deferred funding transaction to confirm at 200 sat/vB.
+const DEFERRED_FEE: Amount = Amount::from_sat(20_000);
 
 /// What a peer asks of the ledger.
 pub(super) enum FundingRequest {
@@ -23,6 +28,8 @@ pub(super) enum FundingRequest {
         temporary_id: ChannelId,
         output: TxOut,
     },
+    /// The funder has `funding_signed` for this transaction.
+    Broadcast(Txid),
     /// Answered with [`Input::Confirmed`].
     Watch { txid: Txid, watcher: Watcher },
 }
@@ -39,6 +46,7 @@ pub(super) async fn serve_requests(
     shared: Arc<Shared>,
 ) {
     let mut watchers: HashMap<Txid, Vec<Watcher>> = HashMap::new();
+    let (mut deferred, mut due) = (HashMap::new(), Vec::new());
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let (mut recipients, mut outputs) = (Vec::new(), Vec::new());
@@ -52,13 +60,17 @@ pub(super) async fn serve_requests(
                     recipients.push((peer_index, temporary_id));
                     outputs.push(output);
                 }
+                FundingRequest::Broadcast(txid) => due.extend(deferred.remove(&txid)),
                 FundingRequest::Watch { txid, watcher } => {
                     watchers.entry(txid).or_default().push(watcher)
                 }
             }
         }
         if !outputs.is_empty() {
-            let result = shared.config.ledger.fund(&outputs).await;
+            let result = match shared.config.options.defers_funding {
+                true => prepare_transactions(outputs, &mut deferred, &shared).await,
+                false => shared.config.ledger.fund(&outputs).await,
+            };
             for (index, (peer_index, temporary_id)) in recipients.into_iter().enumerate() {
                 let outpoint = result
                     .as_ref()
@@ -75,12 +87,53 @@ pub(super) async fn serve_requests(
                     .await;
             }
         }
+        for transaction in std::mem::take(&mut due) {
+            let result = (shared.config.ledger.get_rpc()).send_transaction(&transaction);
+            if result.await.is_err() && watchers.contains_key(&transaction.compute_txid()) {
+                due.push(transaction);
+            }
+        }
         if !watchers.is_empty()
             && let Err(error) = report_confirmations(&mut watchers, &shared).await
         {
             tracing::warn!(%error, "cannot check funding confirmations");
         }
     }
+}
+
+/// Adds to `deferred` one unpublished transaction for each of `outputs`, and returns their outpoints.
+async fn prepare_transactions(
+    outputs: Vec<TxOut>,
+    deferred: &mut HashMap<Txid, Transaction>,
+    shared: &Shared,
+) -> Result<Vec<OutPoint>, RpcError> {
+    let script = [OP_TRUE.to_u8()];
+    let build_source = |output: &TxOut| TxOut {
+        value: output.value + DEFERRED_FEE,
+        script_pubkey: Script::from_bytes(&script).to_p2wsh(),
+    };
+    let sources = Vec::from_iter(outputs.iter().map(build_source));
+    let outpoints = shared.config.ledger.fund(&sources).await?;
+    let defer_transaction = |(previous_output, output)| {
+        let transaction = Transaction {
+            version: transaction::Version::TWO,
+            lock_time: absolute::LockTime::ZERO,
+            input: vec![TxIn {
+                previous_output,
+                witness: Witness::from_slice(&[script]),
+                ..TxIn::default()
+            }],
+            output: vec![output],
+        };
+        let txid = transaction.compute_txid();
+        deferred.insert(txid, transaction);
+        OutPoint::new(txid, 0)
+    };
+    Ok(outpoints
+        .into_iter()
+        .zip(outputs)
+        .map(defer_transaction)
+        .collect())
 }
 
 async fn report_confirmations(

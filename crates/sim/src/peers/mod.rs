@@ -52,6 +52,9 @@ pub struct PeerOptions {
     pub uses_shachain: bool,
     /// Broadcasts the latest commitment when the node sends `error`, as BOLT 1 requires.
     pub closes_on_error: bool,
+    /// Broadcasts a funding transaction only after `funding_signed`, as BOLT 2 requires. Otherwise
+    /// the faucet pays the funding outputs at once, which opens thousands in one transaction.
+    pub defers_funding: bool,
 }
 
 impl PeerOptions {
@@ -61,6 +64,7 @@ impl PeerOptions {
             seed: PeerSeed::new(seed),
             uses_shachain: false,
             closes_on_error: true,
+            defers_funding: false,
         }
     }
 }

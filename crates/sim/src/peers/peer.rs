@@ -391,6 +391,15 @@ impl Peer {
             self.drop_connection(true);
         }
         let time = Timestamp::now();
+        for (_, event) in &self.outbox.events {
+            if let ChannelEvent::Funded {
+                funding_outpoint, ..
+            } = event
+            {
+                self.funding_requests
+                    .push(FundingRequest::Broadcast(funding_outpoint.txid));
+            }
+        }
         let channel_events = std::mem::take(&mut self.outbox.events).into_iter();
         self.events.extend(
             channel_events.map(|(channel_id, event)| EventKind::Channel { channel_id, event }),

@@ -1,14 +1,17 @@
 //! Two live nodes with one key.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{ControlClient, ControlError};
+use lnquorum_protocol::SlotState;
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml, write_toml};
 use lnquorum_sim::cluster::{Process, Standby};
 use lnquorum_sim::link::LinkConditions;
 use lnquorum_sim::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
 
-use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, connect_control, wait_until};
+use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, connect_control, wait_until};
 use super::proxy::Sender;
 
 /// A [`Fixture`] whose `control` is that of the node that was started last.
@@ -249,4 +252,39 @@ async fn failover_at_each_message_of_a_forward_loses_nothing() {
         paid_count += u64::from(is_paid);
     }
     pair.check_balances(paid_count).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn channel_whose_opening_step_the_successor_finishes_is_known_to_it() {
+    let mut pair = Pair::start().await;
+    let (fixture, operator) = (&pair.fixture, pair.fixture.connect_watchtower().await);
+    let interception =
+        (fixture.proxy).intercept_message(Sender::Peer, ChannelId::ALL, "funding_created");
+    let command = Command::OpenChannel {
+        peer_index: 0,
+        request_id: fixture.allocate_id(),
+        funding_sat: FUNDING_SAT,
+        push_msat: 0,
+    };
+    fixture.send_command(command).await;
+    let held_message = interception.await;
+    pair.partition_first_node(3..7, true);
+    held_message.deliver();
+    let slot = wait_until("the pending opening step", async || {
+        let mut records = operator.list_records().await.ok()?.into_iter();
+        let is_opening = |state: &Arc<SlotState>| state.channel.is_some() && state.sequence == 1;
+        Some(
+            records
+                .find(|record| record.pending_states.iter().any(is_opening))?
+                .slot,
+        )
+    })
+    .await;
+    pair.fail_over().await;
+    wait_until("the new channel", async || {
+        let mut summaries = pair.fixture.control.list_channels().await.ok()?.into_iter();
+        summaries.find(|summary| summary.slot == slot)
+    })
+    .await;
+    pair.check_balances(0).await;
 }

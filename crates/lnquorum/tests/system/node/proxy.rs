@@ -25,7 +25,7 @@ pub enum Sender {
     Peer,
 }
 
-/// The sender, the channel and the BOLT name of a message.
+/// The sender, the channel and the BOLT name of a message. [`ChannelId::ALL`] matches any channel.
 type Pattern = (Sender, ChannelId, &'static str);
 
 #[derive(Clone)]
@@ -196,6 +196,6 @@ fn is_match(
     sender: Sender,
     message: &Message,
 ) -> bool {
-    (expected_sender, Some(channel_id), name)
-        == (sender, message.get_channel_id(), message.get_name())
+    (expected_sender, name) == (sender, message.get_name())
+        && (channel_id == ChannelId::ALL || Some(channel_id) == message.get_channel_id())
 }

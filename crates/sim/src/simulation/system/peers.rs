@@ -51,6 +51,7 @@ impl PeerDriver {
         let (dial_sender, mut dials) = mpsc::unbounded_channel::<(u32, oneshot::Sender<_>)>();
         let options = PeerOptions {
             uses_shachain: world.draw_bool(0.3),
+            defers_funding: true,
             ..PeerOptions::new(world.plan.seed)
         };
         let mut peers = Peers::start(PeersConfig {

@@ -6,7 +6,6 @@
 use k256::elliptic_curve::ops::LinearCombination;
 use k256::{ProjectivePoint, Scalar};
 
-use crate::generator_table::add_generator_multiples;
 use crate::scalar::encode_scalar;
 use crate::{Point, SchnorrSignature, hash_tagged};
 
@@ -103,8 +102,8 @@ fn verify_equations(equations: &[PointEquation]) -> bool {
             .map(|(key, factor)| (key.to_projective(), *factor)),
     );
     // The only error is a sum at infinity.
-    let expected = add_generator_multiples(&[(first.nonce, -generator_factor)])
-        .map_or(ProjectivePoint::IDENTITY, |sums| sums[0].to_projective());
+    let expected = (first.nonce.add_generator_multiple(&-generator_factor))
+        .map_or(ProjectivePoint::IDENTITY, Point::to_projective);
     ProjectivePoint::lincomb_vartime(summands.as_slice()) == expected
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 use zeroize::Zeroizing;
 
-use crate::generator_table::add_generator_multiples;
+use crate::point::add_generator_multiples;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 use crate::schnorr::SigningEquation;
 use crate::shamir::compute_lagrange_coefficient;

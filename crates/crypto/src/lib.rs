@@ -19,7 +19,6 @@ mod batch;
 mod combiner;
 mod commitment;
 mod error;
-mod generator_table;
 mod group_keys;
 mod hash;
 mod identity;

@@ -11,7 +11,6 @@ use secp256k1_031::{Secp256k1, SecretKey, SignOnly};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
-use crate::generator_table::add_generator_multiples;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 
 /// A secp256k1 point other than infinity.
@@ -59,7 +58,7 @@ impl Point {
         self.add_generator_multiple(&parse_scalar(tweak)?)
     }
 
-    /// [`Self::add_tweak`] for each `(point, tweak)` pair, in order, with one field inversion for all.
+    /// [`Self::add_tweak`] for each `(point, tweak)` pair, in order.
     pub fn add_tweaks(
         pairs: impl IntoIterator<Item = (Self, [u8; 32])>,
     ) -> Result<Vec<Self>, CryptoError> {
@@ -82,7 +81,8 @@ impl Point {
     }
 
     pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
-        Ok(add_generator_multiples(&[(*self, *factor)])?[0])
+        let sum = self.0.add_exp_tweak(&convert_scalar(factor));
+        sum.map(Self).map_err(|_| CryptoError::PointAtInfinity)
     }
 
     /// Returns `factor * self` in variable time, or `None` for infinity.
@@ -101,15 +101,10 @@ impl Point {
     /// Variable time: `point` must be public.
     pub(crate) fn from_projective(point: &ProjectivePoint) -> Result<Self, CryptoError> {
         let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
-        Self::from_coordinates(&point.x().into(), &point.y().into())
-    }
-
-    /// Takes big-endian affine coordinates. `k256` and `crrl` represent infinity as (0, 0), which
-    /// is refused like any other pair that is not on the curve.
-    pub(crate) fn from_coordinates(x: &[u8; 32], y: &[u8; 32]) -> Result<Self, CryptoError> {
+        // `k256` represents infinity as (0, 0), which is not on the curve.
         let mut encoded = [4; 65];
-        encoded[1..33].copy_from_slice(x);
-        encoded[33..].copy_from_slice(y);
+        encoded[1..33].copy_from_slice(&point.x());
+        encoded[33..].copy_from_slice(&point.y());
         PublicKey::from_slice(&encoded)
             .map(Self)
             .map_err(|_| CryptoError::PointAtInfinity)
@@ -132,6 +127,15 @@ impl From<&Point> for CompressedPoint {
     fn from(point: &Point) -> Self {
         Self(point.to_compressed())
     }
+}
+
+/// Returns `point + factor * G` for each of `pairs`. Variable time: the factors must be public.
+pub(crate) fn add_generator_multiples(
+    pairs: &[(Point, Scalar)],
+) -> Result<Vec<Point>, CryptoError> {
+    (pairs.iter())
+        .map(|(point, factor)| point.add_generator_multiple(factor))
+        .collect()
 }
 
 /// Returns the sum of `points`, or `None` for infinity.

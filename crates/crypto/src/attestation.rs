@@ -6,7 +6,6 @@ use std::mem;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 
-use crate::verifying_keys::VerifyingKeys;
 use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
 
 const MAX_PATH_LENGTH: usize = 8;
@@ -34,7 +33,6 @@ pub struct AttestationVerifier {
     generation_capacity: usize,
     /// The current and the previous generation of verified (key, root, signature) hashes.
     generations: RwLock<[HashSet<Digest>; 2]>,
-    keys: VerifyingKeys,
 }
 
 impl IdentityKey {
@@ -123,7 +121,6 @@ impl AttestationVerifier {
         Self {
             generation_capacity: (capacity / 2).max(1),
             generations: RwLock::default(),
-            keys: VerifyingKeys::default(),
         }
     }
 
@@ -146,9 +143,7 @@ impl AttestationVerifier {
         {
             return true;
         }
-        let is_valid = self
-            .keys
-            .verify(signer, &hash_root(&root), &attestation.signature);
+        let is_valid = signer.verify(&hash_root(&root), &attestation.signature);
         if is_valid {
             self.insert_cache_key(cache_key);
         }

@@ -36,7 +36,6 @@ mod terms;
 mod threshold;
 #[cfg(test)]
 mod vectors;
-mod verifying_keys;
 mod vote_lock;
 mod vpss;
 

@@ -5,8 +5,7 @@ use std::{error::Error, hint::black_box, time::Instant};
 use lnquorum_channel::{
     ChannelContext, ChannelParameters, CommitmentContent, Htlc, PartyConfig, PartyKeys, Side,
 };
-use lnquorum_crypto::Point;
-use secp256k1::SecretKey;
+use lnquorum_crypto::{CryptoError, Point};
 
 const SAMPLE_COUNT: usize = 201;
 
@@ -65,13 +64,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn derive_point(seed: u8) -> Result<Point, secp256k1::Error> {
-    Ok(Point(
-        SecretKey::from_secret_bytes([seed; 32])?.public_key(),
-    ))
+fn derive_point(seed: u8) -> Result<Point, CryptoError> {
+    Point::from_secret(&[seed; 32])
 }
 
-fn derive_keys(seed: u8) -> Result<PartyKeys, secp256k1::Error> {
+fn derive_keys(seed: u8) -> Result<PartyKeys, CryptoError> {
     Ok(PartyKeys {
         funding_key: derive_point(seed)?,
         revocation_basepoint: derive_point(seed + 1)?,

@@ -8,16 +8,13 @@ use bitcoin::{
     transaction::Version,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_crypto::Point;
-use secp256k1::musig::KeyAggCache;
+use lnquorum_crypto::{MusigContext, Point};
 
 use crate::{
     ChannelError, ChannelParameters, Side,
     keys::hash_points,
     scripts::{build_anchor_tree, build_to_remote_tree},
-    taproot::{
-        apply_tap_tweak, build_p2tr_script, compute_tap_tweak, parse_scalar, serialize_x_only,
-    },
+    taproot::{apply_tap_tweak, build_p2tr_script, compute_tap_tweak, serialize_x_only},
 };
 
 /// A channel's parameters, with every key that does not depend on a per-commitment point.
@@ -174,7 +171,7 @@ impl FundingKey {
     pub fn new(first_key: &Point, second_key: &Point) -> Result<Self, ChannelError> {
         let mut sorted_keys = [*first_key, *second_key];
         sorted_keys.sort_by_key(|key| key.0.serialize());
-        let internal_key = Point(aggregate_keys(&sorted_keys).agg_pk_full());
+        let internal_key = MusigContext::compute_internal_key(&sorted_keys)?;
         let tweak = compute_tap_tweak(&internal_key, None);
         Ok(Self {
             sorted_keys,
@@ -187,15 +184,6 @@ impl FundingKey {
     /// Returns the script of the funding output.
     pub fn build_script_pubkey(&self) -> ScriptBuf {
         build_p2tr_script(&serialize_x_only(&self.output_key))
-    }
-
-    /// Returns libsecp256k1's tweaked key aggregation cache, for MuSig2 sessions.
-    pub fn build_key_agg_cache(&self) -> Result<KeyAggCache, ChannelError> {
-        let mut cache = aggregate_keys(&self.sorted_keys);
-        cache
-            .pubkey_xonly_tweak_add(&parse_scalar(&self.tweak)?)
-            .map_err(|_| ChannelError::InvalidDerivedKey)?;
-        Ok(cache)
     }
 }
 
@@ -217,8 +205,4 @@ impl StaticOutputKeys {
             anchor: serialize_x_only(&build_anchor_tree(payment_basepoint).compute_output_key()?),
         })
     }
-}
-
-fn aggregate_keys([first, second]: &[Point; 2]) -> KeyAggCache {
-    KeyAggCache::new(&[&first.0, &second.0])
 }

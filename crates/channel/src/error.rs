@@ -40,9 +40,3 @@ impl From<lnquorum_crypto::CryptoError> for ChannelError {
         Self::InvalidDerivedKey
     }
 }
-
-impl From<secp256k1::Error> for ChannelError {
-    fn from(_: secp256k1::Error) -> Self {
-        Self::InvalidDerivedKey
-    }
-}

@@ -2,12 +2,8 @@
 
 use bitcoin::hashes::{Hash, HashEngine, sha256};
 use lnquorum_crypto::Point;
-use secp256k1::{Keypair, Scalar, SecretKey};
 
-use crate::{
-    ChannelError, ChannelParameters, PartyKeys, Side,
-    taproot::{has_odd_y, parse_scalar},
-};
+use crate::{ChannelError, ChannelParameters, PartyKeys, Side};
 
 /// One of a party's four basepoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -78,45 +74,6 @@ pub struct HtlcKeys {
 }
 
 impl SigningKey {
-    /// Derives the keypair for a signer that holds the whole `basepoint_secret`. Only a revocation
-    /// key uses `per_commitment_secret`. This is the crate's only operation on a secret, and the
-    /// only one after which `secp256k1` re-randomizes its thread-local context.
-    pub fn derive_keypair(
-        &self,
-        basepoint_secret: &SecretKey,
-        per_commitment_secret: Option<&SecretKey>,
-    ) -> Result<Keypair, ChannelError> {
-        let mut secret = match &self.derivation {
-            KeyDerivation::Identity => *basepoint_secret,
-            KeyDerivation::Additive { tweak } => {
-                basepoint_secret.add_tweak(&parse_scalar(tweak)?)?
-            }
-            KeyDerivation::Revocation {
-                basepoint_factor,
-                point_factor,
-            } => {
-                let point_term = per_commitment_secret
-                    .ok_or(ChannelError::MissingPerCommitmentSecret)?
-                    .mul_tweak(&parse_scalar(point_factor)?)?;
-                basepoint_secret
-                    .mul_tweak(&parse_scalar(basepoint_factor)?)?
-                    .add_tweak(&Scalar::from(point_term))?
-            }
-        };
-        if let Some(KeyPathTweak { tweak, .. }) = &self.key_path_tweak {
-            if has_odd_y(&self.derived_key) {
-                secret = secret.negate();
-            }
-            secret = secret.add_tweak(&parse_scalar(tweak)?)?;
-        }
-        let keypair = Keypair::from_secret_key(&secret);
-        secret.non_secure_erase();
-        if keypair.public_key() != self.verification_key.0 {
-            return Err(ChannelError::SecretMismatch);
-        }
-        Ok(keypair)
-    }
-
     pub(crate) fn new(basepoint: Basepoint, derivation: KeyDerivation, derived_key: Point) -> Self {
         Self {
             basepoint,

@@ -18,6 +18,8 @@ mod fee;
 mod keys;
 mod parameters;
 mod scripts;
+#[cfg(feature = "single-signer")]
+pub mod single_signer;
 mod spend;
 mod taproot;
 #[cfg(feature = "wire")]

@@ -1,7 +1,6 @@
 //! BIP 341 outputs with at most two leaves.
 //!
-//! Keys stay full `secp256k1` points throughout. `bitcoin`'s taproot builder takes x-only keys of
-//! another `secp256k1` version, and each conversion costs a square root.
+//! Keys stay full points throughout. `bitcoin`'s taproot builder would tweak each key by itself.
 
 use bitcoin::{
     ScriptBuf, TapLeafHash, TapNodeHash, TapTweakHash, WitnessVersion,
@@ -10,7 +9,6 @@ use bitcoin::{
     taproot::LeafVersion,
 };
 use lnquorum_crypto::Point;
-use secp256k1::{Parity, Scalar};
 
 use crate::ChannelError;
 
@@ -87,7 +85,7 @@ pub(crate) fn apply_tap_tweak(
 
 fn to_even_y(point: &Point) -> Point {
     if has_odd_y(point) {
-        Point(point.0.negate())
+        point.negate()
     } else {
         *point
     }
@@ -106,11 +104,7 @@ pub(crate) fn serialize_x_only(point: &Point) -> [u8; 32] {
 }
 
 pub(crate) fn has_odd_y(point: &Point) -> bool {
-    point.0.x_only_public_key().1 == Parity::Odd
-}
-
-pub(crate) fn parse_scalar(bytes: &[u8; 32]) -> Result<Scalar, ChannelError> {
-    Scalar::from_be_bytes(*bytes).map_err(|_| ChannelError::InvalidDerivedKey)
+    !point.has_even_y()
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use std::error::Error;
 use std::hint::black_box;
 use std::time::Instant;
 
+use bitcoin::secp256k1::{Secp256k1, SecretKey};
 use k256::elliptic_curve::ops::{LinearCombination, MulVartime};
 use k256::{ProjectivePoint, Scalar};
 use lnquorum_crypto::*;
@@ -42,20 +43,11 @@ fn main() -> Result<()> {
 fn measure_libraries() -> Result<()> {
     println!("\ncurve libraries");
     let bytes: [u8; 32] = rand::rng().random();
-    let secret = secp256k1::SecretKey::from_secret_bytes(bytes)?;
-    let (point, tweak) = (secret.public_key(), secp256k1::Scalar::from(secret));
+    let (context, secret) = (Secp256k1::new(), SecretKey::from_slice(&bytes)?);
+    let (point, tweak) = (secret.public_key(&context), secret.into());
     let scalar = Scalar::generate_biased_from_rng(&mut rand::rng());
     let projective = ProjectivePoint::mul_by_generator(&scalar);
-    let (old_context, old_secret) = (
-        secp256k1_031::Secp256k1::new(),
-        secp256k1_031::SecretKey::from_byte_array(bytes)?,
-    );
-    measure("secp256k1 0.33: secret * G (re-randomizes)", || {
-        secret.public_key()
-    });
-    measure("secp256k1 0.31: secret * G (own context)", || {
-        old_secret.public_key(&old_context)
-    });
+    measure("libsecp256k1: secret * G", || secret.public_key(&context));
     measure("k256: secret * G", || {
         ProjectivePoint::mul_by_generator(&scalar).to_affine()
     });
@@ -63,17 +55,21 @@ fn measure_libraries() -> Result<()> {
         ProjectivePoint::mul_by_generator(&scalar)
     });
     measure("Point::from_secret", || Point::from_secret(&bytes));
-    measure("secp256k1 0.33: P + t * G", || point.add_exp_tweak(&tweak));
+    measure("libsecp256k1: P + t * G", || {
+        point.add_exp_tweak(&context, &tweak)
+    });
     measure("k256: P + t * G", || {
         (projective + ProjectivePoint::mul_by_generator_vartime(&scalar)).to_affine()
     });
     measure("Point::add_tweak", || Point(point).add_tweak(&bytes));
-    measure("secp256k1 0.33: a * P", || point.mul_tweak(&tweak));
+    measure("libsecp256k1: a * P", || point.mul_tweak(&context, &tweak));
     measure("k256: a * P", || {
         projective.mul_vartime(&scalar).to_affine()
     });
-    measure("secp256k1 0.33: a * P + b * Q", || {
-        point.mul_tweak(&tweak)?.combine(&point.mul_tweak(&tweak)?)
+    measure("libsecp256k1: a * P + b * Q", || {
+        point
+            .mul_tweak(&context, &tweak)?
+            .combine(&point.mul_tweak(&context, &tweak)?)
     });
     measure("k256: a * P + b * Q", || {
         ProjectivePoint::lincomb_vartime(&[(projective, scalar); 2]).to_affine()
@@ -87,7 +83,7 @@ fn measure_libraries() -> Result<()> {
     measure("k256: 10-point multi-scalar", || {
         ProjectivePoint::lincomb_vartime(&[(projective, scalar); 10])
     });
-    measure("secp256k1 0.33: P + Q, affine", || point.combine(&point));
+    measure("libsecp256k1: P + Q, affine", || point.combine(&point));
     measure("k256: normalization", || black_box(projective).to_affine());
     Ok(())
 }

@@ -49,6 +49,11 @@ impl MusigContext {
         })
     }
 
+    /// Returns BIP 327's `KeyAgg` of `keys`, in the given order and without a tweak.
+    pub fn compute_internal_key(keys: &[Point; 2]) -> Result<Point, CryptoError> {
+        Ok(aggregate_keys(keys)?.0)
+    }
+
     /// Our funding key.
     pub fn local_key(&self) -> Point {
         self.local_key

@@ -3,15 +3,16 @@
 use std::io;
 use std::sync::LazyLock;
 
+use bitcoin::secp256k1::{self, All, PublicKey, Secp256k1, SecretKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use k256::elliptic_curve::{BatchNormalize, point::AffineCoordinates};
 use k256::{AffinePoint, ProjectivePoint, Scalar};
-use secp256k1::PublicKey;
-use secp256k1_031::{Secp256k1, SecretKey, SignOnly};
 use zeroize::Zeroizing;
 
 use crate::CryptoError;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
+
+pub(crate) static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
 
 /// A secp256k1 point other than infinity.
 ///
@@ -53,6 +54,11 @@ impl Point {
         self.to_compressed()[0] == 2
     }
 
+    /// Returns `-self`.
+    pub fn negate(&self) -> Self {
+        Self(self.0.negate(&CONTEXT))
+    }
+
     /// Returns `self + tweak * G`. Variable time: `tweak` must be public.
     pub fn add_tweak(&self, tweak: &[u8; 32]) -> Result<Self, CryptoError> {
         self.add_generator_multiple(&parse_scalar(tweak)?)
@@ -81,13 +87,14 @@ impl Point {
     }
 
     pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
-        let sum = self.0.add_exp_tweak(&convert_scalar(factor));
+        let sum = self.0.add_exp_tweak(&CONTEXT, &convert_scalar(factor));
         sum.map(Self).map_err(|_| CryptoError::PointAtInfinity)
     }
 
     /// Returns `factor * self` in variable time, or `None` for infinity.
     pub(crate) fn multiply(&self, factor: &Scalar) -> Option<Self> {
-        self.0.mul_tweak(&convert_scalar(factor)).ok().map(Self)
+        let product = self.0.mul_tweak(&CONTEXT, &convert_scalar(factor));
+        product.ok().map(Self)
     }
 
     pub(crate) fn to_projective(self) -> ProjectivePoint {
@@ -146,16 +153,11 @@ pub(crate) fn sum_points<'a>(points: impl IntoIterator<Item = &'a Point>) -> Opt
 
 /// Returns `secret * G`, in constant time.
 pub(crate) fn multiply_generator(secret: &Scalar) -> Result<Point, CryptoError> {
-    // secp256k1 0.33 re-randomizes its context on every such call, which doubles the cost, and
-    // takes no other context. See journal/curve-libraries.md.
-    static CONTEXT: LazyLock<Secp256k1<SignOnly>> = LazyLock::new(Secp256k1::signing_only);
-    let mut key = SecretKey::from_byte_array(*Zeroizing::new(encode_scalar(secret)))
+    let mut key = SecretKey::from_slice(Zeroizing::new(encode_scalar(secret)).as_slice())
         .map_err(|_| CryptoError::PointAtInfinity)?;
-    let encoded = key.public_key(&CONTEXT).serialize_uncompressed();
+    let point = Point(key.public_key(&CONTEXT));
     key.non_secure_erase();
-    PublicKey::from_slice(&encoded)
-        .map(Point)
-        .map_err(|_| CryptoError::InvalidPoint)
+    Ok(point)
 }
 
 /// Returns the point of a hash-derived `secret`, in constant time.

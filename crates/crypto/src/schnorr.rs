@@ -1,11 +1,12 @@
 //! BIP 340 signatures, and the two-nonce signing equation that FROST and MuSig2 have in common.
 
+use bitcoin::secp256k1::{Message, schnorr};
 use borsh::{BorshDeserialize, BorshSerialize};
 use k256::{ProjectivePoint, Scalar};
 
 use crate::batch::PointEquation;
 use crate::hash::hash_bip340;
-use crate::point::sum_points;
+use crate::point::{CONTEXT, sum_points};
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 use crate::{AggregateNonce, CryptoError, DeviceSet, Point, PublicNonce};
 
@@ -19,9 +20,11 @@ pub struct SignatureShare(pub [u8; 32]);
 
 impl SchnorrSignature {
     /// Verifies the signature on `message` under the x coordinate of `key`.
-    pub fn verify(&self, key: &Point, message: &[u8]) -> bool {
-        let signature = secp256k1::schnorr::Signature::from_byte_array(self.0);
-        secp256k1::schnorr::verify(&signature, message, &key.0.x_only_public_key().0).is_ok()
+    pub fn verify(&self, key: &Point, message: &[u8; 32]) -> bool {
+        let (message, key) = (Message::from_digest(*message), key.0.x_only_public_key().0);
+        schnorr::Signature::from_slice(&self.0)
+            .and_then(|signature| CONTEXT.verify_schnorr(&signature, &message, &key))
+            .is_ok()
     }
 
     /// Returns the equation that holds exactly if [`Self::verify`] succeeds, or `None` if the
@@ -77,7 +80,7 @@ impl TweakedKey {
         let tweak = parse_scalar(tweak)?;
         if is_x_only && !self.point.has_even_y() {
             self = Self {
-                point: Point(self.point.0.negate()),
+                point: self.point.negate(),
                 sign: -self.sign,
                 tweak: -self.tweak,
             };

@@ -16,6 +16,16 @@ use crate::{
     SharedKey, Threshold,
 };
 
+/// [`SchnorrSignature::verify`] takes only sighashes, so a batch verifies other messages.
+fn verify_signature(signature: &SchnorrSignature, key: &Point, message: &[u8]) -> bool {
+    let mut batch = crate::SignatureBatch::default();
+    batch.push_signature(key, message, signature);
+    if let Ok(sighash) = message.try_into() {
+        assert_eq!(signature.verify(key, sighash), batch.verify());
+    }
+    batch.verify()
+}
+
 #[test]
 #[ignore = "reads external test vectors"]
 fn bip340_vectors() {
@@ -31,13 +41,8 @@ fn bip340_vectors() {
         let signature = SchnorrSignature(decode(&row[5].into()));
         let is_valid = key
             .as_ref()
-            .is_ok_and(|key| signature.verify(key, &hex::decode(row[4]).unwrap()));
+            .is_ok_and(|key| verify_signature(&signature, key, &hex::decode(row[4]).unwrap()));
         assert_eq!(is_valid, row[6] == "TRUE", "row {}", row[0]);
-        if let Ok(key) = key {
-            let mut batch = crate::SignatureBatch::default();
-            batch.push_signature(&key, &hex::decode(row[4]).unwrap(), &signature);
-            assert_eq!(batch.verify(), is_valid, "row {} in a batch", row[0]);
-        }
         if !row[1].is_empty() {
             assert_eq!(
                 Point::from_secret(&decode(&row[1].into()))
@@ -166,7 +171,11 @@ fn bip445_aggregation_vectors() {
                 .sum();
             let signature = session.build_signature(sum, key.get_secret_offset());
             assert_eq!(signature.0, decode(&case["expected"]), "{case}");
-            assert!(signature.verify(&key.point, &decode_message(&case["msg"])));
+            assert!(verify_signature(
+                &signature,
+                &key.point,
+                &decode_message(&case["msg"])
+            ));
             case_count += 1;
         }
     }

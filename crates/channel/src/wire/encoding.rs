@@ -2,7 +2,6 @@
 
 use bitcoin::{ScriptBuf, Txid, constants::ChainHash, hashes::Hash};
 use lnquorum_crypto::Point;
-use secp256k1::PublicKey;
 
 use super::WireError;
 use crate::PartyKeys;
@@ -103,9 +102,7 @@ impl Field for Point {
     }
 
     fn read(input: &mut &[u8]) -> Result<Self, WireError> {
-        PublicKey::from_byte_array_compressed(Field::read(input)?)
-            .map(Self)
-            .map_err(|_| WireError::InvalidPoint)
+        Self::from_compressed(&Field::read(input)?).map_err(|_| WireError::InvalidPoint)
     }
 }
 

@@ -4,6 +4,7 @@ use bitcoin::{
     OutPoint, Transaction, TxOut, Txid, consensus,
     hashes::{Hash, sha256},
 };
+use lnquorum_channel::single_signer::to_point;
 use lnquorum_channel::*;
 use lnquorum_crypto::Point;
 use secp256k1::{
@@ -33,7 +34,7 @@ impl Parties {
     }
 
     pub fn derive_point(&self, side: Side, name: &str) -> Point {
-        Point(self.derive_secret(side, name).public_key())
+        to_point(&self.derive_secret(side, name).public_key())
     }
 
     pub fn derive_commitment_point(&self, owner: Side) -> Point {

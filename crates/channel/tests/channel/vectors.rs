@@ -4,6 +4,7 @@ use bitcoin::{
     OutPoint, ScriptBuf, Transaction,
     consensus::encode::{deserialize_hex, serialize_hex},
 };
+use lnquorum_channel::single_signer::to_public_key;
 use lnquorum_channel::*;
 use lnquorum_crypto::Point;
 use secp256k1::musig::{AggregatedNonce, PartialSignature, PublicNonce, Session};
@@ -240,5 +241,10 @@ fn assert_commitment_matches(context: &ChannelContext, commitment: &Commitment, 
     );
     let partial_signature =
         PartialSignature::from_byte_array(&decode_array(&case["remote_partial_sig"])).unwrap();
-    assert!(session.partial_verify(&cache, &partial_signature, &remote_nonce, remote_key.0));
+    assert!(session.partial_verify(
+        &cache,
+        &partial_signature,
+        &remote_nonce,
+        to_public_key(&remote_key)
+    ));
 }

@@ -14,7 +14,7 @@ fn sign_messages(seed: u8, count: u8) -> (Point, Vec<SignedMessage>) {
         ([index; 32], SchnorrSignature(signature.to_byte_array()))
     };
     let signed = (0..count).map(sign_message).collect();
-    (Point(keypair.public_key()), signed)
+    (Point::from_secret(&[seed; 32]).unwrap(), signed)
 }
 
 fn push_all(batch: &mut SignatureBatch, key: &Point, signed: &[SignedMessage]) {
@@ -50,7 +50,7 @@ fn a_batch_fails_for_any_one_invalid_signature() {
     ];
     for count in 0..6 {
         let (key, signed) = sign_messages(count + 1, count);
-        for key in [key, Point(key.0.negate())] {
+        for key in [key, key.negate()] {
             assert_invalid_index(&key, &signed, None);
             for index in 0..signed.len() {
                 for corrupt in corruptions {

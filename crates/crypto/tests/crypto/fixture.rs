@@ -138,7 +138,7 @@ impl Peer {
             keypair.public_key(),
             cluster.slot_keys.to_public_keys().funding_key,
         );
-        let mut keys = [&peer_key, &local_key.0];
+        let mut keys = [&peer_key, &convert_point(local_key)];
         keys.sort_by_key(|key| key.serialize());
         let mut key_aggregation = musig::KeyAggCache::new(&keys);
         let internal_key =
@@ -149,8 +149,9 @@ impl Peer {
         let output_key = key_aggregation
             .pubkey_xonly_tweak_add(&secp256k1::Scalar::from_be_bytes(tweak).unwrap())
             .unwrap();
-        let context = MusigContext::new(local_key, Point(peer_key)).unwrap();
-        assert_eq!(context.output_key().0, output_key);
+        let peer_point = Point::from_compressed(&peer_key.serialize()).unwrap();
+        let context = MusigContext::new(local_key, peer_point).unwrap();
+        assert_eq!(convert_point(context.output_key()), output_key);
         let randomness = musig::SessionSecretRand::assume_uniformly_random(cluster.rng.random());
         let (secret_nonce, nonce) =
             musig::new_nonce_pair(randomness, None, None, peer_key, None, None);
@@ -174,7 +175,7 @@ impl Peer {
             &self.key_aggregation,
             &signature,
             &convert_nonce(local_nonce),
-            self.context.local_key().0,
+            convert_point(self.context.local_key()),
         )
     }
 
@@ -198,4 +199,8 @@ impl Peer {
 
 fn convert_nonce(nonce: &PublicNonce) -> musig::PublicNonce {
     musig::PublicNonce::from_byte_array(&nonce.to_bytes()).unwrap()
+}
+
+fn convert_point(point: Point) -> secp256k1::PublicKey {
+    secp256k1::PublicKey::from_slice(&point.to_compressed()).unwrap()
 }

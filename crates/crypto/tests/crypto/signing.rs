@@ -1,5 +1,6 @@
 use bitcoin::hashes::{Hash, sha256};
 use bitcoin::key::TapTweak;
+use bitcoin::secp256k1;
 use lnquorum_crypto::*;
 use rand::RngExt;
 
@@ -14,6 +15,7 @@ fn hash_points(first: &Point, second: &Point) -> [u8; 32] {
 fn list_derivations(cluster: &mut Cluster, basepoint: Point) -> Vec<(Derivation, Point)> {
     let secret = cluster.rng.random();
     let point = Point::from_secret(&secret).unwrap();
+    let context = secp256k1::Secp256k1::new();
     let to_tweak = |bytes| secp256k1::Scalar::from_be_bytes(bytes).unwrap();
     let (base_factor, point_factor) = (
         hash_points(&basepoint, &point),
@@ -22,16 +24,26 @@ fn list_derivations(cluster: &mut Cluster, basepoint: Point) -> Vec<(Derivation,
     let revocation_key = Point(
         basepoint
             .0
-            .mul_tweak(&to_tweak(base_factor))
+            .mul_tweak(&context, &to_tweak(base_factor))
             .unwrap()
-            .combine(&point.0.mul_tweak(&to_tweak(point_factor)).unwrap())
+            .combine(
+                &point
+                    .0
+                    .mul_tweak(&context, &to_tweak(point_factor))
+                    .unwrap(),
+            )
             .unwrap(),
     );
     assert_eq!(
         Point::combine_linear(&base_factor, &basepoint, &point_factor, &point),
         Ok(revocation_key)
     );
-    let tweaked_key = Point(basepoint.0.add_exp_tweak(&to_tweak(point_factor)).unwrap());
+    let tweaked_key = Point(
+        basepoint
+            .0
+            .add_exp_tweak(&context, &to_tweak(point_factor))
+            .unwrap(),
+    );
     assert_eq!(basepoint.add_tweak(&point_factor), Ok(tweaked_key));
     vec![
         (Derivation::None, basepoint),
@@ -60,7 +72,7 @@ fn assert_culprit_is_named(
 
 #[test]
 fn bip340_jobs_verify_for_every_derivation_and_tweak() {
-    let context = bitcoin::secp256k1::Secp256k1::verification_only();
+    let context = secp256k1::Secp256k1::verification_only();
     check_clusters(|cluster, _| {
         let base = cluster.get_signing_key(KeyKind::Revocation);
         let shared_key = cluster.slot_keys.get_key(KeyKind::Revocation);

@@ -1,3 +1,4 @@
+use bitcoin::secp256k1::{self, Secp256k1};
 use k256::Scalar;
 use lnquorum_crypto::*;
 use rand::RngExt;
@@ -50,9 +51,9 @@ fn assemble_secret(
         terms.iter().map(|(device, terms)| (*device, terms)),
     )?;
     assert_eq!(
-        secp256k1::SecretKey::from_secret_bytes(assembled.secret)
+        secp256k1::SecretKey::from_slice(&assembled.secret)
             .unwrap()
-            .public_key(),
+            .public_key(&Secp256k1::new()),
         point.0
     );
     Ok(assembled)
@@ -160,7 +161,7 @@ fn cancellation_succeeds_on_an_unweighted_sum_and_fails_on_the_weighted_one() {
 
         points.remove(group_index);
         let cancelling_point =
-            add_points([chosen_point, Point(add_points(points.iter()).0.negate())].iter());
+            add_points([chosen_point, add_points(points.iter()).negate()].iter());
         points.insert(group_index, cancelling_point);
         let forged_list = build_forged_list(&points);
         for (device, own_points) in collect_reports(cluster, honest_devices, number) {
@@ -197,6 +198,7 @@ fn cancellation_succeeds_on_an_unweighted_sum_and_fails_on_the_weighted_one() {
                         point
                             .0
                             .mul_tweak(
+                                &Secp256k1::new(),
                                 &secp256k1::Scalar::from_be_bytes(to_bytes(compute_weight(index)))
                                     .unwrap(),
                             )

@@ -8,6 +8,7 @@ use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::{self as legacy_secp256k1, Secp256k1, SignOnly};
 use bitcoin::{ScriptBuf, WitnessProgram, WitnessVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::single_signer::to_point;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_channel::{Basepoint, MAX_COMMITMENT_NUMBER, PartyKeys};
 use lnquorum_crypto::Point;
@@ -130,9 +131,9 @@ impl ChannelKeys {
     pub fn new(seed: PeerSeed, uses_shachain: bool) -> Self {
         let funding_keypair = seed.derive_secret_key(b"funding", 0).keypair();
         let derive_point =
-            |basepoint| Point(derive_basepoint_secret(&seed, basepoint).public_key());
+            |basepoint| to_point(&derive_basepoint_secret(&seed, basepoint).public_key());
         let public_keys = PartyKeys {
-            funding_key: Point(funding_keypair.public_key()),
+            funding_key: to_point(&funding_keypair.public_key()),
             revocation_basepoint: derive_point(Basepoint::Revocation),
             payment_basepoint: derive_point(Basepoint::Payment),
             delayed_payment_basepoint: derive_point(Basepoint::DelayedPayment),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut};
+use lnquorum_channel::single_signer::to_public_key;
 use lnquorum_channel::{
     Basepoint, ChannelContext, Claim, Commitment, CommitmentContent, FundingKey, PartyConfig, Side,
     attach_funding_signature,
@@ -348,7 +349,7 @@ impl Counterparty {
         Ok(FundingSession {
             cache: FundingKey::new(&remote_key, &self.keys.public_keys.funding_key)?
                 .build_key_agg_cache()?,
-            remote_key: remote_key.0,
+            remote_key: to_public_key(&remote_key),
             sighash,
             local_nonce,
             remote_nonce: musig::PublicNonce::from_byte_array(&remote_nonce.to_bytes())

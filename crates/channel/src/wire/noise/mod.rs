@@ -3,11 +3,11 @@
 use std::{fmt, io};
 
 use bitcoin::hashes::{Hash, HashEngine, sha256};
+use bitcoin::secp256k1::SecretKey;
+use bitcoin::secp256k1::ecdh::SharedSecret;
 use lnquorum_crypto::{IdentityKey, Point};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::hkdf;
-use secp256k1::SecretKey;
-use secp256k1::ecdh::SharedSecret;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use zeroize::Zeroizing;
 
@@ -64,7 +64,7 @@ impl NodeKey {
     /// Returns `None` if `secret` is zero or not below the group order.
     pub fn from_secret(secret: &[u8; 32]) -> Option<Self> {
         Some(Self {
-            secret: SecretKey::from_secret_bytes(*secret).ok()?,
+            secret: SecretKey::from_slice(secret).ok()?,
             point: Point::from_secret(secret).ok()?,
         })
     }
@@ -200,7 +200,7 @@ impl Handshake {
 
     fn mix_key(&mut self, local_key: &NodeKey, remote_key: Point) {
         let secret = SharedSecret::new(&remote_key.0, &local_key.secret);
-        self.state = self.state.derive_next(secret.as_secret_bytes());
+        self.state = self.state.derive_next(&secret.secret_bytes());
     }
 
     fn encrypt_and_hash(&mut self, plaintext: &[u8]) -> Vec<u8> {

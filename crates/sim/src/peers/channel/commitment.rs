@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lnquorum_channel::single_signer::to_public_key;
 use lnquorum_channel::wire::{
     CommitmentSigned, NextLocalNonces, PartialSignatureWithNonce, RevokeAndAck,
 };
@@ -246,7 +247,7 @@ impl PeerChannel {
         local_nonce: NonceIndex,
         remote_nonce: PublicNonce,
     ) -> FundingSession {
-        let remote_key = self.context.parameters().remote_keys.funding_key.0;
+        let remote_key = to_public_key(&self.context.parameters().remote_keys.funding_key);
         FundingSession {
             cache: self.key_cache,
             remote_key,
@@ -315,7 +316,7 @@ impl PeerChannel {
 /// Verifies with libsecp256k1. From [`LARGE_HTLC_COUNT`] on, it does so for the first signature
 /// only, and verifies all as a batch.
 fn verify_htlc_signatures(key: &Point, htlcs: &[CommitmentHtlc], signatures: &[[u8; 64]]) -> bool {
-    let x_only_key = key.0.x_only_public_key().0;
+    let x_only_key = to_public_key(key).x_only_public_key().0;
     let is_valid = |(htlc, signature): (&CommitmentHtlc, &[u8; 64])| {
         let signature = schnorr::Signature::from_byte_array(*signature);
         signature.verify(&htlc.sighash, &x_only_key).is_ok()

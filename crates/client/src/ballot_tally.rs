@@ -62,25 +62,37 @@ impl VersionCandidates {
         self.locks.iter().map(|lock| &lock.version)
     }
 
+    /// Lists the locks, and the hold if it is on `certified`, each with its version.
+    pub fn list_proposals(
+        &self,
+        certified: &Arc<CertifiedState>,
+    ) -> Vec<(BallotProposal, ClosingVersion)> {
+        let locks = (self.locks.iter())
+            .map(|lock| (BallotProposal::Locked(lock.clone()), lock.version.clone()));
+        let min_rank = compute_rank(certified.state.sequence + 1, None);
+        let hold = self.hold.clone().filter(|(rank, ..)| *rank >= min_rank);
+        let hold = hold.map(|(_, hold, version)| {
+            let (certified, hold) = (certified.clone(), Some(hold));
+            (BallotProposal::Fresh { certified, hold }, version)
+        });
+        locks.chain(hold).collect()
+    }
+
     /// Returns the version to close with, given the latest `certified` state: that of the highest
     /// number, because some voter may have revoked the others, and for that number a locked one.
     pub fn select_version(
         &self,
         certified: &Arc<CertifiedState>,
     ) -> Option<(BallotProposal, ClosingVersion)> {
-        let min_rank = compute_rank(certified.state.sequence + 1, None);
-        let (hold, version) = match self.hold.clone().filter(|(rank, ..)| *rank >= min_rank) {
-            Some((_, hold, version)) => (Some(hold), version),
-            None => (None, ClosingVersion::from_state(&certified.state).ok()?),
-        };
-        let lock =
-            (self.locks.last()).filter(|lock| lock.version.get_number() >= version.get_number());
-        Some(match lock {
-            Some(lock) => (BallotProposal::Locked(lock.clone()), lock.version.clone()),
-            None => {
-                let certified = certified.clone();
-                (BallotProposal::Fresh { certified, hold }, version)
-            }
+        let newest = ClosingVersion::from_state(&certified.state).ok()?;
+        let mut proposals = self.list_proposals(certified);
+        let (certified, hold) = (certified.clone(), None);
+        proposals.push((BallotProposal::Fresh { certified, hold }, newest));
+        (proposals.into_iter()).max_by_key(|(proposal, version)| {
+            (
+                version.get_number(),
+                matches!(proposal, BallotProposal::Locked(_)),
+            )
         })
     }
 }

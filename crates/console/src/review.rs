@@ -65,8 +65,7 @@ impl PlanReview {
             return Ok(());
         };
         let id = plan.commitments[index];
-        let held = state
-            .get_local_commitment(id.number)
+        let held = (record.votes.find_recovery_commitment(state, id.number))
             .filter(|held| held.compute_id() == id && id.number >= record.votes.revoked_count);
         let held = held.ok_or_else(|| {
             AdminError::Refused(format!(
@@ -77,7 +76,11 @@ impl PlanReview {
         self.planned_count += 1;
         self.balance_sat += held.content.local_balance_msat / 1000;
         self.htlc_count += held.content.htlcs.len();
-        if id.number + 1 < state.get_next_local_number() {
+        let mut pending_holds =
+            (record.votes.pending.iter()).filter_map(|signed| signed.step.find_merged_hold());
+        if id.number + 1 < state.get_next_local_number()
+            || pending_holds.any(|(_, revoked_number)| id.number <= revoked_number)
+        {
             self.superseded_slots.push(id.slot);
         }
         Ok(())

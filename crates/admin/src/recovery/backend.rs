@@ -9,27 +9,23 @@ use lnquorum_onchain::{Backend, ChannelRecord, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    CloseAuthority, CloseCertificate, Cluster, CommitmentId, Limits, Slot, VoterIndex,
+    CloseAuthority, CloseCertificate, Cluster, Limits, LocalCommitment, Slot, VoterIndex,
 };
 
 pub(super) struct RecoveryBackend {
     pub client: Client,
     /// The commitments of the approved plan, in slot order.
-    pub commitments: Vec<CommitmentId>,
+    pub commitments: Vec<LocalCommitment>,
 }
 
 impl RecoveryBackend {
     fn build_certificate(&self, slot: Slot) -> Option<Arc<CloseCertificate>> {
-        let index = self
+        let index = (self
             .commitments
-            .binary_search_by_key(&slot, |id| id.slot)
-            .ok()?;
-        let commitment = self
-            .client
-            .get_state(slot)?
-            .get_local_commitment(self.commitments[index].number)?;
+            .binary_search_by_key(&slot, |planned| planned.slot))
+        .ok()?;
         Some(Arc::new(CloseCertificate {
-            commitment,
+            commitment: self.commitments[index].clone(),
             authority: CloseAuthority::Recovery,
         }))
     }

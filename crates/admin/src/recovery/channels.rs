@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_chain::{LedgerView, RpcError, SearchStage};
+use lnquorum_client::SlotRecord;
 use lnquorum_protocol::{Channel, LocalCommitment, RecoveryPlan, Slot, SlotState};
 use serde::Serialize;
 
@@ -72,9 +73,7 @@ impl Recovery {
     /// Returns the plan that pays `destination`, and gives the devices the states that it names.
     pub async fn build_plan(&self, destination: ScriptBuf) -> Result<RecoveryPlan, AdminError> {
         self.catch_up_devices().await?;
-        let commitments = self
-            .iter_channels()
-            .filter_map(|(state, channel)| self.select_commitment(state, channel));
+        let commitments = (self.records.iter()).filter_map(|record| self.select_commitment(record));
         Ok(RecoveryPlan {
             devices: self.devices,
             destination,
@@ -148,23 +147,38 @@ impl Recovery {
 
     /// Returns our commitment that has confirmed, whose HTLC transactions the plan must authorize,
     /// or else the newest, unless another transaction has closed the channel at depth.
-    fn select_commitment(&self, state: &SlotState, channel: &Channel) -> Option<LocalCommitment> {
+    fn select_commitment(&self, record: &SlotRecord) -> Option<LocalCommitment> {
+        let certified = record.certified.as_ref()?;
+        let channel = certified.state.channel.as_ref()?;
+        let newest =
+            (record.candidates.select_version(certified)).map(|(_, version)| version.commitment);
         let Some(spend) = self
             .follower
             .get_spend(&channel.parameters().funding_outpoint)
         else {
-            return state.get_newest_local_commitment();
+            return newest;
         };
         let (context, txid) = (&channel.setup.context, spend.transaction.compute_txid());
-        let confirmed = context
-            .extract_commitment_number(&spend.transaction)
-            .and_then(|number| state.get_local_commitment(number))
-            .filter(|local| {
-                context
-                    .build_commitment(&local.content)
-                    .is_ok_and(|commitment| commitment.txid == txid)
-            });
+        let confirmed = list_commitments(record).into_iter().find(|local| {
+            (context.build_commitment(&local.content))
+                .is_ok_and(|commitment| commitment.txid == txid)
+        });
         let is_final = spend.depth >= self.client.get_settings().limits.confirmation_depth;
-        confirmed.or_else(|| state.get_newest_local_commitment().filter(|_| !is_final))
+        confirmed.or(newest.filter(|_| !is_final))
     }
+}
+
+/// Lists the versions of our commitments that a plan may name.
+pub(super) fn list_commitments(record: &SlotRecord) -> Vec<LocalCommitment> {
+    let Some(certified) = &record.certified else {
+        return Vec::new();
+    };
+    let state = &certified.state;
+    let held = (state.revoked_count..state.get_next_local_number())
+        .filter_map(|number| state.get_local_commitment(number));
+    let proposals = record.candidates.list_proposals(certified).into_iter();
+    proposals
+        .map(|(_, version)| version.commitment)
+        .chain(held)
+        .collect()
 }

@@ -145,12 +145,19 @@ impl Recovery {
         }
     }
 
-    /// Brings each device to the highest certified states, against which its console checks a plan.
+    /// Brings each device to the highest certified states, locks and pending holds, against which
+    /// its console checks a plan.
     async fn catch_up_devices(&self) -> Result<(), AdminError> {
         let step_count: u64 = self
             .iter_certified()
             .map(|certified| certified.state.sequence + 1)
             .sum();
+        let proposals = (self.records.iter()).filter_map(|record| {
+            Some(record.candidates.list_proposals(record.certified.as_ref()?))
+        });
+        let versions: Vec<_> = (proposals.flatten())
+            .map(|(proposal, _)| Request::AdoptRecoveryVersion(Arc::new(proposal)))
+            .collect();
         for device in self.devices.iter() {
             if read_status(&self.client, device)
                 .await
@@ -159,6 +166,7 @@ impl Recovery {
                 self.send_states(device, self.iter_certified().cloned().collect())
                     .await?;
             }
+            self.send_records(device, versions.clone()).await?;
         }
         Ok(())
     }
@@ -168,23 +176,28 @@ impl Recovery {
         device: VoterIndex,
         states: Vec<Arc<CertifiedState>>,
     ) -> Result<(), AdminError> {
-        let adopt_state = async |certified| match self
-            .client
-            .request(device, Request::Adopt(certified))
+        self.send_records(device, states.into_iter().map(Request::Adopt).collect())
             .await
+    }
+
+    /// Sends `requests`, each of which `device` must record.
+    async fn send_records(
+        &self,
+        device: VoterIndex,
+        requests: Vec<Request>,
+    ) -> Result<(), AdminError> {
+        let send_record = async |request| match (self.client.request(device, request).await)
             .map_err(convert_client_error)?
         {
             Response::Recorded => Ok(()),
             Response::Refused(refusal) => Err(AdminError::Unavailable(format!(
-                "device{device} refused a certified state: {refusal}"
+                "device{device} refused a record of another device: {refusal}"
             ))),
             _ => Err(crate::build_response_error("Recorded")),
         };
-        stream::iter(states)
+        stream::iter(requests)
             .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, |certified| {
-                adopt_state(certified)
-            })
+            .try_for_each_concurrent(CONCURRENT_ADOPTION_COUNT, send_record)
             .await
     }
 

@@ -11,6 +11,7 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, CommitmentId};
 
 use super::backend::RecoveryBackend;
+use super::channels::list_commitments;
 use super::{FundingStatus, Recovery, convert_client_error};
 use crate::AdminError;
 
@@ -72,7 +73,15 @@ impl Recovery {
         };
         let backend = RecoveryBackend {
             client: self.client.clone(),
-            commitments: commitments.clone(),
+            commitments: (commitments.iter())
+                .filter_map(|id| {
+                    let index = self
+                        .records
+                        .binary_search_by_key(&id.slot, |record| record.slot);
+                    let known = list_commitments(&self.records[index.ok()?]);
+                    known.into_iter().find(|known| known.compute_id() == *id)
+                })
+                .collect(),
         };
         let (onchain, _) = OnChain::start(
             Arc::new(backend),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lnquorum_crypto::{DeviceSet, GroupKeys, SignatureShare, Terms, Threshold};
-use lnquorum_protocol::{Cluster, Output};
+use lnquorum_protocol::{Cluster, Output, Quorums};
 use rayon::prelude::*;
 
 use super::assembly::{SecretTarget, SignatureTarget};
@@ -13,7 +13,7 @@ use super::{AuditReport, FindingKind, SlotEvidence, VoterOutputs};
 #[derive(Clone)]
 pub struct Auditor {
     threshold: Threshold,
-    update_quorum: usize,
+    quorums: Quorums,
     keys: Vec<GroupKeys>,
     /// The first set is empty.
     colluder_sets: Vec<DeviceSet>,
@@ -34,7 +34,7 @@ impl Auditor {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             threshold: cluster.threshold(),
-            update_quorum: cluster.quorums().update,
+            quorums: cluster.quorums(),
             keys: Vec::new(),
             colluder_sets: vec![DeviceSet::EMPTY],
         }
@@ -79,8 +79,13 @@ impl Auditor {
         if self.colluder_sets.len() > 1 {
             numbers.extend([revoked_count, revoked_count.saturating_add(1)]);
         }
+        // Terms that left with a vote on a merged step bind the device only if a quorum revokes.
+        let first_void_number = match self.quorums.allows_merged_steps {
+            true => revoked_count,
+            false => u64::MAX,
+        };
         for voter in &evidence.voters {
-            check_order(evidence, voter, &mut report);
+            check_order(evidence, voter, first_void_number, &mut report);
             numbers.extend(voter.outputs.iter().map(get_number));
         }
         for number in numbers {
@@ -96,7 +101,7 @@ impl Auditor {
         is_certified_revoked: bool,
         report: &mut AuditReport,
     ) {
-        let outputs = collect_outputs(evidence, number);
+        let outputs = collect_outputs(evidence, number, self.quorums);
         let secret_target = SecretTarget::find(evidence, number);
         let signature_targets = match outputs.shares.is_empty() {
             true => Vec::new(),
@@ -120,6 +125,22 @@ impl Auditor {
             .map(|(device, _)| *device)
             .collect();
 
+        let signers = BTreeSet::from_iter(valid_shares.iter().flatten().map(|(device, _)| *device));
+        if !signers.is_empty()
+            && valid_shares.iter().all(|shares| {
+                signers
+                    .iter()
+                    .any(|signer| shares.iter().all(|(device, _)| device != signer))
+            })
+        {
+            let devices = signers.into_iter().collect();
+            report.add_finding(
+                evidence.slot,
+                number,
+                FindingKind::ConflictingVersions { devices },
+            );
+        }
+
         // An assembly that needs no colluder succeeds with every set, so it is not repeated.
         let (mut is_secret_public, mut is_signature_public) = (false, false);
         let (mut has_any_secret, mut has_any_signature, mut violation) = (false, false, None);
@@ -135,7 +156,7 @@ impl Auditor {
                     .iter()
                     .filter(|device| !outputs.revokers.contains(device))
                     .count();
-            let is_revoked = is_certified_revoked || vote_count >= self.update_quorum;
+            let is_revoked = is_certified_revoked || vote_count >= self.quorums.update;
             let has_secret = is_secret_public
                 || secret_target.as_ref().is_some_and(|target| {
                     if !set.is_empty() && colluder_terms.is_empty() {
@@ -195,7 +216,7 @@ fn get_number(output: &Output) -> u64 {
     *number
 }
 
-fn collect_outputs(evidence: &SlotEvidence, number: u64) -> StateOutputs<'_> {
+fn collect_outputs(evidence: &SlotEvidence, number: u64, quorums: Quorums) -> StateOutputs<'_> {
     let mut collected = StateOutputs::default();
     for VoterOutputs {
         voter,
@@ -215,7 +236,7 @@ fn collect_outputs(evidence: &SlotEvidence, number: u64) -> StateOutputs<'_> {
                 Output::Released { terms, .. } => collected.released.push((*voter, terms)),
                 Output::Locked { terms, .. } => {
                     collected.locked.push((*voter, terms));
-                    is_revoker = true;
+                    is_revoker |= !quorums.allows_merged_steps;
                 }
                 Output::Signed { share, .. } => collected.shares.push((*voter, *share)),
             }
@@ -227,8 +248,14 @@ fn collect_outputs(evidence: &SlotEvidence, number: u64) -> StateOutputs<'_> {
     collected
 }
 
-/// Checks one device's outputs against its earlier ones and its watermarks.
-fn check_order(evidence: &SlotEvidence, voter: &VoterOutputs, report: &mut AuditReport) {
+/// Checks one device's outputs against its earlier ones and its watermarks. Vote-locked terms from
+/// `first_void_number` on may never open, so they forbid no later signature.
+fn check_order(
+    evidence: &SlotEvidence,
+    voter: &VoterOutputs,
+    first_void_number: u64,
+    report: &mut AuditReport,
+) {
     let device = voter.voter;
     let (mut lowest_signed, mut highest_released) = (None::<u64>, None::<u64>);
     let mut base_nonce_shares = [None; 2];
@@ -260,10 +287,13 @@ fn check_order(evidence: &SlotEvidence, voter: &VoterOutputs, report: &mut Audit
                     signed_number,
                 });
             }
-            highest_released = highest_released.max(Some(number));
-            voter
-                .watermarks
-                .is_none_or(|marks| marks.revoked_count > number)
+            let is_binding =
+                matches!(output, Output::Released { .. }) || number < first_void_number;
+            highest_released = highest_released.max(is_binding.then_some(number));
+            !is_binding
+                || voter
+                    .watermarks
+                    .is_none_or(|marks| marks.revoked_count > number)
         };
         if !is_recorded {
             kinds.push(FindingKind::UnrecordedOutput { device });

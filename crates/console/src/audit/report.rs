@@ -78,6 +78,9 @@ pub enum FindingKind {
     /// Three such shares reveal the device's share of the funding key.
     #[error("device{device} signed two sessions with one base nonce pair")]
     BaseNonceReuse { device: u8 },
+    /// Three such versions reveal the funding key.
+    #[error("devices {devices:?} signed different versions with one base nonce pair")]
+    ConflictingVersions { devices: Vec<u8> },
     /// The logged terms or share are not the ones that the certified points imply.
     #[error("the output of device{device} matches no known point or commitment")]
     InvalidOutput { device: u8 },

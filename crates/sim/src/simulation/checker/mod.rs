@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use lnquorum_crypto::{Digest, Point};
 use lnquorum_protocol::{
-    CommitmentId, Operation, RecordKey, Request, Response, SignedStep, Slot, SlotState, StepHeader,
-    StepVote, StoredRecord, Transition, Update, VoterIndex,
+    CommitmentId, LocalCommitment, Operation, RecordKey, Request, Response, SignedStep, Slot,
+    SlotState, StepHeader, StepVote, StoredRecord, Transition, Update, VoterIndex,
 };
 
 pub(super) use self::balance::BalanceChecker;
@@ -42,6 +42,8 @@ struct SlotHistory {
     peer_points: Vec<Point>,
     /// The commitment that each base nonce pair has signed.
     base_sessions: [Option<CommitmentId>; 2],
+    /// Those commitments, which a ballot may have chosen from uncertified steps.
+    signed_commitments: Vec<LocalCommitment>,
     outputs: BTreeMap<VoterIndex, Vec<CapturedOutput>>,
 }
 

@@ -58,7 +58,13 @@ impl Checker {
             ),
             (Request::SignClose(certificate), &Response::CloseShare(share)) => {
                 let id = certificate.commitment.compute_id();
-                let sessions = &mut self.slots.entry(id.slot).or_default().base_sessions;
+                let history = self.slots.entry(id.slot).or_default();
+                if !history.signed_commitments.contains(&certificate.commitment) {
+                    history
+                        .signed_commitments
+                        .push(certificate.commitment.clone());
+                }
+                let sessions = &mut history.base_sessions;
                 let first = *sessions[(id.number % 2) as usize].get_or_insert(id);
                 Property::BaseNonce.require(
                     first == id,
@@ -153,7 +159,7 @@ impl Checker {
                     .iter()
                     .map(|(_, state)| state.clone())
                     .collect(),
-                commitments: Vec::new(),
+                commitments: history.signed_commitments.clone(),
                 voters,
             };
             report = report.merge_report(auditor.audit_slot(&evidence));

@@ -285,8 +285,16 @@ impl Broadcaster<'_> {
         }
         let [(account, terms), (fallback_account, fallback_terms)] = attempts;
         match self.pay_fee_from(&payment, account, &terms).await {
-            Err(OnChainError::InsufficientFunds { .. }) if budget_sat > 0 => {
-                (self.pay_fee_from(&payment, fallback_account, &fallback_terms)).await
+            Err(error @ OnChainError::InsufficientFunds { .. }) if budget_sat > 0 => {
+                match (self.pay_fee_from(&payment, fallback_account, &fallback_terms)).await {
+                    // The reserve's shortage is the one that the operator has to act on.
+                    Err(OnChainError::InsufficientFunds { .. })
+                        if account == Account::FeeReserve =>
+                    {
+                        Err(error)
+                    }
+                    result => result,
+                }
             }
             result => result,
         }

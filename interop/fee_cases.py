@@ -1,6 +1,7 @@
 """The commitment fee on the reference node's channels."""
 
 import json
+from contextlib import suppress
 
 import grpc
 
@@ -136,3 +137,20 @@ def refuse_allowance_after_high_fee(cluster: Cluster) -> None:
     except grpc.RpcError as error:
         return require_true("fee_exposure" in format_error(error), format_error(error))
     raise CheckError("expected a refusal of RequestAllowance, got OK")
+
+
+@register_gateway_case
+def lower_feerate_limit(cluster: Cluster) -> None:
+    """As raise_feerate_limit, with the bound that applies to the peer's feerate."""
+    channel = GatewayChannel(cluster)
+    request = channel.build_peer_commitment({"feerate_per_kw": 250})
+
+    def is_validated() -> bool:
+        with suppress(grpc.RpcError):
+            return bool(channel.call_slot("ValidateHolderCommitment", **request))
+        return False
+
+    require_true(not is_validated(), "a feerate below min_feerate_per_kw was accepted")
+    cluster.amend_limits("min_feerate_per_kw=250")
+    wait_until(is_validated, "the gateway adopts the amendment")
+    channel.finish_exchange()

@@ -3,10 +3,19 @@
 from contextlib import suppress
 
 from checks import CheckError, Fields, require_true, wait_until
-from cluster import Cluster
+from cluster import Cluster, mine_until
 from peer import build_addition
 from registry import register_node_case
-from wire_channel import ERROR, UPDATE_FAIL_MALFORMED, WARNING, WireChannel, encode_bits, encode_tlv, prefix_u16_length
+from wire_channel import (
+    CHANNEL_REESTABLISH,
+    ERROR,
+    UPDATE_FAIL_MALFORMED,
+    WARNING,
+    WireChannel,
+    encode_bits,
+    encode_tlv,
+    prefix_u16_length,
+)
 from wire_setup import accept_wire_channel, expect_refusal, get_summary, open_wire_channel, start_opening
 
 # What each implementation sends by default for 1,000,000 sat: the even bits of `init`, and its terms.
@@ -120,11 +129,27 @@ def open_only_negotiated_channels(cluster: Cluster) -> None:
 
 @register_node_case
 def forget_channel_of_cancelled_funding(cluster: Cluster) -> None:
-    """BOLT 2: the funder sends error and never broadcasts, and the fundee forgets the channel after 2,016 blocks."""
-    channel = WireChannel(cluster)
-    channel.request_channel()
-    channel.create_funding(bytes(range(32)), 0)
-    channel.send_message(ERROR, channel.channel_id, prefix_u16_length(b"cancelled"))
-    wait_until(lambda: get_summary(channel)["phase"] == "closing", "the failed channel")
+    """BOLT 2: the fundee forgets an unfunded channel after 2,016 blocks, also one that has failed."""
+    cancelled, failed = WireChannel(cluster), WireChannel(cluster)
+    for index, channel in enumerate((cancelled, failed)):
+        channel.request_channel()
+        channel.create_funding(bytes(range(32)), index)
+    cancelled.send_message(ERROR, cancelled.channel_id, prefix_u16_length(b"cancelled"))
+    cancelled.check_connection()
+    require_true(get_summary(cancelled)["phase"] == "opening", "the node force closes a channel without funding")
+    failed.send_message(CHANNEL_REESTABLISH, failed.channel_id, bytes(48), failed.node_id)
+    failed.expect_message(ERROR)
     cluster.call_ledger("simmine", 2_016)
-    wait_until(lambda: get_summary(channel)["phase"] == "closed", "the forgotten channel")
+    wait_until(lambda: {get_summary(channel)["phase"] for channel in (cancelled, failed)} == {"closed"}, "the timeout")
+
+
+@register_node_case
+def close_channel_funded_after_error(cluster: Cluster) -> None:
+    """BOLT 1: the error still fails the channel if its funding confirms, which returns the pushed amount."""
+    channel = WireChannel(cluster)
+    channel.request_channel(400_000_000)
+    channel.fund_channel()
+    channel.send_message(ERROR, channel.channel_id, prefix_u16_length(b"cancelled"))
+    channel.check_connection()
+    cluster.call_ledger("simmine", 1)
+    mine_until(cluster, channel.is_funding_spent, "the force close", 1)

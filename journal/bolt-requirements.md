@@ -8,7 +8,7 @@ sends. So the four texts were read requirement by requirement, for both roles. T
 reading, and no other implementation was run: none has `option_independent_secrets`.
 
 "Fixed" means that the named case in `interop/` or test in `crates/sim/tests/sim/fees.rs` covers it.
-Every such interop case failed on the unfixed binary. "Held" means that the code already complied.
+Each row has a case that failed on the unfixed binary, unless it says otherwise. "Held" means that the code already complied.
 Dual funding, splicing, quiescence, peer storage, attribution data, zero-fee commitments and
 `closing_signed` apply only if negotiated, and the node offers none.
 
@@ -42,6 +42,7 @@ Dual funding, splicing, quiescence, peer storage, attribution data, zero-fee com
 | `channel_ready` only for the right script and amount | held | |
 | a coinbase funding output needs 100 blocks | fixed in the ledger follower | |
 | the fundee forgets an unfunded channel after 2,016 blocks | **fixed** for a channel that the funder has failed | `forget_channel_of_cancelled_funding` |
+| a funder that missed `funding_signed` sends `error` | **fixed**: the node force closed a channel without funding, which the seeded simulation found; it now waits for the funding | the same, `close_channel_funded_after_error` |
 | the funder waits for `minimum_depth` | departure, see below | |
 
 ## Updates

@@ -29,8 +29,8 @@ const MAX_MAILBOX_LENGTH: usize = 4096;
 const MAX_ROUTED_TICKET_COUNT: usize = 3 * MAX_HTLC_COUNT;
 /// How long an HTLC may wait to be offered, and a peer may be offline before forwards to it fail.
 pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often a failed channel checks that its mutual close can still confirm.
-const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a deferred force close checks whether it is due.
+const FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A message to a channel's task.
 pub(crate) enum Input {
@@ -90,8 +90,8 @@ pub(super) struct Shared {
     pub resolution_evidence: Option<Evidence>,
     /// Whether the channel was abandoned because its funding did not confirm.
     is_unfunded: bool,
-    /// Whether the peer has sent `error` during a mutual close.
-    is_checking_close: bool,
+    /// Whether the peer has sent `error` before its funding confirmed, or during a mutual close.
+    is_failure_deferred: bool,
     /// The tickets that a route of another slot names, or is about to name.
     pub routed_tickets: BTreeSet<Ticket>,
     pub next_ticket: Ticket,
@@ -125,7 +125,7 @@ impl ChannelHandle {
                 close_reason: None,
                 resolution_evidence: None,
                 is_unfunded: false,
-                is_checking_close: false,
+                is_failure_deferred: false,
                 routed_tickets: BTreeSet::new(),
                 next_ticket,
             }),
@@ -196,26 +196,40 @@ impl ChannelHandle {
         self.send_input(Input::Message(connection.clone(), Box::new(message)));
     }
 
-    /// Fails the channel, unless its mutual close can confirm. A peer may answer our
-    /// `channel_reestablish` with `error` once it has broadcast that close.
+    /// Fails the channel as soon as our commitment is of any use. A peer answers our
+    /// `channel_reestablish` with `error` if it missed `funding_signed`, and may do so once it has
+    /// broadcast a mutual close.
     fn receive_error(self: &Arc<Self>, node: &Arc<Node>, data: &[u8]) {
         let reason = format!("the peer sent error: {}", format_peer_reason(data));
-        if super::get_channel(&self.get_state()).phase != Phase::Shutdown {
+        if super::get_channel(&self.get_state()).phase != Phase::Shutdown
+            && !self.is_awaiting_peer_funding(node)
+        {
             return self.fail_channel(node, &reason);
         }
-        if mem::replace(&mut self.shared.lock().is_checking_close, true) {
+        if mem::replace(&mut self.shared.lock().is_failure_deferred, true) {
             return;
         }
         let (handle, node) = (self.clone(), node.clone());
         tokio::spawn(async move {
-            loop {
-                match find_viable_close(&node, &handle).await {
-                    Ok(Some(_)) | Err(_) if handle.is_closing() => return,
-                    Ok(Some(_)) | Err(_) => sleep(CLOSE_CHECK_INTERVAL).await,
-                    Ok(None) => return handle.fail_channel(&node, &reason),
+            while !handle.is_closing() {
+                if !handle.is_awaiting_peer_funding(&node)
+                    && matches!(find_viable_close(&node, &handle).await, Ok(None))
+                {
+                    return handle.fail_channel(&node, &reason);
                 }
+                sleep(FAILURE_CHECK_INTERVAL).await;
             }
         });
+    }
+
+    fn is_awaiting_peer_funding(&self, node: &Node) -> bool {
+        let parameters = self.setup.context.parameters();
+        parameters.funder == Side::Remote
+            && super::get_channel(&self.get_state()).phase == Phase::Opening
+            && (node
+                .follower
+                .get_unspent_output(&parameters.funding_outpoint))
+            .is_none()
     }
 
     /// Returns a new ticket, unless the channel cannot take another HTLC.

@@ -115,7 +115,7 @@ pub(super) fn record_fee_exposure(channel: &mut Channel, limits: &Limits) -> Res
 
 /// Requires that a penalty on any commitment of the peer would recover our balance with all of
 /// the peer's pending HTLCs, less at most `max_dust_exposure_sat`.
-pub fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(), Violation> {
+pub(super) fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(), Violation> {
     if channel.extension.peak_fee_exposure_sat == 0 {
         return Ok(());
     }

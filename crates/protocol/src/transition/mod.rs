@@ -27,10 +27,9 @@ use crate::{
     Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
-pub use self::fees::check_fee_exposure;
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningTerms, get_party_keys};
-pub use self::updates::check_dust_exposure;
+pub(crate) use self::updates::check_dust_exposure;
 
 /// The most operations in one step.
 pub const MAX_OPERATION_COUNT: usize = 4096;

@@ -220,7 +220,7 @@ pub(super) fn take_ticket(channel: &mut Channel, ticket: Ticket) -> Result<(), V
 }
 
 /// Bounds the total of the selected HTLCs that have no output on one of the two commitments.
-pub fn check_dust_exposure(
+pub(crate) fn check_dust_exposure(
     channel: &Channel,
     limits: &Limits,
     is_selected: impl Fn(&LiveHtlc) -> bool,

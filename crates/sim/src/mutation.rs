@@ -54,7 +54,7 @@ const PATCHES: &[(&str, &str, &str)] = &[
         "crates/protocol/src/quorum.rs",
         "let honest_majority =",
         r#"if crate::is_mutated("quorum_of_k") {
-            return Ok(Self { update: signer_count, close: signer_count });
+            return Ok(Self { update: signer_count, close: signer_count, close_votes: signer_count, allows_merged_steps: false });
         }
         let honest_majority ="#,
     ),

@@ -24,8 +24,6 @@ type Row<'a> = (&'a str, f64, &'a dyn Fn(&Sample));
 /// The inputs of one update.
 struct Sample {
     id: PointId,
-    share_batch: ShareBatch,
-    endorsed_point: (Point, SharePoints, Endorsement),
     peer_secret: [u8; 32],
     content: CommitmentContent,
     terms: TermList,
@@ -44,7 +42,6 @@ struct Sample {
 struct Fixture {
     identities: Vec<IdentityKey>,
     devices: Vec<GroupKeys>,
-    lock_keys: Vec<VoteLockKeys>,
     signers: DeviceSet,
     slot_keys: SlotKeys,
     context: ChannelContext,
@@ -59,7 +56,6 @@ fn main() -> Result<()> {
     let (device, public_keys) = (&fixture.devices[0], fixture.slot_keys.to_public_keys());
     // From the peer's perspective the cluster's signatures are those of a peer.
     let peer_musig = MusigContext::new(fixture.musig.peer_key(), fixture.musig.local_key())?;
-    let lock_keys = &fixture.lock_keys[0];
     let verifier = AttestationVerifier::new(2);
     let voter = fixture.identities[1].public_identity();
 
@@ -67,26 +63,14 @@ fn main() -> Result<()> {
         ("build a commitment", 2.0, &|sample| {
             assert!(fixture.context.build_commitment(&sample.content).is_ok())
         }),
-        ("share point", 1.0, &|sample| {
-            black_box(device.report_share_points(lock_keys, &[sample.id]));
+        ("term points and terms", 1.0, &|sample| {
+            black_box(device.compute_term_points(SLOT, sample.id.number));
+            black_box(device.derive_terms(SLOT, sample.id.number));
         }),
-        ("endorse the point", 1.0, &|sample| {
-            assert!(
-                device
-                    .endorse_points(lock_keys, &sample.share_batch)
-                    .is_ok()
-            )
-        }),
-        ("verify the endorsement", 1.0, &|sample| {
-            let (point, share_points, endorsement) = &sample.endorsed_point;
-            assert!(
-                endorsement
-                    .verify(device, sample.id, point, share_points)
-                    .is_ok()
-            )
-        }),
-        ("derive the secret share", 1.0, &|sample| {
-            black_box(device.derive_secret_share(sample.id));
+        ("check the term list and its point", 1.0, &|sample| {
+            let (digest, number) = (Some(sample.own_digest), sample.id.number);
+            let point = (sample.terms).check_and_compute_point(device, digest, SLOT, number);
+            assert!(point.is_ok())
         }),
         ("check the peer's secret", 1.0, &|sample| {
             let point = sample.content.per_commitment_point;
@@ -113,17 +97,6 @@ fn main() -> Result<()> {
         }),
     ];
     let other_rows: [Row; _] = [
-        ("weighted terms, instead of share points", 0.0, &|sample| {
-            let (terms, digest, number) =
-                (&sample.terms, Some(sample.own_digest), sample.id.number);
-            black_box(device.compute_term_points(SLOT, number));
-            assert!(
-                terms
-                    .check_and_compute_point(device, digest, SLOT, number)
-                    .is_ok()
-            );
-            black_box(device.derive_terms(SLOT, number));
-        }),
         ("verify our signature on new HTLCs", 0.0, &|sample| {
             let [nonce, peer_nonce] = &sample.nonces;
             assert!(fixture.musig.verify_local_signature(
@@ -180,14 +153,6 @@ impl Fixture {
         let (threshold, mut rng) = (Threshold::new(3, 5)?, rand::rng());
         let identities: Vec<_> = (0..5).map(|_| IdentityKey::generate(&mut rng)).collect();
         let devices = generate_local_group_keys(threshold, &[0; 32], &identities, &mut rng)?;
-        let roster: Vec<_> = identities
-            .iter()
-            .map(IdentityKey::public_identity)
-            .collect();
-        let lock_keys = identities
-            .iter()
-            .map(|key| Ok(VoteLockKeys::new(key, &[0; 32], &roster, 5, 5)?));
-        let lock_keys = lock_keys.collect::<Result<_>>()?;
         let share_points = devices
             .iter()
             .map(|keys| keys.compute_slot_share_points(SLOT));
@@ -229,7 +194,6 @@ impl Fixture {
         Ok(Self {
             identities,
             devices,
-            lock_keys,
             signers: (0..threshold.k()).collect(),
             slot_keys,
             context,
@@ -291,17 +255,8 @@ impl Fixture {
             .map(|keys| keys.compute_term_points(SLOT, number));
         let reports: Vec<_> = reports.collect();
         let id = PointId { slot: SLOT, number };
-        let share_reports = self.devices.iter().zip(&self.lock_keys);
-        let share_batch = ShareBatch {
-            ids: vec![id],
-            reports: share_reports
-                .map(|(keys, lock_keys)| keys.report_share_points(lock_keys, &[id]))
-                .collect(),
-        };
         Ok(Sample {
             id,
-            endorsed_point: self.endorse_point(&share_batch)?,
-            share_batch,
             peer_secret,
             content,
             terms: TermList::from_reports(self.devices[0].threshold(), (0..).zip(&reports))?,
@@ -315,19 +270,6 @@ impl Fixture {
             htlc_signatures: htlc_signatures.collect(),
             vote: self.identities[1].attest(&peer_secret),
         })
-    }
-
-    fn endorse_point(&self, batch: &ShareBatch) -> Result<(Point, SharePoints, Endorsement)> {
-        let threshold = self.devices[0].threshold();
-        let (point, share_points) = batch.compute_points(threshold)?.remove(0);
-        let shares = self.devices.iter().map(|keys| {
-            (
-                keys.device(),
-                keys.derive_endorsement_share(batch.ids[0], &point, &share_points),
-            )
-        });
-        let endorsement = Endorsement::from_shares(threshold, &shares.collect::<Vec<_>>())?;
-        Ok((point, share_points, endorsement))
     }
 
     fn sign_job(&self, job: &SigningJob) -> Result<(AggregateNonce, Vec<SignerResponse>)> {

@@ -203,11 +203,7 @@ impl LinkState {
                 ..
             }
             | Request::Sign { plan, .. } => plan.nonce_ids.len() < LARGE_JOB_COUNT,
-            Request::Propose { .. }
-            | Request::GetStatus
-            | Request::GetTermPoints(_)
-            | Request::GetSharePoints(_)
-            | Request::EndorsePoints(_) => true,
+            Request::Propose { .. } | Request::GetStatus | Request::GetTermPoints(_) => true,
             _ => false,
         };
         let is_vote = matches!(request, Request::Propose { .. } | Request::VoteClose(_));

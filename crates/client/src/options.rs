@@ -31,9 +31,6 @@ pub struct ClientOptions {
     /// Whether outputs are requested with the votes, which saves one round for each. If not, only
     /// the fallback is used. See `journal/vote-locked-outputs.md`.
     pub vote_locked_outputs: bool,
-    /// Whether points are fetched as share points while 2K-1 devices respond, which saves CPU time
-    /// and memory. If not, all are weighted terms. See `journal/weighted-terms.md`.
-    pub share_points: bool,
     /// The step rate from which only one quorum validates each step, which saves device CPU time
     /// and costs a timeout when a voter stalls. See `journal/standby-devices.md`.
     pub standby_steps_per_s: f64,
@@ -58,7 +55,6 @@ impl ClientOptions {
             start_time_s: unix_time.as_secs(),
             offload_computation: true,
             vote_locked_outputs: true,
-            share_points: true,
             standby_steps_per_s: 1600.0,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: NodeLimits::default().slot_pool_size,

@@ -35,7 +35,6 @@ fn main() -> Result<()> {
     let devices = generate_local_group_keys(threshold, &[0; 32], &identities, &mut rand::rng())?;
     measure_libraries()?;
     measure_votes(threshold, &identities)?;
-    measure_vpss(&devices, &identities)?;
     measure_terms(&devices)?;
     measure_signing(&devices)
 }
@@ -169,66 +168,6 @@ fn measure_terms(devices: &[GroupKeys]) -> Result<()> {
                 (0..threshold.k()).zip(&terms)
             )
             .is_ok()
-        )
-    });
-    Ok(())
-}
-
-/// Prints the costs of one share point, in a batch of one.
-fn measure_vpss(devices: &[GroupKeys], identities: &[IdentityKey]) -> Result<()> {
-    println!("\nshare points (VPSS1), in a batch of one");
-    let (device, threshold) = (&devices[0], devices[0].threshold());
-    let roster: Vec<_> = identities
-        .iter()
-        .map(IdentityKey::public_identity)
-        .collect();
-    let lock_keys = (identities.iter())
-        .map(|key| VoteLockKeys::new(key, &[0; 32], &roster, threshold.n(), threshold.n()))
-        .collect::<std::result::Result<Vec<_>, _>>()?;
-    let id = PointId {
-        slot: SLOT,
-        number: NUMBER,
-    };
-    let iter_keys = || devices.iter().zip(&lock_keys);
-    let reports: Vec<_> = iter_keys()
-        .map(|(keys, lock_keys)| (keys.device(), keys.report_share_points(lock_keys, &[id])))
-        .collect();
-    let batch = ShareBatch::from_reports(threshold, vec![id], reports.clone())?;
-    let (point, share_points) = batch.compute_points(threshold)?.remove(0);
-    let endorsement_shares = iter_keys()
-        .map(|(keys, lock_keys)| Ok((keys.device(), keys.endorse_points(lock_keys, &batch)?[0])))
-        .collect::<Result<Vec<_>>>()?;
-    let endorsement = Endorsement::from_shares(threshold, &endorsement_shares)?;
-    let device_us = measure("device: report", || {
-        device.report_share_points(&lock_keys[0], &[id])
-    }) + measure("device: endorse", || {
-        device.endorse_points(&lock_keys[0], &batch)
-    }) + measure("device: verify the endorsement", || {
-        endorsement.verify(device, id, &point, &share_points)
-    }) + measure("device: derive the share", || {
-        device.derive_secret_share(id)
-    });
-    print_row("device: total", device_us);
-    measure("coordinator: point and endorsement", || {
-        (
-            batch.compute_points(threshold),
-            Endorsement::from_shares(threshold, &endorsement_shares),
-        )
-    });
-    measure("coordinator: interpolate all but 2K-1", || {
-        let reports = reports[..threshold.honest_majority_count()].to_vec();
-        ShareBatch::from_reports(threshold, vec![id], reports)
-    });
-    let shares: Vec<_> = devices
-        .iter()
-        .map(|keys| keys.derive_secret_share(id))
-        .collect();
-    measure("coordinator: assemble the secret", || {
-        let shares = (0..threshold.k()).zip(&shares);
-        assert!(
-            share_points
-                .assemble_secret(threshold, &point, shares)
-                .is_ok()
         )
     });
     Ok(())

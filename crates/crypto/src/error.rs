@@ -37,7 +37,7 @@ pub enum CryptoError {
     /// The share points of a secret do not lie on one polynomial of degree K-1.
     #[error("the share points do not lie on one polynomial of degree K-1")]
     InconsistentSharePoints,
-    /// The shares of an endorsement are inconsistent, or this device's share is not among them.
+    /// This device's share does not lie on the polynomial of an endorsement.
     #[error("the endorsement of the share points is invalid")]
     InvalidEndorsement,
     /// A key generation contribution has an invalid signature, length or ciphertext.

@@ -8,7 +8,7 @@
 //! | authenticate votes | [`IdentityKey`], [`Attestation`] |
 //! | set up a cluster | [`Threshold`], [`KeyGeneration`], [`GroupKeys`] |
 //! | channel and wallet keys | [`SlotKeys`], [`SharedKey`] |
-//! | revocation secrets | [`TermList`], [`ShareBatch`] |
+//! | revocation secrets | [`TermList`] |
 //! | sign a new message | [`SigningJob`], [`GroupKeys::sign_share`], [`ShareCombiner`] |
 //! | sign our own commitment | [`CommitmentSession`] |
 //! | verify many signatures | [`SignatureBatch`] |
@@ -29,6 +29,7 @@ mod point;
 mod scalar;
 mod schnorr;
 mod shamir;
+mod share_points;
 mod signing;
 mod signing_key;
 mod slot;
@@ -37,7 +38,6 @@ mod threshold;
 #[cfg(test)]
 mod vectors;
 mod vote_lock;
-mod vpss;
 
 pub use attestation::{Attestation, AttestationVerifier};
 pub use batch::SignatureBatch;
@@ -53,13 +53,10 @@ pub use nonce::{AggregateNonce, PublicNonce, SecretNonce};
 pub use point::Point;
 pub use schnorr::{SchnorrSignature, SignatureShare};
 pub use shamir::SharedKey;
+pub use share_points::{Endorsement, EndorsementShare, SharePoints, assemble_shared_secret};
 pub use signing::{SigningJob, SigningMode};
 pub use signing_key::{Derivation, SigningKey, TaprootTweak};
 pub use slot::{KeyKind, KeyLabel, SlotKeys, SlotPublicKeys, SlotSharePoints};
-pub use terms::{AssembledSecret, TermEntry, TermList, TermPoints, Terms};
+pub use terms::{AssembledSecret, PointId, TermEntry, TermList, TermPoints, Terms};
 pub use threshold::{DeviceSet, Threshold, ThresholdError};
 pub use vote_lock::{LockedOutput, MaskedShare, OpenedOutput, VoteLockKeys, VoteMasks};
-pub use vpss::{
-    Endorsement, EndorsementShare, PointId, ShareBatch, SharePoints, ShareReport,
-    assemble_shared_secret,
-};

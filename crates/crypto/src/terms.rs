@@ -17,6 +17,15 @@ use crate::point::{CompressedPoint, derive_point, multiply_generator};
 use crate::scalar::{encode_scalar, reduce_scalar};
 use crate::{CryptoError, DeviceSet, Digest, GroupKeys, Point, Threshold, hash_tagged};
 
+/// Names one per-commitment point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PointId {
+    /// The key slot.
+    pub slot: u32,
+    /// The commitment number.
+    pub number: u64,
+}
+
 /// One device's term points for a state, in the order of its groups.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TermPoints(pub Vec<Point>);

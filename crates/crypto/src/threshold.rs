@@ -69,11 +69,6 @@ impl Threshold {
         self.n
     }
 
-    /// 2K-1, the fewest devices that include K honest ones.
-    pub fn honest_majority_count(self) -> usize {
-        2 * usize::from(self.k) - 1
-    }
-
     /// The set of all devices.
     pub fn devices(self) -> DeviceSet {
         DeviceSet((1 << self.n) - 1)

@@ -102,11 +102,6 @@ impl VoteLockKeys {
         Ok(keys)
     }
 
-    /// One key per voter, this one included. Each use needs a tag of its own.
-    pub(crate) fn pairwise_keys(&self) -> &[[u8; 32]] {
-        &self.pairwise_keys
-    }
-
     /// Encrypts this device's `payload` for the step with `step_digest`. Repeating the call, with
     /// any payload, repeats the masked shares and so reveals nothing about the masks.
     pub fn lock_output(

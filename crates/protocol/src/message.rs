@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
-    AggregateNonce, DeviceSet, EndorsementShare, LockedOutput, PointId, PublicNonce, ShareBatch,
-    ShareReport, SignatureShare, Terms, VoteMasks,
+    AggregateNonce, DeviceSet, LockedOutput, PointId, PublicNonce, SignatureShare, Terms, VoteMasks,
 };
 
 use crate::history::{HistoryRequest, HistoryResponse};
@@ -28,7 +27,7 @@ pub const NONCE_POOL_CAPACITY: usize = 32_768;
 /// The age at which a nonce expires.
 pub const NONCE_LIFETIME_S: u64 = 3600;
 
-/// The most points in one `GetTermPoints`, `GetSharePoints` or `EndorsePoints`.
+/// The most points in one `GetTermPoints`.
 pub const MAX_POINT_COUNT: usize = 128;
 
 /// The most slots in one `GetSlotPoints`.
@@ -145,10 +144,6 @@ pub enum Request {
     },
     /// Brings the voter the amendments that K of these reports have, even if they have expired.
     AdoptAmendments(Vec<Arc<Attested<Report>>>),
-    /// Asks a device for its share points of per-commitment secrets. Node only.
-    GetSharePoints(Arc<Vec<PointId>>),
-    /// Asks a device to check the share points of 2K-1 devices, and to endorse them. Node only.
-    EndorsePoints(Arc<ShareBatch>),
     /// Asks for a pending step that records list without its operations.
     GetPendingStep(Box<StepHeader>),
     /// Stores preimages of incoming HTLCs, outside the slot's sequence.
@@ -266,10 +261,6 @@ pub enum Response {
     Overview(Overview),
     /// To `GetOwnRecords`.
     OwnRecords(OwnRecordPage),
-    /// To `GetSharePoints`.
-    SharePoints(ShareReport),
-    /// To `EndorsePoints`, in the order of the batch.
-    Endorsements(Vec<EndorsementShare>),
     /// To `GetPendingStep`; `None` if the voter is not locked on it.
     PendingStep(Option<Arc<SignedStep>>),
     /// To `GetPreimages`, in the order of the request.

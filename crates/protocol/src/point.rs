@@ -1,12 +1,12 @@
-//! Our per-commitment points, the two sharings of their secrets, and the evidence for each.
+//! Our per-commitment points, the sharings of their secrets, and the evidence for each.
 
 use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
-    AssembledSecret, CryptoError, Digest, Endorsement, EndorsementShare, GroupKeys, Point, PointId,
-    ShareBatch, SharePoints, TermList, TermPoints, Terms, Threshold,
+    AssembledSecret, CryptoError, Digest, Endorsement, GroupKeys, Point, PointId, SharePoints,
+    TermList, TermPoints, Terms, Threshold,
 };
 
 use crate::{Attested, Cluster, Refusal, Rule, Slot, Statement};
@@ -31,7 +31,7 @@ pub struct CommitmentPoint {
 pub enum Sharing {
     /// The point is the weighted sum of this list, which any K devices can report.
     Weighted(TermList),
-    /// The secret has a Shamir sharing, which is much cheaper and needs 2K-1 reporters.
+    /// The secret has a Shamir sharing, as only format 2 fixed it.
     Shamir(SharePoints),
 }
 
@@ -50,7 +50,8 @@ pub enum PointEvidence {
     /// For [`Sharing::Weighted`]: at most one statement a device. For each term that the list leaves
     /// out, two of them must differ on it.
     Disputes(Vec<Attested<TermStatement>>),
-    /// For [`Sharing::Shamir`].
+    /// For [`Sharing::Shamir`], in a step that format 2 left pending. Voters may be locked on that
+    /// step, so the others must still vote for it. Devices issue no further endorsement.
     Endorsement(Endorsement),
 }
 
@@ -127,29 +128,6 @@ impl PointProposal {
         })
     }
 
-    /// Builds the points of `batch` from the endorsement shares of at least 2K-1 devices.
-    pub fn from_share_batch(
-        threshold: Threshold,
-        batch: &ShareBatch,
-        responses: &[(u8, Vec<EndorsementShare>)],
-    ) -> Result<Vec<Self>, CryptoError> {
-        let build_proposal = |(index, (point, share_points))| {
-            let shares: Vec<_> = (responses.iter())
-                .filter_map(|(device, shares)| Some((*device, *shares.get::<usize>(index)?)))
-                .collect();
-            Ok(Self {
-                point: Arc::new(CommitmentPoint {
-                    number: batch.ids[index].number,
-                    sharing: Sharing::Shamir(share_points),
-                    point,
-                }),
-                evidence: PointEvidence::Endorsement(Endorsement::from_shares(threshold, &shares)?),
-            })
-        };
-        let points = batch.compute_points(threshold)?;
-        points.into_iter().enumerate().map(build_proposal).collect()
-    }
-
     /// A device's check that fewer than K devices cannot know the secret. `own_digest` is that of
     /// its term points for this number, if it has computed them before.
     pub(crate) fn verify(
@@ -178,8 +156,8 @@ impl PointProposal {
             (Sharing::Shamir(share_points), PointEvidence::Endorsement(endorsement)) => rule
                 .require(
                     endorsement.verify(keys, id, point, share_points).is_ok(),
-                    "an endorsement of the share points",
-                    "an invalid one",
+                    "weighted terms, or an endorsement from format 2",
+                    "a new share point",
                 ),
             _ => rule.require(false, "evidence for the point's sharing", "the other kind"),
         };

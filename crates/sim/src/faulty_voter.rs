@@ -201,14 +201,6 @@ impl Interceptor for FaultyVoter {
                     attested.vote = sign_statement(voter, &attested.statement);
                 }
             }
-            (
-                WrongPoint | Equivocate,
-                Response::SharePoints(report),
-                Request::GetSharePoints(ids),
-            ) if behavior == WrongPoint || rand::random() => {
-                let (keys, points) = (self.group_keys.as_ref()?, vec![draw_point(); ids.len()]);
-                *report = keys.authenticate_share_points(&self.lock_keys, ids, points);
-            }
             (Equivocate, Response::Verdicts(verdicts), _) => {
                 verdicts.fill_with(|| {
                     if rand::random() {

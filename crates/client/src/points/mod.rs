@@ -1,9 +1,5 @@
 //! Our per-commitment points: each slot's queue, and the batches that fill the queues ahead.
-//!
-//! Points that are needed later are fetched as share points if 2K-1 devices respond. A point that
-//! an update waits for is fetched as weighted terms, which takes one round and any K devices.
 
-mod shares;
 mod terms;
 
 use std::ops::Range;
@@ -27,15 +23,12 @@ const MIN_QUEUE_LENGTH: u64 = 4;
 const MAX_QUEUE_LENGTH: u64 = 32;
 
 /// A queue grows by the revocations that its channel had in about this time. It covers a batch
-/// whose device stalls in the second round, and the fallback to weighted terms.
+/// that waits until a stalled device is marked slow.
 const LOOKAHEAD: Duration = Duration::from_millis(500);
 
-/// The least time between two batches of points that no update waits for. A request of its own
-/// costs a device more in wake-ups and system calls than a share point does.
+/// The least time between two batches of points that no update waits for. Each request costs
+/// every device a signature, wake-ups and system calls.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
-
-/// How often a fetch checks whether the devices that it waits for have been marked slow.
-const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The most term points that a device computes for one request, which takes it about 4 ms.
 const MAX_TERM_COUNT: usize = 192;
@@ -51,10 +44,10 @@ pub(crate) struct PointQueue {
 }
 
 enum PointState {
-    /// In a batch that may take two rounds and a fallback.
+    /// Waits for the next background batch.
+    Queued,
+    /// In a batch that is sent or about to be, so another request would be no faster.
     Requested,
-    /// In a batch of weighted terms, so another request would be no faster.
-    Expedited,
     Ready(PointProposal),
 }
 
@@ -63,8 +56,6 @@ enum PointState {
 pub(crate) struct PointFetcher {
     background: RequestList,
     urgent: RequestList,
-    /// Until then, share points are not used.
-    shares_suspended_until: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -109,11 +100,11 @@ impl PointQueue {
         match self.find_state(number) {
             None => {
                 self.points.reserve_exact(1);
-                self.points.push((number, PointState::Requested));
+                self.points.push((number, PointState::Queued));
                 !is_urgent || self.mark_requested(number, true)
             }
-            Some(state @ PointState::Requested) if is_urgent => {
-                *state = PointState::Expedited;
+            Some(state @ PointState::Queued) if is_urgent => {
+                *state = PointState::Requested;
                 true
             }
             Some(_) => false,
@@ -178,7 +169,7 @@ impl Client {
         let numbers = data.points.advance(next_number);
         let is_empty = data.points.find_state(next_number).is_none();
         drop(data);
-        // After a start, the two updates of the first HTLC cannot wait for two rounds.
+        // After a start, the two updates of the first HTLC cannot wait for the next batch.
         if is_empty {
             self.request_points(&entry, slot, next_number..next_number + 2, true);
         }
@@ -195,20 +186,15 @@ impl Client {
         };
         let fetch_background = async {
             loop {
-                for ids in fetcher.background.take_ids().await.chunks(MAX_POINT_COUNT) {
-                    let ids = ids.to_vec();
-                    self.spawn(|client| client.fetch_background_batch(ids));
-                }
+                self.spawn_background_batches(fetcher.background.take_ids().await);
                 sleep(BATCH_INTERVAL).await;
             }
         };
         futures::future::join(fetch_urgent, fetch_background).await;
     }
 
-    async fn fetch_background_batch(self, mut ids: Vec<PointId>) {
-        if let Some(proposals) = self.fetch_share_points(&ids).await {
-            return self.finish_requests(&ids, proposals);
-        }
+    /// Leaves out the points that have become urgent or obsolete since they were queued.
+    fn spawn_background_batches(&self, mut ids: Vec<PointId>) {
         ids.retain(|id| {
             self.shared.slots.find_entry(id.slot).is_some_and(|entry| {
                 let points = &mut entry.data.lock().points;

@@ -10,11 +10,13 @@ use lnquorum_protocol::{
 };
 use tokio::time::Instant;
 
-use super::SLOW_CHECK_INTERVAL;
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::exchange::Exchange;
 use crate::latency::add_tolerance;
+
+/// How often a fetch checks whether the devices that it waits for have been marked slow.
+const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// While some device is known to lie, a fetch waits this long for slow devices too: one of them
 /// may be the only honest member of a group.
@@ -187,7 +189,7 @@ impl Client {
     }
 
     /// Returns the devices that are not marked slow or down.
-    pub(super) fn list_responsive_devices(&self) -> DeviceSet {
+    fn list_responsive_devices(&self) -> DeviceSet {
         self.rank_devices().list_responsive(self.get_signer_count())
     }
 

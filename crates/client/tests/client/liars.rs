@@ -96,7 +96,7 @@ async fn wrong_term_points_are_disputed_if_signed_and_dropped_if_not() {
                     }
                 }
             }
-            refuse_share_points(response)
+            Some(response)
         });
         let channel = TestChannel::open(&cluster, &first.client).await;
         channel.run_update().await;
@@ -137,16 +137,8 @@ fn install_point_liar(cluster: &TestCluster) {
             }
             _ => {}
         }
-        refuse_share_points(response)
+        Some(response)
     });
-}
-
-/// A liar must first make the client fall back to weighted terms.
-fn refuse_share_points(response: Response) -> Option<Response> {
-    Some(match response {
-        Response::SharePoints(_) => Response::Refused(Refusal::Conflict),
-        response => response,
-    })
 }
 
 #[tokio::test(start_paused = true)]

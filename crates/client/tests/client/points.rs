@@ -1,23 +1,18 @@
-//! The choice between share points and weighted terms, and the batches that fetch them.
+//! The batches that fetch our points ahead of their use.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lnquorum_protocol::{Request, Response, Sharing};
+use lnquorum_protocol::Request;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::channel::{TestChannel, derive_peer_point, start_with_channel};
+use crate::channel::{TestChannel, start_with_channel};
 use crate::cluster::{TestCluster, measure};
 
 /// More updates than any queue has points at the tests' round trips.
 const UPDATE_COUNT: usize = 20;
-
-fn is_using_share_points(channel: &TestChannel) -> bool {
-    let state = channel.get_state();
-    matches!(state.points.last().unwrap().sharing, Sharing::Shamir(_))
-}
 
 /// Runs updates back to back, and checks that no revocation waits for its point. Time is simulated.
 async fn run_updates_without_waiting(channel: &TestChannel) {
@@ -30,45 +25,22 @@ async fn run_updates_without_waiting(channel: &TestChannel) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn weighted_terms_replace_share_points_without_a_wait_while_a_device_is_faulty() {
-    let faults: [fn(&TestCluster); 7] = [
+async fn no_update_waits_for_its_point_while_a_device_is_faulty() {
+    let faults: [fn(&TestCluster); 4] = [
         |cluster| cluster.lock_host(0).round_trip = Duration::from_millis(300),
         |cluster| cluster.lock_host(4).drops_requests = true,
         |cluster| cluster.crash_voter(4, true),
         |cluster| {
             cluster.set_hook(4, |request, response| {
-                (!matches!(request, Request::EndorsePoints(_))).then_some(response)
-            })
-        },
-        |cluster| {
-            corrupt_responses(cluster, |response| {
-                if let Response::SharePoints(report) = response {
-                    report.points[0] = derive_peer_point(0);
-                }
-            })
-        },
-        |cluster| {
-            corrupt_responses(cluster, |response| {
-                if let Response::SharePoints(report) = response {
-                    report.macs[1][0] ^= 1;
-                }
-            })
-        },
-        |cluster| {
-            corrupt_responses(cluster, |response| {
-                if let Response::Endorsements(shares) = response {
-                    shares[0].0[31] ^= 1;
-                }
+                (!matches!(request, Request::GetTermPoints(_))).then_some(response)
             })
         },
     ];
     for inject_fault in faults {
         let (cluster, _, channel) = start_with_channel(2).await;
         run_updates_without_waiting(&channel).await;
-        assert!(is_using_share_points(&channel));
         inject_fault(&cluster);
         run_updates_without_waiting(&channel).await;
-        assert!(!is_using_share_points(&channel));
 
         for device in [0, 4] {
             let mut host = cluster.lock_host(device);
@@ -78,25 +50,16 @@ async fn weighted_terms_replace_share_points_without_a_wait_while_a_device_is_fa
         cluster.connect_node(&channel.client, 4);
         sleep(Duration::from_secs(61)).await;
         run_updates_without_waiting(&channel).await;
-        assert!(is_using_share_points(&channel));
     }
 }
 
-fn corrupt_responses(cluster: &TestCluster, corrupt: fn(&mut Response)) {
-    cluster.set_hook(4, move |_, mut response| {
-        corrupt(&mut response);
-        Some(response)
-    });
-}
-
 #[tokio::test(start_paused = true)]
-async fn three_devices_revoke_commitments_whose_points_needed_five() {
+async fn three_devices_revoke_commitments_whose_points_five_reported() {
     let (cluster, _, channel) = start_with_channel(2).await;
     cluster.crash_voter(0, true);
     cluster.crash_voter(1, true);
     channel.run_update().await;
     channel.run_update().await;
-    assert!(is_using_share_points(&channel));
     let secret = channel
         .client
         .fetch_last_secret(channel.slot)
@@ -124,7 +87,7 @@ async fn channels_share_requests_and_no_point_is_requested_twice() {
     cluster.set_hook(0, {
         let batches = batches.clone();
         move |request, response| {
-            if let Request::GetSharePoints(ids) | Request::GetTermPoints(ids) = request {
+            if let Request::GetTermPoints(ids) = request {
                 batches.lock().push(ids.clone());
             }
             Some(response)
@@ -157,10 +120,7 @@ async fn slow_device_computes_points_only_once_a_second_device_fails() {
     cluster.set_hook(0, {
         let request_count = request_count.clone();
         move |request, response| {
-            let is_point_request = matches!(
-                request,
-                Request::GetSharePoints(_) | Request::GetTermPoints(_)
-            );
+            let is_point_request = matches!(request, Request::GetTermPoints(_));
             *request_count.lock() += u32::from(is_point_request);
             Some(response)
         }

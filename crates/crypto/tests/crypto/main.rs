@@ -7,7 +7,7 @@ mod commitment;
 mod fixture;
 mod identity;
 mod setup;
+mod share_points;
 mod signing;
 mod terms;
 mod vote_lock;
-mod vpss;

@@ -71,8 +71,6 @@ impl Role {
             | Request::GetTerms { .. }
             | Request::GetClosingNonce { .. }
             | Request::GetTermPoints(_)
-            | Request::GetSharePoints(_)
-            | Request::EndorsePoints(_)
             | Request::GetSlotPoints { .. }
             | Request::CheckSecrets(_) => Self::Node,
         }

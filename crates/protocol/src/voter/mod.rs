@@ -261,8 +261,6 @@ impl Voter {
                 self.generate_closing_nonce(slot, signers, context)?
             }
             Request::GetTermPoints(ids) => return Ok(self.state_term_points(&ids)?.into()),
-            Request::GetSharePoints(ids) => self.report_share_points(&ids)?,
-            Request::EndorsePoints(batch) => self.endorse_points(&batch)?,
             Request::GetSlotPoints { first_slot, count } => {
                 return Ok(self.state_slot_points(first_slot, count)?.into());
             }

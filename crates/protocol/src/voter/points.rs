@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_crypto::{Digest, GroupKeys, PointId, ShareBatch};
+use lnquorum_crypto::{Digest, PointId};
 
 use super::{Reply, Voter};
 use crate::{
@@ -18,7 +18,8 @@ pub(super) type TermPointCache = BTreeMap<(Slot, u64), Digest>;
 
 impl Voter {
     pub(super) fn state_term_points(&self, ids: &[PointId]) -> Result<Reply, Refusal> {
-        let keys = self.get_keys_for_points(ids)?;
+        Rule::CommitmentPoint.require_at_most("point count", ids.len(), MAX_POINT_COUNT)?;
+        let keys = self.get_group_keys()?;
         let statements = ids.iter().map(|&PointId { slot, number }| {
             // A point that was certified without this device's vote has left its digest behind.
             if let Some(certified) = self.get_certified(slot) {
@@ -38,26 +39,6 @@ impl Voter {
             }
         });
         Ok(self.attest_statements(statements.collect(), Response::TermPoints))
-    }
-
-    pub(super) fn report_share_points(&self, ids: &[PointId]) -> Result<Response, Refusal> {
-        let keys = self.get_keys_for_points(ids)?;
-        Ok(Response::SharePoints(
-            keys.report_share_points(&self.lock_keys, ids),
-        ))
-    }
-
-    /// Endorses only what 2K-1 devices have reported. It records nothing, so a rollback is harmless.
-    pub(super) fn endorse_points(&self, batch: &ShareBatch) -> Result<Response, Refusal> {
-        let keys = self.get_keys_for_points(&batch.ids)?;
-        Ok(Response::Endorsements(
-            keys.endorse_points(&self.lock_keys, batch)?,
-        ))
-    }
-
-    fn get_keys_for_points(&self, ids: &[PointId]) -> Result<&GroupKeys, Refusal> {
-        Rule::CommitmentPoint.require_at_most("point count", ids.len(), MAX_POINT_COUNT)?;
-        self.get_group_keys()
     }
 
     /// Returns the cached digest of point `number`, and evicts it and the slot's earlier ones.

@@ -37,13 +37,7 @@ impl Progress {
 impl Request {
     /// Tells whether the response depends on a stored record, and so must wait for a sync.
     pub fn depends_on_records(&self) -> bool {
-        !matches!(
-            self,
-            Self::GetNonces { .. }
-                | Self::GetTermPoints(_)
-                | Self::GetSharePoints(_)
-                | Self::EndorsePoints(_)
-        )
+        !matches!(self, Self::GetNonces { .. } | Self::GetTermPoints(_))
     }
 }
 

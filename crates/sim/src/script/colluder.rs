@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lnquorum_crypto::{GroupKeys, IdentityKey, Point, PointId, ShareReport, VoteLockKeys};
+use lnquorum_crypto::{GroupKeys, IdentityKey, VoteLockKeys};
 use lnquorum_protocol::{
     Attested, Cluster, Report, ReportRequest, Statement, StepHeader, StepVote, Vote, VoterIndex,
     VoterKeys,
@@ -18,7 +18,7 @@ pub struct Colluder {
     pub group_keys: Option<GroupKeys>,
     cluster: Arc<Cluster>,
     identity: IdentityKey,
-    pub(super) lock_keys: VoteLockKeys,
+    lock_keys: VoteLockKeys,
 }
 
 impl Colluder {
@@ -51,12 +51,6 @@ impl Colluder {
                 .attest(&self.cluster.hash_statement(&statement)),
         };
         Attested { statement, vote }
-    }
-
-    /// Claims `points` as this device's share points for `ids`. Returns `None` for a witness.
-    pub fn claim_share_points(&self, ids: &[PointId], points: Vec<Point>) -> Option<ShareReport> {
-        let keys = self.group_keys.as_ref()?;
-        Some(keys.authenticate_share_points(&self.lock_keys, ids, points))
     }
 
     /// Votes for a step, with the masks that open other devices' outputs.

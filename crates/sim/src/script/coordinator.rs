@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lnquorum_crypto::{Digest, IdentityKey};
+use lnquorum_crypto::{Digest, GroupKeys, IdentityKey};
 use lnquorum_protocol::{
     Certificate, CertifiedState, Cluster, CoordinatorSignature, Missing, Operation, OutputRequest,
     RecoveryPlan, Refusal, Request, Reservation, Response, Settings, SignedStep, Slot, SlotState,
@@ -36,8 +36,9 @@ pub struct Coordinator {
     pub certified: BTreeMap<Slot, Arc<CertifiedState>>,
     /// The connections.
     pub links: Box<dyn VoterLinks>,
-    /// Whether points have a Shamir sharing if 2K-1 devices answer. Initially not.
-    pub uses_share_points: bool,
+    /// With the keys of all devices, new points are the endorsed share points of a step that format 2
+    /// left pending. Initially none.
+    pub format_2_keys: Option<Vec<GroupKeys>>,
     /// Whether a request for a signature first adds its entries to the allowance book. Initially so.
     pub maintains_allowances: bool,
     /// The devices' signatures on each offer statement, by its digest.
@@ -78,7 +79,7 @@ impl Coordinator {
             settings: cluster.manifest().settings.clone(),
             targets: (0..cluster.voters().len() as u8).collect(),
             recovery_plan: None,
-            uses_share_points: false,
+            format_2_keys: None,
             maintains_allowances: true,
             colluders: Vec::new(),
             certified: BTreeMap::new(),

@@ -27,6 +27,7 @@ pub use counterparty::{ChannelTerms, CommitmentSignatures, Counterparty, PeerCom
 pub use disk::Disk;
 pub use in_process::{ClusterKeys, InProcessCluster, InProcessLinks, VoterHost};
 pub use outputs::LockedStepResult;
+pub use points::PointForgery;
 pub use tls::TlsLinks;
 
 /// One coordinator key's connections to the voters.

@@ -1,8 +1,10 @@
-//! Per-commitment points of both sharings, and a forged one.
+//! Per-commitment points: weighted ones, those of format 2, and forged ones.
 
 use std::sync::Arc;
 
-use lnquorum_crypto::{Endorsement, EndorsementShare, Point, PointId, ShareBatch, ShareReport};
+use lnquorum_crypto::{
+    Endorsement, EndorsementShare, GroupKeys, Point, PointId, SharedKey, TermEntry, TermList,
+};
 use lnquorum_protocol::{
     Attested, CommitmentPoint, PointEvidence, PointProposal, Request, Response, Sharing, Slot,
     TermStatement, VoterIndex,
@@ -10,20 +12,39 @@ use lnquorum_protocol::{
 
 use super::{Coordinator, ScriptError};
 
+/// A way to propose a point whose secret the coordinator and its colluders know.
+#[derive(Clone, Copy, Debug)]
+pub enum PointForgery {
+    /// The list has a chosen point for each group without a colluder.
+    ReplacedTerms,
+    /// The list leaves out each group without a colluder, although its members agree.
+    FalseDisputes,
+    /// The list is the true one, but the point is not its weighted sum.
+    ReplacedSum,
+    /// The point is a share point. Endorsement shares that no colluder gives are guessed.
+    SharePoint,
+}
+
+impl PointForgery {
+    /// All variants.
+    pub const ALL: [Self; 4] = [
+        Self::ReplacedTerms,
+        Self::FalseDisputes,
+        Self::ReplacedSum,
+        Self::SharePoint,
+    ];
+}
+
 impl Coordinator {
-    /// Builds our point `number`: from share points if [`Self::uses_share_points`] and 2K-1 devices
-    /// answer, and otherwise from the terms of K devices.
+    /// Builds our point `number` from the terms of K devices, or from [`Self::format_2_keys`].
     pub fn build_point(&mut self, slot: Slot, number: u64) -> Result<PointProposal, ScriptError> {
         let (threshold, id) = (self.cluster.threshold(), PointId { slot, number });
-        if self.uses_share_points
-            && let Ok(proposal) = self.build_share_point(id)
-        {
-            return Ok(proposal);
+        if let Some(devices) = &self.format_2_keys {
+            let derive_share = |keys: &GroupKeys| keys.derive_secret_share(id).0[0];
+            let find_keys = |device: u8| devices.get(usize::from(device));
+            return self.build_share_point(id, devices.iter().map(derive_share), find_keys);
         }
-        let statements: Vec<_> = (self.list_devices().into_iter())
-            .filter_map(|device| self.fetch_term_points(device, id))
-            .take(threshold.k().into())
-            .collect();
+        let statements = self.collect_term_statements(id);
         Ok(PointProposal::from_term_statements(
             threshold,
             id,
@@ -31,91 +52,85 @@ impl Coordinator {
         )?)
     }
 
-    /// Builds a point whose polynomial has the true share point of `victim` only, as K-1 colluders
-    /// would in order to know its secret. Endorsement shares that no device gives are guessed.
-    pub fn forge_share_point(
+    /// Builds a point `id` that every honest device must refuse.
+    pub fn forge_point(
         &mut self,
         id: PointId,
-        victim: VoterIndex,
+        forgery: PointForgery,
     ) -> Result<PointProposal, ScriptError> {
-        let threshold = self.cluster.threshold();
-        let report = self.fetch_share_points(victim, id);
-        let report =
-            report.ok_or_else(|| ScriptError::from_reason("the victim does not report"))?;
-        let mut reports = vec![(victim, report)];
-        let others = self
-            .list_devices()
-            .into_iter()
-            .filter(|device| *device != victim);
-        for device in others.take(usize::from(threshold.k()) - 1) {
-            let points = vec![Point::from_secret(&[device + 1; 32])?];
-            let macs = reports[0].1.macs.clone();
-            let claimed = (self.find_colluder(device))
-                .and_then(|colluder| colluder.claim_share_points(&[id], points.clone()));
-            reports.push((device, claimed.unwrap_or(ShareReport { points, macs })));
-        }
-        let batch = Arc::new(ShareBatch::from_reports(threshold, vec![id], reports)?);
-        let shares = self.collect_endorsement_shares(&batch);
-        PointProposal::from_share_batch(threshold, &batch, &shares)
-            .map(|mut proposals| proposals.remove(0))
-            .or_else(|_| {
-                let (point, share_points) = batch.compute_points(threshold)?.remove(0);
-                let mut guessed = vec![EndorsementShare([1; 32]); threshold.k().into()];
-                for (device, shares) in shares.iter().filter(|(device, _)| *device < threshold.k())
-                {
-                    guessed[usize::from(*device)] = shares[0];
-                }
-                Ok(PointProposal {
-                    point: Arc::new(CommitmentPoint {
-                        number: id.number,
-                        sharing: Sharing::Shamir(share_points),
-                        point,
-                    }),
-                    evidence: PointEvidence::Endorsement(Endorsement(guessed.into())),
-                })
-            })
-    }
-
-    fn build_share_point(&mut self, id: PointId) -> Result<PointProposal, ScriptError> {
-        let threshold = self.cluster.threshold();
-        let reports = (self.list_devices().into_iter())
-            .filter_map(|device| Some((device, self.fetch_share_points(device, id)?)))
-            .collect();
-        let batch = Arc::new(ShareBatch::from_reports(threshold, vec![id], reports)?);
-        let shares = self.collect_endorsement_shares(&batch);
-        Ok(PointProposal::from_share_batch(threshold, &batch, &shares)?.remove(0))
-    }
-
-    fn fetch_share_points(&mut self, device: VoterIndex, id: PointId) -> Option<ShareReport> {
-        if let Some(colluder) = self.find_colluder(device) {
-            let keys = colluder.group_keys.as_ref()?;
-            return Some(keys.report_share_points(&colluder.lock_keys, &[id]));
-        }
-        match self.call(device, Request::GetSharePoints(Arc::new(vec![id])))? {
-            Response::SharePoints(report) => Some(report),
-            _ => None,
-        }
-    }
-
-    /// Asks the targets to endorse the one point of `batch`. The colluders endorse anything.
-    fn collect_endorsement_shares(
-        &mut self,
-        batch: &Arc<ShareBatch>,
-    ) -> Vec<(VoterIndex, Vec<EndorsementShare>)> {
-        let devices = self.list_devices().into_iter();
-        let fetch_shares = |device| {
-            if let Some(colluder) = self.find_colluder(device) {
-                let keys = colluder.group_keys.as_ref()?;
-                let (point, share_points) = batch.compute_points(keys.threshold()).ok()?.pop()?;
-                let share = keys.derive_endorsement_share(batch.ids[0], &point, &share_points);
-                return Some((device, vec![share]));
-            }
-            match self.call(device, Request::EndorsePoints(batch.clone()))? {
-                Response::Endorsements(shares) => Some((device, shares)),
-                _ => None,
+        const KNOWN_SECRET: [u8; 32] = [1; 32];
+        let (threshold, known_point) =
+            (self.cluster.threshold(), Point::from_secret(&KNOWN_SECRET)?);
+        let replacement = match forgery {
+            PointForgery::ReplacedTerms => Some(TermEntry::Point(known_point)),
+            PointForgery::FalseDisputes => Some(TermEntry::Disputed),
+            PointForgery::ReplacedSum => None,
+            PointForgery::SharePoint => {
+                let shares = threshold.devices().iter().map(|_| KNOWN_SECRET);
+                let find_keys = |device| self.find_colluder(device)?.group_keys.as_ref();
+                return self.build_share_point(id, shares, find_keys);
             }
         };
-        devices.filter_map(fetch_shares).collect()
+        let statements = self.collect_term_statements(id);
+        let reports =
+            (statements.iter()).map(|attested| (attested.vote.voter, &attested.statement.points));
+        let mut entries = TermList::from_reports(threshold, reports)?.decompress_entries()?;
+        for (entry, group) in entries.iter_mut().zip(threshold.iter_groups()) {
+            if group
+                .iter()
+                .all(|device| self.find_colluder(device).is_none())
+            {
+                *entry = replacement.unwrap_or(*entry);
+            }
+        }
+        let list = TermList::from_entries(threshold, entries)?;
+        let point = match replacement {
+            Some(_) => list.compute_point(id.slot, id.number)?,
+            None => known_point,
+        };
+        Ok(PointProposal {
+            point: Arc::new(CommitmentPoint {
+                number: id.number,
+                sharing: Sharing::Weighted(list),
+                point,
+            }),
+            evidence: PointEvidence::Disputes(statements),
+        })
+    }
+
+    /// Builds the point of the `shares` of all devices. The endorsement has a guess for each device
+    /// whose keys `find_keys` lacks.
+    fn build_share_point<'a>(
+        &self,
+        id: PointId,
+        shares: impl Iterator<Item = [u8; 32]>,
+        find_keys: impl Fn(VoterIndex) -> Option<&'a GroupKeys>,
+    ) -> Result<PointProposal, ScriptError> {
+        let threshold = self.cluster.threshold();
+        let points = shares.map(|share| Point::from_secret(&share));
+        let key = SharedKey::from_share_points(threshold, &points.collect::<Result<Vec<_>, _>>()?)?;
+        let (point, share_points) = (key.public_key(), key.into());
+        let endorsement = (0..threshold.k()).map(|device| {
+            find_keys(device).map_or(EndorsementShare([1; 32]), |keys| {
+                keys.derive_endorsement_share(id, &point, &share_points)
+            })
+        });
+        Ok(PointProposal {
+            evidence: PointEvidence::Endorsement(Endorsement(endorsement.collect())),
+            point: Arc::new(CommitmentPoint {
+                number: id.number,
+                sharing: Sharing::Shamir(share_points),
+                point,
+            }),
+        })
+    }
+
+    fn collect_term_statements(&mut self, id: PointId) -> Vec<Attested<TermStatement>> {
+        let signer_count = self.cluster.threshold().k().into();
+        (self.list_devices().into_iter())
+            .filter_map(|device| self.fetch_term_points(device, id))
+            .take(signer_count)
+            .collect()
     }
 
     fn fetch_term_points(

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_crypto::Point;
-use lnquorum_protocol::{
-    Missing, Refusal, Request, Response, Rule, SlotReport, StateSource, VoterIndex,
-};
+use lnquorum_protocol::{Missing, Refusal, Response, Rule, SlotReport, StateSource, VoterIndex};
 
 use super::plan::Mode;
 use super::world::World;
@@ -14,12 +12,7 @@ use crate::script::Colluder;
 const LIE_PROBABILITY: f64 = 0.5;
 
 /// Changes `response` at random. Returns whether it is sent at all.
-pub(super) fn falsify_response(
-    world: &World,
-    voter: VoterIndex,
-    request: &Request,
-    response: &mut Response,
-) -> bool {
+pub(super) fn falsify_response(world: &World, voter: VoterIndex, response: &mut Response) -> bool {
     // A status that is refused or late only removes the voter, which a crash covers.
     if matches!(response, Response::Status(_)) || !world.draw_bool(LIE_PROBABILITY) {
         return true;
@@ -29,7 +22,7 @@ pub(super) fn falsify_response(
     match (world.draw_range(0..8), checker.find_liar(voter)) {
         (0, _) => return false,
         (1 | 2, _) | (_, None) => *response = Response::Refused(draw_refusal(world, voter)),
-        (_, Some(liar)) => corrupt_content(world, liar, request, response),
+        (_, Some(liar)) => corrupt_content(world, liar, response),
     }
     true
 }
@@ -59,7 +52,7 @@ fn draw_refusal(world: &World, voter: VoterIndex) -> Refusal {
     }
 }
 
-fn corrupt_content(world: &World, liar: &Colluder, request: &Request, response: &mut Response) {
+fn corrupt_content(world: &World, liar: &Colluder, response: &mut Response) {
     let other_point: Point = world.keys.cluster.manifest().wallet_key.public_key();
     match response {
         Response::StepVote(vote) => match (world.draw_range(0..3), &mut vote.outputs) {
@@ -83,18 +76,6 @@ fn corrupt_content(world: &World, liar: &Colluder, request: &Request, response: 
                 *attested = liar.attest(statement);
             }
         }
-        Response::SharePoints(report) => match (world.draw_range(0..3), request) {
-            (0, Request::GetSharePoints(ids)) => {
-                let claimed = liar.claim_share_points(ids, vec![other_point; ids.len()]);
-                *report = claimed.unwrap_or_else(|| report.clone());
-            }
-            (1, _) => drop(report.points.pop()),
-            _ => {
-                let receiver = world.draw_range(0..report.macs.len());
-                report.macs[receiver][0] ^= 1;
-            }
-        },
-        Response::Endorsements(shares) => shares.iter_mut().for_each(|share| share.0[31] ^= 1),
         Response::Report(report) => {
             *report = Arc::new(liar.build_empty_report(report.statement.request.clone()));
         }

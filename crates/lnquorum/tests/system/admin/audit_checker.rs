@@ -26,7 +26,7 @@ impl Fixture {
         let keys = ClusterKeys::generate((3, 5, 2), lnquorum_sim::build_test_limits(), 1).unwrap();
         let cluster = InProcessCluster::start(keys.clone());
         let mut node = cluster.connect_node();
-        node.uses_share_points = uses_share_points;
+        node.format_2_keys = uses_share_points.then(|| keys.group_keys.clone());
         let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
         let mut channel =
             ScriptedChannel::open(&mut node, SLOT, ChannelTerms::default(), fund).unwrap();

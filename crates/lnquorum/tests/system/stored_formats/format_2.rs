@@ -7,10 +7,11 @@ use bitcoin::{Address, ScriptBuf};
 use lnquorum_admin::audit::AuditReport;
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_crypto::PointId;
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Cluster, Sharing, StoredRecord};
-use lnquorum_setup::{DATA_DIRECTORY, MANIFEST_FILE, ManifestFile};
+use lnquorum_protocol::{Cluster, Operation, PointEvidence, PointProposal, Sharing, StoredRecord};
+use lnquorum_setup::{DATA_DIRECTORY, MANIFEST_FILE, ManifestFile, VoterDirectory};
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
 use lnquorum_sim::ledger::LedgerClient;
 use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
@@ -113,6 +114,39 @@ fn killed_device_has_steps_and_secrets_in_its_journal() {
             Some(channel.last_secret)
         );
     }
+}
+
+/// A step that format 2 left pending has such an endorsement, and every device must vote for it.
+#[test]
+fn every_device_accepts_the_endorsements_in_stored_steps() {
+    let (store, _copy) = open_store("device0");
+    let mut proposals = Vec::new();
+    for record in list_records(&store) {
+        let StoredRecord::Step(step) = record else {
+            continue;
+        };
+        for operation in step.operations {
+            if let Operation::RevokeLocal { next_point, .. } = operation {
+                proposals.push((step.certificate.header.slot, next_point));
+            }
+        }
+    }
+    let mut endorsement_count = 0;
+    for name in ["device0", "device1", "device2"] {
+        let directory = VoterDirectory::load(&get_path(RUNNING_DIRECTORY).join(name)).unwrap();
+        let keys = directory.group_keys.unwrap();
+        for (slot, PointProposal { point, evidence }) in &proposals {
+            if let (Sharing::Shamir(share_points), PointEvidence::Endorsement(endorsement)) =
+                (&point.sharing, evidence)
+            {
+                let (slot, number) = (*slot, point.number);
+                let id = PointId { slot, number };
+                (endorsement.verify(&keys, id, &point.point, share_points)).unwrap();
+                endorsement_count += 1;
+            }
+        }
+    }
+    assert!(endorsement_count > 0);
 }
 
 #[tokio::test]

@@ -101,7 +101,6 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
     }
     fixture.cluster.stop(Process::Node).unwrap();
     fixture.start_node().await;
-    // The first points after a start have weighted terms, and the later ones are share points.
     for _ in 0..3 {
         wait_until_idle(fixture, 1, 0).await;
         let outcome = run_forward(fixture, Resolution::Fulfill).await;

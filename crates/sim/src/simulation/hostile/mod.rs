@@ -63,7 +63,7 @@ const ACTIONS: [Action; 20] = [
     ),
     ("replaced commitment", [3, 1], Adversary::replace_commitment),
     ("payment", [2, 0], Adversary::send_payment),
-    ("forged share point", [1, 2], Adversary::forge_next_point),
+    ("forged point", [1, 2], Adversary::forge_next_point),
     ("fee update", [1, 1], Adversary::update_fee),
     (
         "conflicting steps",

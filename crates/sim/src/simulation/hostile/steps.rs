@@ -7,7 +7,7 @@ use lnquorum_crypto::PointId;
 use lnquorum_protocol::{LocalUpdate, Operation, RemoteSecret, RemoteUpdate, Slot, Update};
 
 use super::{ActionResult, Adversary, require_item};
-use crate::script::{Ballot, PreparedStep, ScriptError};
+use crate::script::{Ballot, PointForgery, PreparedStep, ScriptError};
 
 /// An exchange needs at most this many steps.
 const MAX_EXCHANGE_STEP_COUNT: usize = 8;
@@ -114,7 +114,9 @@ impl Adversary {
 
     pub(super) fn build_revocation(&mut self, slot: Slot) -> Result<Operation, ScriptError> {
         self.node.targets = self.shuffle_honest_voters();
-        self.node.uses_share_points = self.world.draw_bool(0.5);
+        // Until its last such point is revoked, an upgraded channel has both sharings.
+        self.node.format_2_keys =
+            (self.world.draw_bool(0.25)).then(|| self.world.keys.group_keys.clone());
         self.node.build_revocation(slot)
     }
 
@@ -136,7 +138,7 @@ impl Adversary {
         Ok(())
     }
 
-    /// Revokes with a next point that fits the share point of one honest device, if that
+    /// Revokes with a next point whose secret the adversary knows, if one honest
     /// device votes for it. Asking the witnesses too would lock them, and so end the channel's run.
     pub(super) fn forge_next_point(&mut self, slot: Slot) -> ActionResult {
         self.hold_next_commitment(slot)?;
@@ -153,7 +155,8 @@ impl Adversary {
             slot,
             number: number + 2,
         };
-        let next_point = self.node.forge_share_point(id, victim)?;
+        let forgery = PointForgery::ALL[self.world.draw_range(0..PointForgery::ALL.len())];
+        let next_point = self.node.forge_point(id, forgery)?;
         let step = self
             .node
             .prepare_step(slot, vec![Operation::RevokeLocal { number, next_point }]);

@@ -49,6 +49,8 @@ Three faults of issue 12 had one cause: all ledger work shared one outcome.
 - The resolver stopped watching the outpoint of a finished channel. A peer can name the outpoint of
   another channel, whose watch would have ended too. Outpoints now stay watched, which also keeps
   their spends in the stored index.
+- The watchtower kept the fee reserve's balance for a whole block even if the wallet scan had not
+  ended, and a failed mempool call stopped its anchor spends.
 - An immature coinbase output counted as a funding output and as a wallet coin.
 
 ## Checked against Bitcoin Core's source text
@@ -71,6 +73,14 @@ restart after it reads only the 5 new ones.
 
 - A test expected an incomplete `txindex` to leave a transaction in the mempool unknown. Core finds
   it there first, which proves that it is unconfirmed.
+- `failed_calls_block_no_penalty` first expected every penalty without a further block. With
+  `gettxspendingprevout` failing, a claim of four HTLCs does not replace the earlier claim of two, so
+  the other two wait for the next block. The test now mines; the resolver is unchanged.
+- That test also expected the force close to return a txid, and coin selection was suspected when it did
+  not. The peer's commitment had reached the mempool first, where the node could not see it. The test
+  now waits for either commitment, and checks the final balance.
+- Unwatching a wrong funding outpoint removed it even if it was an output of another channel's
+  commitment. A reread found that, and a test failed before the fix.
 - The fix was written before its tests, which were then run on the earlier commit.
 
 ## Not solved
@@ -78,4 +88,6 @@ restart after it reads only the 5 new ones.
 - Until the first wallet scan succeeds, a process knows only the outputs of the blocks that it has
   followed, so it may be unable to pay for an anchor spend or an HTLC transaction.
 - A peer can still make each process read every block since an outpoint of its choice, once.
+- While `gettxspendingprevout` fails, a process cannot raise the fee of the peer's commitment, price a
+  replacement or read a preimage from the mempool.
 - Signets share one genesis block, so a wrong signet is not detected.

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lnquorum_chain::Follower;
+use lnquorum_chain::{Follower, LedgerView};
 use tokio::sync::Mutex;
 
 use crate::OnChainError;
 use crate::coins::Coins;
+use crate::mempool::{find_entry, find_spenders};
 
 /// The outputs of the fee reserve, and what anchor spends may still take from them.
 pub(super) struct FeeReserve {
@@ -39,7 +40,17 @@ impl FeeReserve {
         let mut balance = self.balance.lock().await;
         let balance_sat = match &mut *balance {
             Some((counted_height, balance_sat)) if *counted_height >= height => balance_sat,
-            stale => &mut stale.insert((height, self.read_balance_sat().await?)).1,
+            stale => {
+                // Before the wallet scan ends the balance is a lower bound, which is not kept.
+                let counted_height = if self.follower.is_balance_known() {
+                    height
+                } else {
+                    0
+                };
+                &mut stale
+                    .insert((counted_height, self.read_balance_sat().await))
+                    .1
+            }
         };
         let required_sat = floor_sat.saturating_add(fee_sat);
         if *balance_sat < required_sat {
@@ -58,15 +69,16 @@ impl FeeReserve {
         }
     }
 
-    async fn read_balance_sat(&self) -> Result<u64, OnChainError> {
+    async fn read_balance_sat(&self) -> u64 {
         let (rpc, outputs) = (self.follower.get_rpc(), self.coins.list_outputs());
         let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
-        let spenders = rpc.get_mempool_spenders(&outpoints).await?;
+        let spenders = find_spenders(rpc, &outpoints).await;
         let mut balance_sat: u64 = outputs.iter().map(|(_, value)| value.to_sat()).sum();
         for txid in BTreeSet::from_iter(spenders.into_iter().flatten()) {
-            let fee = rpc.get_mempool_entry(txid).await?.fees.descendant;
-            balance_sat = balance_sat.saturating_sub(fee.to_sat());
+            if let Some(entry) = find_entry(rpc, Some(txid)).await {
+                balance_sat = balance_sat.saturating_sub(entry.fees.descendant.to_sat());
+            }
         }
-        Ok(balance_sat)
+        balance_sat
     }
 }

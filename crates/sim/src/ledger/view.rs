@@ -27,6 +27,10 @@ impl LedgerView for Ledger {
         Some(Ledger::get_height(self))
     }
 
+    fn is_history_known(&self, _: &OutPoint) -> bool {
+        !self.get_behavior().errors.contains_key("gettxout")
+    }
+
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
         let chain = &self.state.read().chain;
         chain.get_coin(outpoint).map(|coin| ConfirmedOutput {

@@ -2,10 +2,13 @@
 
 use lnquorum_channel::{Claim, compute_payment_hash};
 use lnquorum_protocol::{
-    Act, Backing, Evidence, Limits, Operation, PAYMENT_SLOT, Payment, Route, Rule, Update,
+    Act, Backing, Evidence, Limits, Missing, Operation, PAYMENT_SLOT, Payment, Refusal, Route,
+    Rule, Update,
 };
+use lnquorum_sim::ledger::Behavior;
 use lnquorum_sim::script::{
-    ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add, build_preimage,
+    ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
+    build_preimage,
 };
 
 use crate::life_cycle::{forward_payment, open_channel};
@@ -68,6 +71,27 @@ fn forward_that_was_claimed_on_the_ledger_cannot_be_failed_back() {
         .map(drop)
         .unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::FailBack));
+}
+
+/// The outgoing HTLC may have been claimed on the ledger, for all that the voters know.
+#[test]
+fn forward_is_not_failed_back_while_the_lookup_of_its_channel_fails() {
+    let (cluster, mut node, [mut incoming, mut outgoing]) = start_cluster();
+    forward_payment(&mut node, &mut incoming, &mut outgoing, 0);
+    let updates = vec![Update::Fail { htlc_id: 0 }];
+    outgoing.receive_updates(&mut node, updates).unwrap();
+    let mut unroute_htlc = |behavior| {
+        cluster.ledger.set_behavior(behavior);
+        let (htlc_id, evidence) = (0, Evidence::Certified);
+        let operations = vec![Operation::UnrouteHtlc { htlc_id, evidence }];
+        node.submit(incoming.slot, operations).map(drop)
+    };
+    let result = unroute_htlc(Behavior::default().with_error("gettxout", -32603, "Internal error"));
+    let Err(ScriptError::Refused(refusals)) = result else {
+        panic!("expected refusals, got {result:?}");
+    };
+    assert_eq!(refusals[0].1, Refusal::NotYet(Missing::Ledger));
+    unroute_htlc(Behavior::default()).unwrap();
 }
 
 #[test]

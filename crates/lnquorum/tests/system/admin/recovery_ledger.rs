@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_sim::cluster::Process;
+use lnquorum_sim::cluster::{ClusterOptions, Process};
 use lnquorum_sim::ledger::{Behavior, TransactionIndex};
 use lnquorum_sim::peers::{ChannelAction, CommitmentChoice};
 
@@ -19,16 +19,19 @@ const OLD_CLOSE_DEPTH: u32 = 12_000;
 struct LedgerRecovery {
     fixture: Fixture,
     funding_outpoints: [OutPoint; 2],
+    max_fee_sat: u64,
 }
 
 impl LedgerRecovery {
     async fn start() -> Self {
-        let fixture = Fixture::start().await;
+        let remove_reserve = |options: &mut ClusterOptions| options.funds_fee_reserve = false;
+        let fixture = Fixture::start_with(remove_reserve, |_| {}).await;
         let funding_outpoints =
             (fixture.wait_until_both_idle(0).await).map(|summary| summary.funding_outpoint);
         Self {
             fixture,
             funding_outpoints,
+            max_fee_sat: 2_000,
         }
     }
 
@@ -83,6 +86,13 @@ impl LedgerRecovery {
         cluster.spawn("sweep", arguments.split(' ')).unwrap();
     }
 
+    /// Starts the sweep again on a ledger with `behavior`, and requires that it completes.
+    async fn repeat_sweep(&mut self, behavior: &Behavior) {
+        self.fixture.ledger.set_behavior(behavior).await.unwrap();
+        self.start_sweep();
+        self.check_destination().await;
+    }
+
     fn read_log(&self) -> String {
         std::fs::read_to_string(self.fixture.cluster.get_log_path(SWEEP)).unwrap_or_default()
     }
@@ -131,7 +141,7 @@ impl LedgerRecovery {
             }
         }
         let fee_sat: u64 = fees_sat.values().sum();
-        assert!(fee_sat < 2_000, "fees of {fee_sat} sat");
+        assert!(fee_sat < self.max_fee_sat, "fees of {fee_sat} sat");
         let destination = build_external_address(Network::Regtest).script_pubkey();
         let balance = ledger.get_balance(&destination).await.unwrap();
         assert_eq!(balance.to_sat(), 2 * PUSH_SAT - fee_sat);
@@ -170,22 +180,14 @@ async fn recovery_completes_despite_a_long_rescan() {
         },
     )
     .await;
-    test.fixture
-        .ledger
-        .set_behavior(&Behavior::default())
-        .await
-        .unwrap();
-    test.start_sweep();
-    test.check_destination().await;
+    test.repeat_sweep(&Behavior::default()).await;
 
     // A later run needs neither an old block nor the UTXO set.
     let behavior = Behavior {
         prune_height: Some(test.fixture.ledger.mine(0).await.unwrap() - 1000),
         ..Behavior::default().with_error("scantxoutset", -8, "Scan already in progress")
     };
-    test.fixture.ledger.set_behavior(&behavior).await.unwrap();
-    test.start_sweep();
-    test.check_destination().await;
+    test.repeat_sweep(&behavior).await;
 }
 
 /// Peers name the genesis coinbase, and an unspent and a spent output of others.
@@ -238,11 +240,16 @@ async fn recovery_refuses_a_pruned_ledger_after_it_has_resolved_the_other_channe
         log.contains("1 resolved, 0 unfunded, 1 being searched")
             && log.contains("use a bitcoind without pruning")
     );
-    test.fixture
-        .ledger
-        .set_behavior(&Behavior::default())
-        .await
-        .unwrap();
-    test.start_sweep();
+    test.repeat_sweep(&Behavior::default()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_completes_with_a_disabled_fee_estimator() {
+    let mut test = LedgerRecovery::start().await;
+    // Without an estimate, transactions pay 20 sat/vB.
+    test.max_fee_sat = 20_000;
+    let behavior =
+        Behavior::default().with_error("estimatesmartfee", -32603, "Fee estimation disabled");
+    test.start_recovery(&behavior).await;
     test.check_destination().await;
 }

@@ -12,6 +12,12 @@ impl Scenario {
     /// Mines until both accounts hold the deposits, less the second channel's capacity, plus
     /// `channel_balance_sat`, less what the ledger shows that we paid in fees and anchors.
     pub async fn check_final_balance(&self, channel_balance_sat: u64) {
+        // Less than the smallest HTLC, so the fees cannot hide a lost one.
+        (self.check_balance_and_fees(channel_balance_sat, INCOMING_PAID.outgoing_sat)).await
+    }
+
+    /// Like [`Self::check_final_balance`], with fees below `fee_limit_sat`.
+    pub async fn check_balance_and_fees(&self, channel_balance_sat: u64, fee_limit_sat: u64) {
         let funded = self.confirm_closing(self.second).await;
         let commitment_fee_sat = FUNDING_SAT
             - funded
@@ -61,11 +67,7 @@ impl Scenario {
             }
             let expected_sat = self.reserve_deposit_sat + gross_sat + anchor_sat - fee_sat;
             if balance_sat == expected_sat {
-                // Less than the smallest HTLC, so the fees cannot hide a lost one.
-                return assert!(
-                    fee_sat < INCOMING_PAID.outgoing_sat,
-                    "fees of {fee_sat} sat"
-                );
+                return assert!(fee_sat < fee_limit_sat, "fees of {fee_sat} sat");
             }
             assert!(
                 start.elapsed() < TIMEOUT,

@@ -1,6 +1,8 @@
 //! A ledger that fails some calls, or is the wrong one.
 
-use bitcoin::{OutPoint, Txid, hashes::Hash};
+use std::time::Duration;
+
+use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash};
 use lnquorum_sim::cluster::{LocalCluster, Process};
 use lnquorum_sim::ledger::{Behavior, TransactionIndex};
 use serde_json::Value;
@@ -41,15 +43,46 @@ async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior
         scenario.cluster.start(voter).unwrap();
     }
     scenario.cluster.start(resolver).unwrap();
+    if behavior.errors.contains_key("gettxspendingprevout") {
+        mine_until_spent(&scenario, &breach).await;
+    }
     wait_for_penalties(&scenario, &breach).await;
     wait_for_healthy_count(&scenario.cluster, 7).await;
 
     scenario.cluster.kill(resolver);
     scenario.start_node().await;
-    scenario.force_close(scenario.second).await;
-    scenario
-        .check_final_balance(penalty_sat + second_balance_sat)
+    // Without the mempool's spenders, the request can stay pending although a commitment is there.
+    let TestChannel {
+        id,
+        funding_outpoint,
+    } = scenario.second;
+    wait_until("a force close", async || {
+        drop(scenario.control.close_channel(id, true).await);
+        scenario.get_spend(funding_outpoint).await
+    })
+    .await;
+    let balance_sat = penalty_sat + second_balance_sat;
+    match behavior.errors.contains_key("estimatesmartfee") {
+        // Without an estimate, transactions pay 20 sat/vB.
+        true => scenario.check_balance_and_fees(balance_sat, 20_000).await,
+        false => scenario.check_final_balance(balance_sat).await,
+    }
+}
+
+/// Without the mempool's spenders, a claim that conflicts with an earlier one waits for a block.
+async fn mine_until_spent(scenario: &Scenario, breach: &Transaction) {
+    for vout in 2..breach.output.len() as u32 {
+        let outpoint = OutPoint::new(breach.compute_txid(), vout);
+        wait_until(&format!("a spend of {outpoint}"), async || {
+            let spend = scenario.get_spend(outpoint).await;
+            if spend.is_none() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                scenario.mine(1).await;
+            }
+            spend
+        })
         .await;
+    }
 }
 
 async fn run_status(cluster: &LocalCluster, arguments: &str) -> String {
@@ -99,6 +132,36 @@ async fn failed_wallet_scan_blocks_no_penalty() {
 #[tokio::test(flavor = "multi_thread")]
 async fn slow_wallet_scan_blocks_no_penalty() {
     let behavior = Behavior::default().with_delay("scantxoutset", 1_800_000);
+    check_penalty(Process::Watchtower, None, behavior).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disabled_fee_estimator_blocks_no_penalty() {
+    let behavior =
+        Behavior::default().with_error("estimatesmartfee", -32603, "Fee estimation disabled");
+    check_penalty(Process::Node, None, behavior).await;
+}
+
+/// Only the calls that read the tip and its blocks, and `sendrawtransaction`, work.
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_calls_block_no_penalty() {
+    let methods = [
+        "estimatesmartfee",
+        "getblockheader",
+        "getmempoolentry",
+        "getmempoolinfo",
+        "getrawtransaction",
+        "gettxout",
+        "gettxspendingprevout",
+        "scantxoutset",
+        "submitpackage",
+        "waitforblockheight",
+    ];
+    let behavior = methods
+        .into_iter()
+        .fold(Behavior::default(), |behavior, method| {
+            behavior.with_error(method, -32603, "Internal error")
+        });
     check_penalty(Process::Watchtower, None, behavior).await;
 }
 

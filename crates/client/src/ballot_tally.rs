@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lnquorum_protocol::{
     Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, CertifiedState,
-    ClosingVersion, Hold, VoterIndex, compute_rank, find_ballot, insert_lock,
+    ClosingVersion, Cluster, Hold, SlotReport, VoterIndex, compute_rank, find_ballot, insert_lock,
 };
 
 /// The verified locks and holds that voters have reported for one slot.
@@ -15,6 +15,9 @@ pub struct VersionCandidates {
     locks: Vec<Arc<BallotLock>>,
     /// The valid hold of the highest rank, with that rank and its version.
     hold: Option<(u64, Hold, ClosingVersion)>,
+    /// The highest version that a voter claims a recovery has chosen. Only a recovery, whose
+    /// devices are honest, follows it.
+    recovery_choice: Option<(BallotProposal, ClosingVersion)>,
 }
 
 /// The voters' latest verified entries, and the versions that they have reported.
@@ -42,28 +45,43 @@ impl VersionCandidates {
         insert_lock(&mut self.locks, lock);
     }
 
-    /// Keeps `hold` on `parent` if it ranks higher than the known one, and `validate` accepts it.
-    pub(crate) fn add_hold(
+    /// Adds what is valid in `report`: its locks, its holds on `parent`, and what a recovery has chosen.
+    pub(crate) fn add_report(
         &mut self,
-        parent: &CertifiedState,
-        hold: Hold,
-        validate: impl FnOnce(&Hold) -> Option<ClosingVersion>,
+        cluster: &Cluster,
+        parent: Option<&CertifiedState>,
+        report: &SlotReport,
     ) {
-        let rank = compute_rank(parent.state.sequence + 1, Some(&hold.operations));
-        if self.hold.as_ref().is_none_or(|(known, ..)| *known < rank)
-            && let Some(version) = validate(&hold)
+        (report.list_valid_locks(cluster).iter().flatten()).for_each(|lock| self.add_lock(lock));
+        if let Some(proposal) = &report.recovery_proposal
+            && proposal.get_slot() == report.slot
+            && let Ok(version) = proposal.validate(cluster)
+            && (self.recovery_choice.as_ref())
+                .is_none_or(|(_, known)| known.get_number() < version.get_number())
         {
-            self.hold = Some((rank, hold, version));
+            self.recovery_choice = Some((BallotProposal::clone(proposal), version));
+        }
+        let Some(parent) = parent else {
+            return;
+        };
+        for hold in report.list_holds(parent) {
+            let rank = compute_rank(parent.state.sequence + 1, Some(&hold.operations));
+            if self.hold.as_ref().is_none_or(|(known, ..)| *known < rank)
+                && let Ok(version) = hold.validate(cluster, parent)
+            {
+                self.hold = Some((rank, hold, version));
+            }
         }
     }
 
-    /// Lists the locked versions.
-    pub fn list_locked_versions(&self) -> impl Iterator<Item = &ClosingVersion> {
-        self.locks.iter().map(|lock| &lock.version)
+    /// Lists the versions that a ballot has prepared or a recovery has chosen.
+    pub fn list_decided_versions(&self) -> impl Iterator<Item = &ClosingVersion> {
+        let locked = self.locks.iter().map(|lock| &lock.version);
+        locked.chain(self.recovery_choice.iter().map(|(_, version)| version))
     }
 
     /// Lists the locks, and the hold if it is on `certified`, each with its version.
-    pub fn list_proposals(
+    fn list_proposals(
         &self,
         certified: &Arc<CertifiedState>,
     ) -> Vec<(BallotProposal, ClosingVersion)> {
@@ -78,9 +96,23 @@ impl VersionCandidates {
         locks.chain(hold).collect()
     }
 
+    /// Lists the uncertified versions that a recovery plan may name, the preferred one of each number
+    /// first: what a recovery has chosen before, then a lock, then the hold on `certified`.
+    pub fn list_recovery_proposals(
+        &self,
+        certified: &Arc<CertifiedState>,
+    ) -> Vec<(BallotProposal, ClosingVersion)> {
+        let mut proposals = self.list_proposals(certified);
+        if let Some(choice) = &self.recovery_choice {
+            proposals.retain(|(_, version)| version.get_number() != choice.1.get_number());
+            proposals.insert(0, choice.clone());
+        }
+        proposals
+    }
+
     /// Returns the version to close with, given the latest `certified` state: that of the highest
     /// number, because some voter may have revoked the others, and for that number a locked one.
-    pub fn select_version(
+    pub(crate) fn select_version(
         &self,
         certified: &Arc<CertifiedState>,
     ) -> Option<(BallotProposal, ClosingVersion)> {

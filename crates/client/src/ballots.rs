@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lnquorum_protocol::{
-    BallotLock, BallotNumber, CloseAuthority, CloseCertificate, CloseRequest, Hold, Missing,
-    Refusal, Request, Response, Slot, SlotReport, Statement, Vote, VoterIndex,
+    BallotLock, BallotNumber, CloseAuthority, CloseCertificate, CloseRequest, Missing, Refusal,
+    Request, Response, Slot, Statement, Vote, VoterIndex,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::ballot_tally::{BallotAction, BallotTally, VersionCandidates};
+use crate::ballot_tally::{BallotAction, BallotTally};
 use crate::certification::VoteCollector;
 use crate::error::{ClientError, Result};
 use crate::exchange::Exchange;
-use crate::records::MAX_ITEM_COUNT;
 use crate::{Client, SignedClose};
 
 /// How often each voter is asked for its entry. It must be far below a ballot's timeout.
@@ -65,7 +64,10 @@ impl Client {
                         self.adopt_state(voter, own);
                     }
                     let mut tally = tally.lock();
-                    self.add_candidates(&report, &mut tally.candidates);
+                    let certified = self.get_certified(slot);
+                    tally
+                        .candidates
+                        .add_report(self.cluster(), certified.as_deref(), &report);
                     tally.add_entry(entry);
                     // A later state voids the voter's pending step, which may revoke what closes.
                     if sequence < self.get_state(slot).map(|state| state.sequence) {
@@ -78,29 +80,6 @@ impl Client {
                 _ => {}
             }
             sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Adds the valid locks of `report`, and its valid holds on the client's certified state.
-    pub(crate) fn add_candidates(&self, report: &SlotReport, candidates: &mut VersionCandidates) {
-        let locks = report.list_valid_locks(self.cluster());
-        (locks.iter().flatten()).for_each(|lock| candidates.add_lock(lock));
-        let Some(parent) = self.get_certified(report.slot) else {
-            return;
-        };
-        let holds = (report.pending.iter().take(MAX_ITEM_COUNT))
-            .filter(|signed| signed.step.header.parent_state == parent.certificate.header.state)
-            .filter(|signed| signed.step.check_size().is_ok())
-            .filter_map(|signed| Hold::from_step(&signed.step, &report.offer_statements));
-        for hold in holds {
-            candidates.add_hold(&parent, hold, |hold| {
-                let settings = self
-                    .shared
-                    .approvals
-                    .read()
-                    .get_version(hold.settings_version)?;
-                hold.validate(self.cluster(), &settings, &parent).ok()
-            });
         }
     }
 

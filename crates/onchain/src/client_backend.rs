@@ -27,7 +27,7 @@ impl ChannelRecord {
         Some(Self {
             state: record.certified?.state.clone(),
             pending_steps: record.pending_steps,
-            ballot_versions: record.candidates.list_locked_versions().cloned().collect(),
+            ballot_versions: record.candidates.list_decided_versions().cloned().collect(),
             is_close_requested: record.close_request.is_some(),
         })
     }

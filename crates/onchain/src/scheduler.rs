@@ -535,7 +535,7 @@ impl Table {
 }
 
 impl Entry {
-    /// Keeps the later state, the pending steps that may follow it, and every version of a ballot.
+    /// Keeps the later state, the pending steps that may follow it, and the versions of ballots.
     /// Returns whether any of them changed.
     fn merge_record(&mut self, mut record: ChannelRecord) -> bool {
         let is_newer = record.state.sequence > self.record.state.sequence;
@@ -554,13 +554,13 @@ impl Entry {
         if is_newer || has_new_steps {
             self.record.pending_steps = record.pending_steps;
         }
-        let known_count = self.record.ballot_versions.len();
-        for version in record.ballot_versions {
-            if !self.record.ballot_versions.contains(&version) {
-                self.record.ballot_versions.push(version);
-            }
+        // Every read of a quorum has the version that closes, so new versions replace the old.
+        let has_new_versions = (record.ballot_versions.iter())
+            .any(|version| !self.record.ballot_versions.contains(version));
+        if has_new_versions {
+            self.record.ballot_versions = record.ballot_versions;
         }
-        is_newer || has_new_steps || self.record.ballot_versions.len() > known_count
+        is_newer || has_new_steps || has_new_versions
     }
 }
 

@@ -11,8 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, hash_tagged};
 
 use crate::{
-    Attested, CertifiedState, Cluster, CommitmentId, LocalCommitment, Operation, Refusal, Settings,
-    Slot, SlotReport, SlotState, Statement, Step, Transition, Update, Vote,
+    Act, Approval, Attested, CertifiedState, Cluster, CommitmentId, LocalCommitment,
+    MAX_STEP_BYTES, Operation, Refusal, Settings, Slot, SlotReport, SlotState, Statement, Step,
+    Transition, Update, Vote, check_size,
 };
 
 /// The most commitment numbers with a lock. Once a quorum has entered a ballot, at most one
@@ -38,8 +39,9 @@ pub struct ClosingVersion {
 /// The operations of a merged step up to its `HoldLocal`, as a step of their own.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Hold {
-    /// The settings version under which it is judged.
-    pub settings_version: u32,
+    /// The settings under which it is judged; `None` for those of the manifest. An amendment that
+    /// has expired counts too, because one voter may be the only one that has recorded it.
+    pub amendment: Option<Arc<Approval>>,
     /// `HoldLocal`, alone or after `StoreRemoteSecret`.
     pub operations: Vec<Operation>,
     /// The devices' statements that `StoreRemoteSecret` needs.
@@ -161,22 +163,23 @@ impl Step {
 }
 
 impl Hold {
-    /// Returns the hold of `step`, if that is a merged step.
-    pub fn from_step(step: &Step, offer_statements: &[Vote]) -> Option<Self> {
-        Some(Self {
-            settings_version: step.header.settings_version,
-            operations: step.find_merged_hold()?.0.to_vec(),
-            offer_statements: offer_statements.to_vec(),
-        })
-    }
-
-    /// Makes every check that the held commitment depends on. `settings` has the hold's version.
+    /// Makes every check that the held commitment depends on.
     pub fn validate(
         &self,
         cluster: &Cluster,
-        settings: &Settings,
         parent: &CertifiedState,
     ) -> Result<ClosingVersion, Refusal> {
+        let settings = match self
+            .amendment
+            .as_ref()
+            .map(|approval| approval.verify(cluster))
+            .transpose()?
+        {
+            None => &cluster.manifest().settings,
+            Some(Act::Amend(settings)) => settings,
+            Some(_) => return Err(Refusal::from_invalid("the hold's approval is no amendment")),
+        };
+        check_size("hold", self, 2 * MAX_STEP_BYTES)?;
         let is_hold = find_hold(&self.operations).is_some_and(|hold| *hold == self.operations);
         let Some(Operation::HoldLocal { updates, .. }) = self.operations.last().filter(|_| is_hold)
         else {
@@ -263,6 +266,22 @@ pub fn insert_lock(locks: &mut Vec<Arc<BallotLock>>, lock: &Arc<BallotLock>) -> 
 }
 
 impl SlotReport {
+    /// Lists the holds of the pending merged steps on `parent`. They are not validated.
+    pub fn list_holds(&self, parent: &CertifiedState) -> Vec<Hold> {
+        let build_hold = |step: &Step| {
+            let is_named = |approval: &&Arc<Approval>| matches!(&approval.proposal.act, Act::Amend(settings) if settings.version == step.header.settings_version);
+            Some(Hold {
+                amendment: self.amendments.iter().find(is_named).cloned(),
+                operations: step.find_merged_hold()?.0.to_vec(),
+                offer_statements: self.offer_statements.clone(),
+            })
+        };
+        let steps = self.pending.iter().take(2).map(|signed| &signed.step);
+        (steps.filter(|step| step.header.parent_state == parent.certificate.header.state))
+            .filter_map(build_hold)
+            .collect()
+    }
+
     /// Returns the locks that verify, if the reporter claims to be in a ballot and `cluster` has ballots.
     pub fn list_valid_locks(&self, cluster: &Cluster) -> Option<Vec<Arc<BallotLock>>> {
         let locks = self
@@ -277,6 +296,20 @@ impl SlotReport {
 }
 
 impl BallotProposal {
+    /// Verifies the lock, or the certificate and the hold, and returns the version.
+    pub fn validate(&self, cluster: &Cluster) -> Result<ClosingVersion, Refusal> {
+        match self {
+            Self::Locked(lock) => lock.verify(cluster).map(|()| lock.version.clone()),
+            Self::Fresh { certified, hold } => {
+                certified.verify(cluster)?;
+                match hold {
+                    Some(hold) => hold.validate(cluster, certified),
+                    None => ClosingVersion::from_state(&certified.state),
+                }
+            }
+        }
+    }
+
     /// Returns the channel.
     pub fn get_slot(&self) -> Slot {
         match self {

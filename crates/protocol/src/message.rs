@@ -177,7 +177,7 @@ pub enum Request {
     },
     /// Asks for a commit vote on a prepared version.
     CommitBallot(Arc<BallotLock>),
-    /// Gives a frozen device a version that a recovery plan may name.
+    /// Binds a frozen device to an uncertified version, which a recovery plan can then name.
     AdoptRecoveryVersion(Arc<BallotProposal>),
 }
 
@@ -406,6 +406,10 @@ pub struct SlotReport {
     pub offer_statements: Vec<Vote>,
     /// The voter's highest lock on each commitment number, if it is in a ballot.
     pub locks: Option<Vec<Arc<BallotLock>>>,
+    /// The amendment under which each pending merged step is judged. Only `GetRecord` fills it.
+    pub amendments: Vec<Arc<Approval>>,
+    /// The highest version that a recovery has chosen. Only `GetRecord` fills it.
+    pub recovery_proposal: Option<Arc<BallotProposal>>,
 }
 
 /// One page of all that a voter keeps about its slots.

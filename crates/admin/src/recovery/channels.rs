@@ -1,11 +1,14 @@
 //! The channels as the frozen devices and the ledger show them, and the plan that follows.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_chain::{LedgerView, RpcError, SearchStage};
 use lnquorum_client::SlotRecord;
-use lnquorum_protocol::{Channel, LocalCommitment, RecoveryPlan, Slot, SlotState};
+use lnquorum_protocol::{
+    BallotProposal, Channel, LocalCommitment, RecoveryPlan, Request, Slot, SlotState,
+};
 use serde::Serialize;
 
 use super::Recovery;
@@ -73,13 +76,23 @@ impl Recovery {
     /// Returns the plan that pays `destination`, and gives the devices the states that it names.
     pub async fn build_plan(&self, destination: ScriptBuf) -> Result<RecoveryPlan, AdminError> {
         self.catch_up_devices().await?;
-        let commitments = (self.records.iter()).filter_map(|record| self.select_commitment(record));
+        let (mut commitments, mut choices) = (Vec::new(), Vec::new());
+        for (commitment, proposal) in self
+            .records
+            .iter()
+            .filter_map(|record| self.select_commitment(record))
+        {
+            commitments.push(commitment.compute_id());
+            choices
+                .extend(proposal.map(|proposal| Request::AdoptRecoveryVersion(Arc::new(proposal))));
+        }
+        for device in self.devices.iter() {
+            self.send_records(device, choices.clone()).await?;
+        }
         Ok(RecoveryPlan {
             devices: self.devices,
             destination,
-            commitments: commitments
-                .map(|commitment| commitment.compute_id())
-                .collect(),
+            commitments,
         })
     }
 
@@ -147,11 +160,12 @@ impl Recovery {
 
     /// Returns our commitment that has confirmed, whose HTLC transactions the plan must authorize,
     /// or else the newest, unless another transaction has closed the channel at depth.
-    fn select_commitment(&self, record: &SlotRecord) -> Option<LocalCommitment> {
-        let certified = record.certified.as_ref()?;
-        let channel = certified.state.channel.as_ref()?;
-        let newest =
-            (record.candidates.select_version(certified)).map(|(_, version)| version.commitment);
+    fn select_commitment(&self, record: &SlotRecord) -> Option<PlannedCommitment> {
+        let channel = record.certified.as_ref()?.state.channel.as_ref()?;
+        let candidates = list_commitments(record);
+        let newest = (candidates.iter().rev())
+            .max_by_key(|(local, _)| local.content.number)
+            .cloned();
         let Some(spend) = self
             .follower
             .get_spend(&channel.parameters().funding_outpoint)
@@ -159,7 +173,7 @@ impl Recovery {
             return newest;
         };
         let (context, txid) = (&channel.setup.context, spend.transaction.compute_txid());
-        let confirmed = list_commitments(record).into_iter().find(|local| {
+        let confirmed = candidates.into_iter().find(|(local, _)| {
             (context.build_commitment(&local.content))
                 .is_ok_and(|commitment| commitment.txid == txid)
         });
@@ -168,17 +182,22 @@ impl Recovery {
     }
 }
 
-/// Lists the versions of our commitments that a plan may name.
-pub(super) fn list_commitments(record: &SlotRecord) -> Vec<LocalCommitment> {
+/// A version of one of our commitments, with its lock or hold unless it is the certified one.
+type PlannedCommitment = (LocalCommitment, Option<BallotProposal>);
+
+/// Lists the versions that a plan may name, the preferred one of each number first.
+pub(super) fn list_commitments(record: &SlotRecord) -> Vec<PlannedCommitment> {
     let Some(certified) = &record.certified else {
         return Vec::new();
     };
     let state = &certified.state;
     let held = (state.revoked_count..state.get_next_local_number())
-        .filter_map(|number| state.get_local_commitment(number));
-    let proposals = record.candidates.list_proposals(certified).into_iter();
-    proposals
-        .map(|(_, version)| version.commitment)
+        .filter_map(|number| Some((state.get_local_commitment(number)?, None)));
+    let proposals = record
+        .candidates
+        .list_recovery_proposals(certified)
+        .into_iter();
+    (proposals.map(|(proposal, version)| (version.commitment, Some(proposal))))
         .chain(held)
         .collect()
 }

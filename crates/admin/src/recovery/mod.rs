@@ -122,6 +122,17 @@ impl Recovery {
             .await
             .map_err(convert_client_error)?;
         self.records.sort_by_key(|record| record.slot);
+        if self.cluster().quorums().allows_merged_steps {
+            // Only the record of a single slot has all that an uncertified version needs.
+            let reads = (self.records.iter()).map(|record| {
+                self.client
+                    .read_record_from(record.slot, self.devices.len())
+            });
+            let records = stream::iter(reads)
+                .buffered(CONCURRENT_ADOPTION_COUNT)
+                .try_collect();
+            self.records = records.await.map_err(convert_client_error)?;
+        }
         for certified in self.iter_certified() {
             if let Some(channel) = &certified.state.channel {
                 self.follower
@@ -145,19 +156,12 @@ impl Recovery {
         }
     }
 
-    /// Brings each device to the highest certified states, locks and pending holds, against which
-    /// its console checks a plan.
+    /// Brings each device to the highest certified states, against which its console checks a plan.
     async fn catch_up_devices(&self) -> Result<(), AdminError> {
         let step_count: u64 = self
             .iter_certified()
             .map(|certified| certified.state.sequence + 1)
             .sum();
-        let proposals = (self.records.iter()).filter_map(|record| {
-            Some(record.candidates.list_proposals(record.certified.as_ref()?))
-        });
-        let versions: Vec<_> = (proposals.flatten())
-            .map(|(proposal, _)| Request::AdoptRecoveryVersion(Arc::new(proposal)))
-            .collect();
         for device in self.devices.iter() {
             if read_status(&self.client, device)
                 .await
@@ -166,7 +170,6 @@ impl Recovery {
                 self.send_states(device, self.iter_certified().cloned().collect())
                     .await?;
             }
-            self.send_records(device, versions.clone()).await?;
         }
         Ok(())
     }

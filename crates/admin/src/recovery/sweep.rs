@@ -79,7 +79,10 @@ impl Recovery {
                         .records
                         .binary_search_by_key(&id.slot, |record| record.slot);
                     let known = list_commitments(&self.records[index.ok()?]);
-                    known.into_iter().find(|known| known.compute_id() == *id)
+                    known
+                        .into_iter()
+                        .map(|(local, _)| local)
+                        .find(|known| known.compute_id() == *id)
                 })
                 .collect(),
         };

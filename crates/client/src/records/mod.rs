@@ -26,7 +26,7 @@ use crate::exchange::{Exchange, compute_backoff};
 use crate::{Client, VersionCandidates};
 
 /// The most pending steps or close certificates that an honest voter reports for one slot.
-pub(crate) const MAX_ITEM_COUNT: usize = 2;
+const MAX_ITEM_COUNT: usize = 2;
 
 /// How long a page waits for other voters to confirm an expired amendment in it. Silent voters
 /// must not hold the page up, and the supervisor goes on asking.
@@ -48,7 +48,8 @@ pub struct SlotRecord {
     /// The certificates under which our commitments were signed, newest first.
     /// Only [`Client::read_record`] fills it.
     pub close_certificates: Vec<Arc<CloseCertificate>>,
-    /// The versions of our commitment that a ballot or a recovery may close with.
+    /// The versions of our commitment that a ballot or a recovery may close with. Only
+    /// [`Client::read_record`] fills in more than the locks.
     pub candidates: VersionCandidates,
 }
 
@@ -58,7 +59,7 @@ struct ReportedItems {
     /// Each step with its number of reporters.
     steps: Vec<(Arc<SignedStep>, usize)>,
     close_certificates: Vec<Arc<CloseCertificate>>,
-    /// The reports with a lock or a merged step, which are judged once the latest state is known.
+    /// The reports of locks and holds, which are judged once the latest state is known.
     ballot_reports: Vec<SlotReport>,
 }
 
@@ -72,9 +73,12 @@ struct Collection {
 
 impl ReportedItems {
     fn add_report(&mut self, report: SlotReport) {
-        let is_merged = |signed: &Arc<SignedStep>| signed.step.find_merged_hold().is_some();
-        if report.locks.is_some() || report.pending.iter().any(is_merged) {
-            self.ballot_reports.push(report.clone());
+        if report.locks.is_some() {
+            self.ballot_reports.push(SlotReport {
+                slot: report.slot,
+                locks: report.locks,
+                ..SlotReport::default()
+            });
         }
         for step in report.pending {
             match self
@@ -132,6 +136,8 @@ impl Client {
                 .await?
             {
                 (voter, Response::Record(report)) if report.slot == slot => {
+                    // A hold needs no signature of the node, so none is filtered out.
+                    items.ballot_reports.push(SlotReport::clone(&report));
                     if let Some(report) = self.merge_slot_report(voter, *report) {
                         items.add_report(report);
                         reporter_count += 1;
@@ -450,7 +456,7 @@ impl Client {
         let pending_states = transitions.map(|transition| transition.state).collect();
         let mut candidates = VersionCandidates::default();
         (items.ballot_reports.iter())
-            .for_each(|report| self.add_candidates(report, &mut candidates));
+            .for_each(|report| candidates.add_report(self.cluster(), certified.as_deref(), report));
         let mut close_certificates = items.close_certificates;
         close_certificates
             .sort_by_key(|certificate| Reverse(certificate.commitment.content.number));

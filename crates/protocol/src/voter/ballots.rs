@@ -20,8 +20,6 @@ pub struct BallotRecord {
     pub prepares: Vec<BallotPrepare>,
     /// Its highest lock on each commitment number, in the order of the numbers.
     pub locks: Vec<Arc<BallotLock>>,
-    /// On a frozen device, an uncertified version, with the number of certified steps before it.
-    pub recovery_version: Option<(u64, ClosingVersion)>,
     /// When this process first saw a quorum in `ballot`.
     #[borsh(skip)]
     established_at_s: Option<u64>,
@@ -175,50 +173,19 @@ impl Voter {
         Ok(Reply::from_vote(digest, Response::CloseVote))
     }
 
-    /// Gives a frozen device a version that a recovery plan may name.
-    pub(super) fn adopt_recovery_version(
+    /// Returns the version of `proposal`, and takes over the certified state in it.
+    pub(super) fn validate_proposal(
         &self,
         proposal: &BallotProposal,
-        context: &Context,
-    ) -> Result<Response, Refusal> {
-        let freeze = self.records.lock().administration.freeze.clone();
-        if freeze.is_none_or(|freeze| freeze.coordinator_key != context.sender) {
-            return Err(Refusal::Unauthorized);
+    ) -> Result<ClosingVersion, Refusal> {
+        let version = proposal.validate(&self.cluster)?;
+        if let BallotProposal::Fresh { certified, .. } = proposal {
+            self.records.lock().install_state(certified.clone());
         }
-        let version = self.validate_proposal(proposal)?;
-        let mut records = self.records.lock();
-        let record = records
-            .modify_votes(proposal.get_slot())
-            .votes
-            .modify_ballots();
-        match proposal {
-            BallotProposal::Locked(lock) => record.adopt_lock(lock),
-            BallotProposal::Fresh { certified, .. } => {
-                record.recovery_version = Some((certified.state.sequence + 1, version));
-            }
-        }
-        Ok(Response::Recorded)
+        Ok(version)
     }
 
-    /// Returns the version of `proposal`, and takes over the certified state in it.
-    fn validate_proposal(&self, proposal: &BallotProposal) -> Result<ClosingVersion, Refusal> {
-        match proposal {
-            BallotProposal::Locked(lock) => {
-                lock.verify(&self.cluster)?;
-                Ok(lock.version.clone())
-            }
-            BallotProposal::Fresh { certified, hold } => {
-                certified.verify(&self.cluster)?;
-                self.records.lock().install_state(certified.clone());
-                match hold {
-                    Some(hold) => self.validate_hold(hold, certified),
-                    None => ClosingVersion::from_state(&certified.state),
-                }
-            }
-        }
-    }
-
-    /// A frozen device takes no part in ballots, so that a recovery plan covers every lock.
+    /// A frozen device takes no part in ballots, so that a recovery sees every lock.
     fn lock_for_ballot(&self, slot: Slot) -> Result<parking_lot::MutexGuard<'_, Records>, Refusal> {
         if !self.cluster.quorums().allows_merged_steps {
             return Err(Refusal::from_invalid(

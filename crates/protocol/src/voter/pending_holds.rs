@@ -7,7 +7,7 @@
 
 use super::Voter;
 use super::records::Records;
-use crate::{CertifiedState, ClosingVersion, Hold, Operation, Refusal, Slot, StepHeader};
+use crate::{Operation, Slot, StepHeader};
 
 /// The pending merged steps of a slot that are known to bind the voter to nothing.
 pub(super) struct PendingHolds {
@@ -55,14 +55,5 @@ impl Voter {
             slot,
             invalid_headers: invalid.map(|step| step.header).collect(),
         }
-    }
-
-    pub(super) fn validate_hold(
-        &self,
-        hold: &Hold,
-        parent: &CertifiedState,
-    ) -> Result<ClosingVersion, Refusal> {
-        let settings = (self.records.lock().administration).get_settings(hold.settings_version)?;
-        hold.validate(&self.cluster, &settings, parent)
     }
 }

@@ -95,13 +95,13 @@ impl SlotRecord {
                 .filter(|_| self.count_steps() > known_step_count),
             pending: self.votes.pending.clone(),
             close_request: self.votes.close_request.clone(),
-            close_certificates: Vec::new(),
             offer_statements: (self.votes.merged.iter())
                 .flat_map(|merged| merged.offer_statements.clone())
                 .collect(),
             locks: (self.votes.get_ballots())
                 .filter(|ballots| ballots.ballot > 0)
                 .map(|ballots| ballots.locks.clone()),
+            ..SlotReport::default()
         }
     }
 }
@@ -113,6 +113,21 @@ impl Voter {
         let is_archived = record.archived.is_some();
         let mut report = SlotReport {
             close_certificates: record.votes.close_certificates.clone(),
+            amendments: (record.votes.pending.iter())
+                .filter(|signed| signed.step.find_merged_hold().is_some())
+                .filter_map(|signed| signed.step.header.settings_version.checked_sub(1))
+                .filter_map(|version| {
+                    records
+                        .administration
+                        .list_amendments(version)
+                        .into_iter()
+                        .next()
+                })
+                .collect(),
+            recovery_proposal: (record.votes.merged.iter())
+                .flat_map(|merged| &merged.recovery_versions)
+                .max_by_key(|chosen| chosen.version.get_number())
+                .map(|chosen| chosen.proposal.clone()),
             ..record.build_report(slot, 0)
         };
         drop(records);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, SignatureShare, Terms};
 
-use super::BallotRecord;
+use super::{BallotRecord, RecoveryVersion};
 use crate::{
-    BallotNumber, CertifiedState, CloseCertificate, CloseRequest, LocalCommitment, Refusal,
-    SignedStep, SlotState, StepHeader, Transition, Vote,
+    BallotNumber, CertifiedState, CloseCertificate, CloseRequest, CommitmentId, Refusal,
+    SignedStep, StepHeader, Transition, Vote,
 };
 
 /// Releases that the output log keeps. An earlier one precedes them, and is of a lower number.
@@ -57,8 +57,12 @@ pub struct VoteRecord {
 pub struct MergedVotes {
     /// The devices' statements that the hold of a pending merged step needs.
     pub offer_statements: Vec<Vote>,
-    /// The ballots, once one has started or a recovery has chosen a version.
+    /// The ballots, once one has started.
     pub ballots: Option<BallotRecord>,
+    /// The highest commitment that the voter has voted to close with outside a ballot.
+    pub close_vote: Option<CommitmentId>,
+    /// On a frozen device, the version that the recovery has chosen for each commitment number.
+    pub recovery_versions: Vec<RecoveryVersion>,
 }
 
 /// Something that left a device, for the audit.
@@ -108,7 +112,7 @@ impl SlotRecord {
             self.validated = None;
             self.votes.merged.take_if(|merged| {
                 merged.offer_statements.clear();
-                merged.ballots.is_none()
+                **merged == MergedVotes::default()
             });
         }
         if let Some(certified) = &self.certified {
@@ -140,34 +144,6 @@ impl VoteRecord {
 
     pub(super) fn get_ballot(&self) -> BallotNumber {
         self.get_ballots().map_or(0, |ballots| ballots.ballot)
-    }
-
-    /// Returns the one version of commitment `number` that this device may sign under a recovery
-    /// plan. Any K devices include one that has signed, is locked on or has certified whichever
-    /// version other devices may have signed. `state` is the device's certified state.
-    pub fn find_recovery_commitment(
-        &self,
-        state: &SlotState,
-        number: u64,
-    ) -> Option<LocalCommitment> {
-        let signed = self
-            .close_certificates
-            .iter()
-            .map(|signed| &signed.commitment);
-        let locked = (self
-            .get_ballots()
-            .and_then(|ballots| ballots.find_lock(number)))
-        .map(|lock| &lock.version.commitment);
-        let certified = state.get_local_commitment(number);
-        let uncertified = (self
-            .get_ballots()
-            .and_then(|ballots| ballots.recovery_version.as_ref()))
-        .filter(|(step_count, _)| *step_count == state.sequence + 1)
-        .map(|(_, version)| &version.commitment);
-        let mut candidates = signed.chain(locked).chain(&certified).chain(uncertified);
-        candidates
-            .find(|commitment| commitment.content.number == number)
-            .cloned()
     }
 
     /// Returns the pending step with `header`.

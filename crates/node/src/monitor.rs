@@ -90,6 +90,9 @@ pub(crate) async fn follow_availability(node: Arc<Node>) {
                 );
             }
             connections.iter().for_each(|connection| connection.close());
+            if node.client.is_fenced() {
+                return;
+            }
         }
     }
 }
@@ -98,9 +101,11 @@ pub(crate) async fn follow_availability(node: Arc<Node>) {
 pub(crate) async fn wait_for_quorum(node: &Node) -> bool {
     let mut availability = node.client.subscribe_availability();
     let wait = availability.wait_for(|is_available| *is_available);
-    timeout(QUORUM_GRACE_PERIOD, wait)
-        .await
-        .is_ok_and(|result| result.is_ok())
+    tokio::select! {
+        result = timeout(QUORUM_GRACE_PERIOD, wait) => result.is_ok_and(|result| result.is_ok()),
+        // The peers must move to the successor at once.
+        () = node.client.wait_until_fenced() => false,
+    }
 }
 
 pub(crate) async fn relay_onchain_events(

@@ -10,7 +10,7 @@ use lnquorum_protocol::{
 use tokio::time::{sleep, timeout};
 
 use crate::channel::{TestChannel, start_with_channel};
-use crate::cluster::{HEIGHT, TestCluster, wait_until};
+use crate::cluster::{HEIGHT, TestCluster, measure, wait_until};
 
 /// Makes only `voters` receive requests.
 fn set_reachable(cluster: &TestCluster, voters: &[u8]) {
@@ -64,8 +64,15 @@ async fn replaced_process_gets_no_vote_and_requests_no_close() {
     }
     // Two voters miss the takeover, and would accept anything from the old process.
     set_reachable(&cluster, &[0, 1, 2, 3, 4]);
-    let client = start_process(&cluster).await;
-    wait_until(|| client.is_available()).await;
+    // With a later clock the first bid wins, so the hook drops no poll of the new process.
+    let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
+    options.start_time_s += 1000;
+    let client = cluster.start_client(options).await;
+    let ((), takeover_time) = measure(wait_until(|| client.is_available())).await;
+    assert!(
+        takeover_time < Duration::from_millis(500),
+        "{takeover_time:?}"
+    );
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
     let (close, step) = tokio::join!(
         old.client.force_close(old.slot),

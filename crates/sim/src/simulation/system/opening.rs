@@ -22,6 +22,19 @@ impl System {
         } else {
             self.request_channels().await?;
         }
+        // A peer broadcasts its funding transaction after `funding_signed`.
+        self.wait_until(async || {
+            let observed = self.peers.observed.borrow();
+            let is_missing = |channel: &&OpenChannel| {
+                let txid = observed.funded_channels[&channel.id].funding_outpoint.txid;
+                world.ledger.get_transaction(txid).is_none()
+            };
+            let channels = self.channels.borrow();
+            let mut funded = channels.iter().filter(|channel| channel.is_funded_by_peer);
+            let missing = funded.find(is_missing)?;
+            Some(format!("the peer has not funded channel {}", missing.id))
+        })
+        .await?;
         world.ledger.mine(6);
         self.wait_until(async || self.find_unusable_channel().await)
             .await

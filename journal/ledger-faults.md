@@ -81,12 +81,14 @@ restart after it reads only the 5 new ones.
   now waits for either commitment, and checks the final balance.
 - Unwatching a wrong funding outpoint removed it even if it was an output of another channel's
   commitment. A reread found that, and a test failed before the fix.
+- Not waiting for a failing `scantxoutset` seemed enough. Seed 143 of the simulation then lost a forward:
+  the watchtower knew no output to pay a fee with. The blocks are now searched for the wallet too.
 - The fix was written before its tests, which were then run on the earlier commit.
 
 ## Not solved
 
-- Until the first wallet scan succeeds, a process knows only the outputs of the blocks that it has
-  followed, so it may be unable to pay for an anchor spend or an HTLC transaction.
+- While the first wallet scan fails, a process finds old outputs only by reading blocks, which takes
+  hours on mainnet. Until then it may be unable to pay for an anchor spend or an HTLC transaction.
 - A peer can still make each process read every block since an outpoint of its choice, once.
 - While `gettxspendingprevout` fails, a process cannot raise the fee of the peer's commitment, price a
   replacement or read a preimage from the mempool.

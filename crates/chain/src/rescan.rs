@@ -18,7 +18,7 @@ use crate::{
     state::{Shared, State, compute_retry_delay, record_error},
 };
 
-const WINDOW_BLOCK_COUNTS: [u32; WINDOW_COUNT] = [16, 256, 4096, 65536, u32::MAX];
+pub(crate) const WINDOW_BLOCK_COUNTS: [u32; WINDOW_COUNT] = [16, 256, 4096, 65536, u32::MAX];
 const WINDOW_COUNT: usize = 5;
 /// The windows that cover the default contest delay.
 const RECENT_WINDOW_COUNT: usize = 2;

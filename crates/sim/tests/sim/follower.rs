@@ -381,3 +381,24 @@ async fn unwatched_outpoint_stays_in_the_view_as_a_descendant_of_another() {
     follower.unwatch_outpoint(&outpoint);
     assert_eq!(follower.get_unspent_output(&descendant), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn wallet_is_found_in_the_blocks_if_its_scan_fails_or_hangs() {
+    for behavior in [
+        Behavior::default().with_error("scantxoutset", -8, "Scan already in progress"),
+        Behavior::default().with_delay("scantxoutset", 3_000_000),
+    ] {
+        let test = TestLedger::create();
+        let outpoint = test.confirm_output();
+        let (spent_outpoint, _) = test.confirm_old_spend(300);
+        test.ledger.set_behavior(behavior);
+        let config = FollowerConfig {
+            wallet_scripts: vec![build_output().script_pubkey],
+            ..FollowerConfig::default()
+        };
+        let follower = test.start_follower(config, &[]);
+        wait_until_synced(&follower).await;
+        assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 302);
+        assert_eq!(follower.get_unspent_output(&spent_outpoint), None);
+    }
+}

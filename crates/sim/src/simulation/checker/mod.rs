@@ -225,8 +225,9 @@ impl Checker {
         )?;
         // Recorded first, or the final audit would report this step's revocation as uncertified.
         history.certified.push((header, transition.state.clone()));
-        (transition.state.points.last().into_iter())
-            .try_for_each(|point| outputs::check_shamir_point(&self.keys.group_keys, slot, point))
+        let has_new_point = sequence == 0 || transition.effects.revoked_number.is_some();
+        (transition.state.points.last().filter(|_| has_new_point))
+            .map_or(Ok(()), |point| self.check_point(slot, point))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The audit of every term and close share that left a device, with the liars' keys.
 
 use lnquorum_admin::audit::{AuditReport, Auditor, FindingKind, SlotEvidence, VoterOutputs};
-use lnquorum_crypto::{GroupKeys, LockedOutput, assemble_shared_secret};
+use lnquorum_crypto::{LockedOutput, TermEntry, TermList, assemble_shared_secret};
 use lnquorum_protocol::{
     CommitmentPoint, Operation, Output, Request, Response, Sharing, Slot, StepHeader, StepOutputs,
     VoterIndex,
@@ -21,27 +21,47 @@ pub(super) enum CapturedOutput {
     },
 }
 
-/// A certified point with a Shamir sharing must be that of the devices' true shares, whose secret
-/// fewer than K of them cannot know.
-pub(super) fn check_shamir_point(
-    devices: &[GroupKeys],
-    slot: Slot,
-    point: &CommitmentPoint,
-) -> Result<(), Violation> {
-    let derive_share = |keys| point.derive_terms(keys, slot);
-    let shares: Vec<_> = devices.iter().map(derive_share).collect();
-    Property::P2.require(
-        matches!(point.sharing, Sharing::Weighted(_))
-            || assemble_shared_secret(devices[0].threshold(), &point.point, (0..).zip(&shares))
-                .is_some(),
-        format_args!(
-            "a forged point {} of slot {slot} is certified",
-            point.number
-        ),
-    )
-}
-
 impl Checker {
+    /// The secret of a certified point must depend on a group key that the colluders lack.
+    pub(super) fn check_point(&self, slot: Slot, point: &CommitmentPoint) -> Result<(), Violation> {
+        let (devices, threshold) = (&self.keys.group_keys, self.keys.cluster.threshold());
+        let is_genuine = match &point.sharing {
+            Sharing::Weighted(list) => {
+                list.compute_point(slot, point.number) == Ok(point.point)
+                    && self.has_honest_term(slot, point, list)
+            }
+            Sharing::Shamir(_) => {
+                let derive_share = |keys| point.derive_terms(keys, slot);
+                let shares: Vec<_> = devices.iter().map(derive_share).collect();
+                assemble_shared_secret(threshold, &point.point, (0..).zip(&shares)).is_some()
+            }
+        };
+        Property::P2.require(
+            is_genuine,
+            format_args!(
+                "a forged point {} of slot {slot} is certified",
+                point.number
+            ),
+        )
+    }
+
+    /// Tells whether `list` has the true term point of a group without a colluder.
+    fn has_honest_term(&self, slot: Slot, point: &CommitmentPoint, list: &TermList) -> bool {
+        let (threshold, colluders) = (self.keys.cluster.threshold(), self.list_colluders());
+        let entries = list.decompress_entries().unwrap_or_default();
+        self.keys.group_keys.iter().any(|keys| {
+            let terms = point.derive_terms(keys, slot);
+            let mut groups = threshold.iter_device_groups(keys.device()).zip(&terms.0);
+            groups.any(|((index, group), term)| {
+                !colluders
+                    .iter()
+                    .any(|colluder| group.contains(colluder.index))
+                    && matches!(entries.get(index), Some(TermEntry::Point(listed))
+                        if listed.matches_secret(term))
+            })
+        })
+    }
+
     pub(super) fn capture_output(
         &mut self,
         voter: VoterIndex,

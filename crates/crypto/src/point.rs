@@ -64,7 +64,7 @@ impl Point {
         self.add_generator_multiple(&parse_scalar(tweak)?)
     }
 
-    /// [`Self::add_tweak`] for each `(point, tweak)` pair, in order.
+    /// [`Self::add_tweak`] for each `(point, tweak)` pair, in order, with one field inversion for all.
     pub fn add_tweaks(
         pairs: impl IntoIterator<Item = (Self, [u8; 32])>,
     ) -> Result<Vec<Self>, CryptoError> {
@@ -98,16 +98,23 @@ impl Point {
     }
 
     pub(crate) fn to_projective(self) -> ProjectivePoint {
+        self.to_affine().into()
+    }
+
+    fn to_affine(self) -> AffinePoint {
         let encoded = self.0.serialize_uncompressed();
         let (coordinates, _) = encoded[1..].as_chunks::<32>();
         AffinePoint::from_coordinates(&coordinates[0].into(), &coordinates[1].into())
             .expect("a PublicKey is on the curve")
-            .into()
     }
 
     /// Variable time: `point` must be public.
     pub(crate) fn from_projective(point: &ProjectivePoint) -> Result<Self, CryptoError> {
         let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
+        Self::from_affine(&point)
+    }
+
+    fn from_affine(point: &AffinePoint) -> Result<Self, CryptoError> {
         // `k256` represents infinity as (0, 0), which is not on the curve.
         let mut encoded = [4; 65];
         encoded[1..33].copy_from_slice(&point.x());
@@ -140,9 +147,17 @@ impl From<&Point> for CompressedPoint {
 pub(crate) fn add_generator_multiples(
     pairs: &[(Point, Scalar)],
 ) -> Result<Vec<Point>, CryptoError> {
-    (pairs.iter())
-        .map(|(point, factor)| point.add_generator_multiple(factor))
-        .collect()
+    // For one pair libsecp256k1 is faster; `k256` gains by sharing the field inversion.
+    if let [(point, factor)] = pairs {
+        return Ok(vec![point.add_generator_multiple(factor)?]);
+    }
+    let sums: Vec<_> = (pairs.iter())
+        .map(|(point, factor)| {
+            ProjectivePoint::mul_by_generator_vartime(factor) + point.to_affine()
+        })
+        .collect();
+    let sums = ProjectivePoint::batch_normalize_vartime(sums.as_slice());
+    sums.iter().map(Point::from_affine).collect()
 }
 
 /// Returns the sum of `points`, or `None` for infinity.
@@ -183,5 +198,34 @@ impl BorshDeserialize for Point {
         PublicKey::from_slice(&encoded)
             .map(Self)
             .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "point is not on the curve"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_of_tweaks_agrees_with_libsecp256k1() {
+        let secret = reduce_scalar(&[0xa7; 32]);
+        // The last factor makes the final addition a doubling.
+        let factors = (0..u8::MAX).map(|byte| reduce_scalar(&[byte; 32]));
+        let pairs: Vec<_> = (factors.chain([-Scalar::ONE, secret]))
+            .map(|factor| (derive_point(&secret), factor))
+            .collect();
+        let expected = (pairs.iter()).map(|(_, factor)| derive_point(&(secret + factor)));
+        assert_eq!(add_generator_multiples(&pairs), Ok(expected.collect()));
+    }
+
+    #[test]
+    fn sum_at_infinity_is_an_error_at_any_index() {
+        let secret = reduce_scalar(&[3; 32]);
+        for (pair_count, index) in [(1, 0), (3, 0), (3, 1), (3, 2)] {
+            let mut pairs = vec![(derive_point(&secret), secret); pair_count];
+            pairs[index].1 = -secret;
+            let result = add_generator_multiples(&pairs);
+            assert_eq!(result, Err(CryptoError::PointAtInfinity));
+        }
+        assert_eq!(add_generator_multiples(&[]), Ok(Vec::new()));
     }
 }

@@ -101,10 +101,9 @@ fn verify_equations(equations: &[PointEquation]) -> bool {
         keys.iter()
             .map(|(key, factor)| (key.to_projective(), *factor)),
     );
-    // The only error is a sum at infinity.
-    let expected = (first.nonce.add_generator_multiple(&-generator_factor))
-        .map_or(ProjectivePoint::IDENTITY, Point::to_projective);
-    ProjectivePoint::lincomb_vartime(summands.as_slice()) == expected
+    // As a summand, the generator shares the doublings of the others.
+    summands.push((ProjectivePoint::GENERATOR, generator_factor));
+    ProjectivePoint::lincomb_vartime(summands.as_slice()) == first.nonce.to_projective()
 }
 
 /// Returns 1, then 127-bit coefficients that depend on every value in `equations`. `k256` splits a

@@ -227,8 +227,11 @@ impl Fixture {
             )
         };
         let (_, peer_nonce) = generate_nonce();
-        let htlc_key = get_key(KeyKind::Htlc)
-            .with_derivation(Derivation::PerCommitment(content.per_commitment_point));
+        let derivation = commitment.htlc_keys.map_or(Derivation::None, |keys| {
+            let (tweak, key) = (keys.local.tweak, keys.local.key);
+            Derivation::Tweaked { tweak, key }
+        });
+        let htlc_key = get_key(KeyKind::Htlc).with_derivation(derivation);
         let mut jobs = vec![SigningJob {
             key: get_key(KeyKind::Funding),
             message: commitment.funding_sighash,

@@ -68,10 +68,15 @@ pub(crate) struct TweakedKey {
 
 impl TweakedKey {
     pub fn new(point: Point) -> Self {
+        Self::from_tweaked(point, Scalar::ZERO)
+    }
+
+    /// `point` is the untweaked key plus `tweak * G`.
+    pub fn from_tweaked(point: Point, tweak: Scalar) -> Self {
         Self {
             point,
             sign: Scalar::ONE,
-            tweak: Scalar::ZERO,
+            tweak,
         }
     }
 

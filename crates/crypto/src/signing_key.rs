@@ -36,6 +36,14 @@ pub enum Derivation {
     PerCommitment(Point),
     /// BOLT 3's `revocationpubkey`, for this per-commitment secret of the peer.
     Revocation([u8; 32]),
+    /// [`Self::Tweak`] with its result, for a caller that has computed it. `key` is not checked: a
+    /// wrong one gives an invalid signature.
+    Tweaked {
+        /// The tweak.
+        tweak: [u8; 32],
+        /// `basepoint + tweak * G`.
+        key: Point,
+    },
 }
 
 /// BIP 341's x-only tweak of an internal key.
@@ -91,6 +99,9 @@ impl SigningKey {
         match &self.derivation {
             Derivation::None => {}
             Derivation::Tweak(tweak) => key.tweaked = base.apply_tweak(tweak, false)?,
+            Derivation::Tweaked { tweak, key: point } => {
+                key.tweaked = TweakedKey::from_tweaked(*point, parse_scalar(tweak)?)
+            }
             Derivation::PerCommitment(point) => {
                 key.tweaked =
                     base.apply_tweak(&hash_pair(&point.to_compressed(), &basepoint), false)?
@@ -143,7 +154,9 @@ impl fmt::Debug for Derivation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::None => formatter.write_str("None"),
-            Self::Tweak(tweak) => write!(formatter, "Tweak({})", hex::encode(tweak)),
+            Self::Tweak(tweak) | Self::Tweaked { tweak, .. } => {
+                write!(formatter, "Tweak({})", hex::encode(tweak))
+            }
             Self::PerCommitment(point) => write!(formatter, "PerCommitment({})", point.0),
             Self::Revocation(_) => formatter.write_str("Revocation(..)"),
         }

@@ -63,8 +63,9 @@ impl SlotState {
             mode: SigningMode::new_musig(&channel.setup.musig, peer_nonce),
         }];
         if let Some(keys) = &commitment.htlc_keys {
+            let (tweak, key) = (keys.local.tweak, keys.local.key);
             let key = SigningKey::from_slot(&self.keys, KeyKind::Htlc)
-                .with_derivation(Derivation::Tweak(keys.local.tweak));
+                .with_derivation(Derivation::Tweaked { tweak, key });
             jobs.extend(commitment.htlcs.iter().map(|htlc| SigningJob {
                 key: key.clone(),
                 message: htlc.sighash,

@@ -45,7 +45,9 @@ fn list_derivations(cluster: &mut Cluster, basepoint: Point) -> Vec<(Derivation,
             .unwrap(),
     );
     assert_eq!(basepoint.add_tweak(&point_factor), Ok(tweaked_key));
+    let (tweak, key) = (point_factor, tweaked_key);
     vec![
+        (Derivation::Tweaked { tweak, key }, tweaked_key),
         (Derivation::None, basepoint),
         (Derivation::Tweak(point_factor), tweaked_key),
         (Derivation::PerCommitment(point), tweaked_key),

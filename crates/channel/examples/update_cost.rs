@@ -27,6 +27,7 @@ struct Sample {
     peer_secret: [u8; 32],
     content: CommitmentContent,
     terms: TermList,
+    reports: Vec<TermPoints>,
     own_digest: Digest,
     /// The MuSig2 job, then one job for each HTLC.
     jobs: Vec<SigningJob>,
@@ -110,7 +111,10 @@ fn main() -> Result<()> {
             assert!(verifier.verify(&voter, &sample.peer_secret, &sample.vote))
         }),
         ("coordinator: weighted point", 0.0, &|sample| {
-            assert!(sample.terms.compute_point(SLOT, sample.id.number).is_ok())
+            let reports = (0..).zip(&sample.reports);
+            assert!(
+                TermList::from_reports_with_point(device.threshold(), sample.id, reports).is_ok()
+            )
         }),
         ("coordinator: combine the shares", 0.0, &|sample| {
             assert!(
@@ -264,6 +268,7 @@ impl Fixture {
             content,
             terms: TermList::from_reports(self.devices[0].threshold(), (0..).zip(&reports))?,
             own_digest: reports[0].compute_digest(),
+            reports,
             jobs,
             aggregate_nonces,
             responses,

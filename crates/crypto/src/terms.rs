@@ -135,25 +135,19 @@ impl TermList {
         threshold: Threshold,
         reports: impl IntoIterator<Item = (u8, &'a TermPoints)>,
     ) -> Result<Self, CryptoError> {
-        let mut entries = vec![None; threshold.group_count()];
-        for (device, points) in reports {
-            threshold.collect_devices([device])?;
-            points.validate(threshold)?;
-            for (group_index, point) in points.iter_points(threshold, device) {
-                let entry = entries[group_index].get_or_insert(TermEntry::Point(point));
-                if *entry != TermEntry::Point(point) {
-                    *entry = TermEntry::Disputed;
-                }
-            }
-        }
-        let entries =
-            entries
-                .into_iter()
-                .collect::<Option<_>>()
-                .ok_or(CryptoError::MissingTerms {
-                    culprits: DeviceSet::EMPTY,
-                })?;
-        Self::from_entries(threshold, entries)
+        Self::from_entries(threshold, merge_reports(threshold, reports)?)
+    }
+
+    /// [`Self::from_reports`] and [`Self::compute_point`], without a square root for each entry.
+    pub fn from_reports_with_point<'a>(
+        threshold: Threshold,
+        PointId { slot, number }: PointId,
+        reports: impl IntoIterator<Item = (u8, &'a TermPoints)>,
+    ) -> Result<(Self, Point), CryptoError> {
+        let entries = merge_reports(threshold, reports)?;
+        let list = Self::from_entries(threshold, entries.clone())?;
+        let point = list.sum_entries(slot, number, &entries)?;
+        Ok((list, point))
     }
 
     /// Checks that there is one entry per group, and that not all are disputed.
@@ -198,10 +192,22 @@ impl TermList {
     /// Returns the per-commitment point of state `number` of `slot`.
     pub fn compute_point(&self, slot: u32, number: u64) -> Result<Point, CryptoError> {
         self.check_undisputed_entry()?;
-        let summands: Vec<_> = self
-            .iter_weighted(slot, number)
-            .map(|(_, point, weight)| Ok((point.decompress()?.to_projective(), weight)))
-            .collect::<Result<_, CryptoError>>()?;
+        self.sum_entries(slot, number, &self.decompress_entries()?)
+    }
+
+    /// `entries` are this list's own.
+    fn sum_entries(
+        &self,
+        slot: u32,
+        number: u64,
+        entries: &[TermEntry],
+    ) -> Result<Point, CryptoError> {
+        let summands: Vec<_> = (self.iter_weighted(slot, number))
+            .filter_map(|(group_index, _, weight)| match entries[group_index] {
+                TermEntry::Point(point) => Some((point.to_projective(), weight)),
+                TermEntry::Disputed => None,
+            })
+            .collect();
         Point::from_projective(&ProjectivePoint::lincomb_vartime(summands.as_slice()))
     }
 
@@ -329,6 +335,25 @@ impl TermList {
         }
         Ok(())
     }
+}
+
+fn merge_reports<'a>(
+    threshold: Threshold,
+    reports: impl IntoIterator<Item = (u8, &'a TermPoints)>,
+) -> Result<Vec<TermEntry>, CryptoError> {
+    let mut entries = vec![None; threshold.group_count()];
+    for (device, points) in reports {
+        threshold.collect_devices([device])?;
+        points.validate(threshold)?;
+        for (group_index, point) in points.iter_points(threshold, device) {
+            let entry = entries[group_index].get_or_insert(TermEntry::Point(point));
+            if *entry != TermEntry::Point(point) {
+                *entry = TermEntry::Disputed;
+            }
+        }
+    }
+    let culprits = DeviceSet::EMPTY;
+    (entries.into_iter().collect::<Option<_>>()).ok_or(CryptoError::MissingTerms { culprits })
 }
 
 fn hash_device_entries(entries: impl Iterator<Item = Option<CompressedPoint>>) -> Digest {

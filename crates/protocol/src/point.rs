@@ -114,12 +114,12 @@ impl PointProposal {
     ) -> Result<Self, CryptoError> {
         let reports =
             (statements.clone()).map(|attested| (attested.vote.voter, &attested.statement.points));
-        let list = TermList::from_reports(threshold, reports)?;
+        let (list, point) = TermList::from_reports_with_point(threshold, id, reports)?;
         let is_disputed = list.iter_disputed_groups().next().is_some();
         Ok(Self {
             point: Arc::new(CommitmentPoint {
                 number: id.number,
-                point: list.compute_point(id.slot, id.number)?,
+                point,
                 sharing: Sharing::Weighted(list),
             }),
             evidence: PointEvidence::Disputes(

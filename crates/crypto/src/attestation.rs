@@ -1,9 +1,10 @@
 //! One Ed25519 signature for a batch of digests, through a Merkle tree.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::VerifyingKey;
 use parking_lot::RwLock;
 
 use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
@@ -12,6 +13,8 @@ const MAX_PATH_LENGTH: usize = 8;
 /// Every stored certificate holds a path for each vote, and a larger batch would save at most 1 us
 /// of verification a digest.
 const BATCH_DIGEST_COUNT: usize = 32;
+/// The most parsed keys that a verifier keeps. This covers 16 voters and their coordinators.
+const MAX_KEY_COUNT: usize = 32;
 // Fixed keys separate leaves from inner nodes, and keep each hash to one BLAKE3 compression.
 const LEAF_KEY: &[u8; 32] = b"lnquorum attestation merkle leaf";
 const NODE_KEY: &[u8; 32] = b"lnquorum attestation merkle node";
@@ -33,6 +36,8 @@ pub struct AttestationVerifier {
     generation_capacity: usize,
     /// The current and the previous generation of verified (key, root, signature) hashes.
     generations: RwLock<[HashSet<Digest>; 2]>,
+    /// Parsing a key takes a square root.
+    keys: RwLock<HashMap<[u8; 32], VerifyingKey>>,
 }
 
 impl IdentityKey {
@@ -121,6 +126,7 @@ impl AttestationVerifier {
         Self {
             generation_capacity: (capacity / 2).max(1),
             generations: RwLock::default(),
+            keys: RwLock::default(),
         }
     }
 
@@ -143,7 +149,8 @@ impl AttestationVerifier {
         {
             return true;
         }
-        let is_valid = signer.verify(&hash_root(&root), &attestation.signature);
+        let is_valid = (self.parse_key(signer))
+            .is_some_and(|key| attestation.signature.verify(&key, &hash_root(&root)));
         if is_valid {
             self.insert_cache_key(cache_key);
         }
@@ -156,6 +163,19 @@ impl AttestationVerifier {
         if let Some(root) = attestation.compute_root(digest) {
             self.insert_cache_key(attestation.compute_cache_key(&key.public_identity(), &root));
         }
+    }
+
+    fn parse_key(&self, signer: &PublicIdentity) -> Option<VerifyingKey> {
+        if let Some(key) = self.keys.read().get(&signer.signing_key) {
+            return Some(*key);
+        }
+        let key = VerifyingKey::from_bytes(&signer.signing_key).ok()?;
+        let mut keys = self.keys.write();
+        if keys.len() >= MAX_KEY_COUNT {
+            keys.clear();
+        }
+        keys.insert(signer.signing_key, key);
+        Some(key)
     }
 
     fn insert_cache_key(&self, cache_key: Digest) {

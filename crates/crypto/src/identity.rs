@@ -133,9 +133,15 @@ impl IdentityKey {
 impl PublicIdentity {
     /// Verifies strictly (canonical scalar, no small-order points), so that all voters agree.
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.signing_key)
-            .is_ok_and(|key| key.verify_strict(digest, &signature).is_ok())
+        VerifyingKey::from_bytes(&self.signing_key).is_ok_and(|key| signature.verify(&key, digest))
+    }
+}
+
+impl Signature {
+    /// [`PublicIdentity::verify`] with a parsed `key`.
+    pub(crate) fn verify(&self, key: &VerifyingKey, digest: &Digest) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&self.0);
+        key.verify_strict(digest, &signature).is_ok()
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::mem;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::VerifyingKey;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
 
@@ -36,6 +37,8 @@ pub struct AttestationVerifier {
     generation_capacity: usize,
     /// The current and the previous generation of verified (key, root, signature) hashes.
     generations: RwLock<[HashSet<Digest>; 2]>,
+    /// The verifications in progress, at most one for each thread.
+    running: Mutex<HashMap<Digest, Arc<OnceLock<bool>>>>,
     /// Parsing a key takes a square root.
     keys: RwLock<HashMap<[u8; 32], VerifyingKey>>,
 }
@@ -126,6 +129,7 @@ impl AttestationVerifier {
         Self {
             generation_capacity: (capacity / 2).max(1),
             generations: RwLock::default(),
+            running: Mutex::default(),
             keys: RwLock::default(),
         }
     }
@@ -140,21 +144,10 @@ impl AttestationVerifier {
         let Some(root) = attestation.compute_root(digest) else {
             return false;
         };
-        let cache_key = attestation.compute_cache_key(signer, &root);
-        if self
-            .generations
-            .read()
-            .iter()
-            .any(|generation| generation.contains(&cache_key))
-        {
-            return true;
-        }
-        let is_valid = (self.parse_key(signer))
-            .is_some_and(|key| attestation.signature.verify(&key, &hash_root(&root)));
-        if is_valid {
-            self.insert_cache_key(cache_key);
-        }
-        is_valid
+        self.verify_once(attestation.compute_cache_key(signer, &root), || {
+            (self.parse_key(signer))
+                .is_some_and(|key| attestation.signature.verify(&key, &hash_root(&root)))
+        })
     }
 
     /// Caches, without verifying, the batch of an `attestation` that `key` has just produced. One
@@ -163,6 +156,29 @@ impl AttestationVerifier {
         if let Some(root) = attestation.compute_root(digest) {
             self.insert_cache_key(attestation.compute_cache_key(&key.public_identity(), &root));
         }
+    }
+
+    /// The votes of one batch arrive together and wake tasks on several threads. One of them calls
+    /// `verify_signature`, and the others wait for its result.
+    fn verify_once(&self, cache_key: Digest, verify_signature: impl FnOnce() -> bool) -> bool {
+        if self.is_cached(&cache_key) {
+            return true;
+        }
+        let result = self.running.lock().entry(cache_key).or_default().clone();
+        *result.get_or_init(|| {
+            // Another thread may have finished since the first lookup.
+            let is_valid = self.is_cached(&cache_key) || verify_signature();
+            if is_valid {
+                self.insert_cache_key(cache_key);
+            }
+            self.running.lock().remove(&cache_key);
+            is_valid
+        })
+    }
+
+    fn is_cached(&self, cache_key: &Digest) -> bool {
+        let generations = self.generations.read();
+        (generations.iter()).any(|generation| generation.contains(cache_key))
     }
 
     fn parse_key(&self, signer: &PublicIdentity) -> Option<VerifyingKey> {
@@ -205,4 +221,42 @@ fn hash_node(left: Digest, right: Digest) -> Digest {
 
 fn hash_root(root: &Digest) -> Digest {
     hash_tagged("attestation/root", root)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_callers_share_one_verification_and_its_result() {
+        const THREAD_COUNT: usize = 4;
+        for expected in [true, false] {
+            let (verifier, call_count) = (AttestationVerifier::default(), AtomicUsize::new(0));
+            let count_callers = || {
+                let running = verifier.running.lock();
+                running.get(&[1; 32]).map_or(0, Arc::strong_count)
+            };
+            // The first call returns once every thread waits for it, or a second one has begun.
+            let verify_signature = || {
+                call_count.fetch_add(1, Ordering::SeqCst);
+                while count_callers() <= THREAD_COUNT && call_count.load(Ordering::SeqCst) == 1 {
+                    thread::yield_now();
+                }
+                expected
+            };
+            thread::scope(|scope| {
+                for _ in 0..THREAD_COUNT {
+                    scope.spawn(|| {
+                        assert_eq!(verifier.verify_once([1; 32], verify_signature), expected)
+                    });
+                }
+            });
+            assert_eq!(call_count.into_inner(), 1);
+            assert_eq!(verifier.is_cached(&[1; 32]), expected);
+            assert!(verifier.running.lock().is_empty());
+        }
+    }
 }

@@ -1,9 +1,14 @@
-//! Exhaustive [Stateright](stateright) model of one channel's hold, revoke, close and Restart rules.
+//! Exhaustive [Stateright](stateright) models of one channel. The crate's root models separate hold
+//! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
+//! recovery, and [`timeouts`] the ballots' timers.
 //!
-//! The model is a specification: it shares no code with the voter. The coordinator, the peer and the
+//! The models are a specification: they share no code with the voter. The coordinator, the peer and the
 //! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
 //! and deliver messages in any order, so each enabled [`Action`] is a request to one honest voter.
 //! `journal/quorum-rule.md` lists the abstractions, why each is sound, and the results.
+
+pub mod ballots;
+pub mod timeouts;
 
 mod config;
 mod properties;

@@ -57,9 +57,13 @@ fn timeout_of_three_round_trips() {
     find_delay(build_config(2, 2, TIMEOUT_ROUND_COUNT - 1));
 }
 
+/// One voter stays ahead of the others, also if the timeout has slack.
 #[test]
 fn timer_starts_on_entry() {
-    detect_mutation(Mutation::TimerStartsOnEntry);
+    find_delay(Config {
+        mutation: Some(Mutation::TimerStartsOnEntry),
+        ..build_config(2, 2, TIMEOUT_ROUND_COUNT + 2)
+    });
 }
 
 #[test]

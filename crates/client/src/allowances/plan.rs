@@ -112,7 +112,9 @@ impl Plan {
         )?;
         let total_msat = match charge.subject {
             ChargeSubject::Payment { .. } => charge.amount_msat,
-            ChargeSubject::Funding(_) => charge.sum_with_earlier_msat(charges, |_| 0),
+            ChargeSubject::Funding(_) | ChargeSubject::FundingBump(_) => {
+                charge.sum_with_earlier_msat(charges, |_| 0)
+            }
         };
         charge.check_total(total_msat, &facts.settings.limits)
     }

@@ -17,7 +17,7 @@ pub use self::claims::{ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{Approval, Facts, Refusal, Rule, Slot, Violation};
+use crate::{Approval, Facts, Refusal, Rule, Slot, Violation, check_funding};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
@@ -127,8 +127,12 @@ impl SpendRequest {
                 .saturating_sub(self.fee_sat),
             limits.get_watchtower_reserve_sat(),
         )?;
-        let max_fee_sat =
-            claims.compute_node_max_fee_sat(&*facts.get_state(claims.slot)?, limits)?;
+        let state = facts.get_state(claims.slot)?;
+        // Without our funding output, the node can sign a parent of any weight and claim any balance.
+        if matches!(claims.key, CommitmentKey::RemoteCommitment(_)) {
+            check_funding(state.get_channel()?, facts)?;
+        }
+        let max_fee_sat = claims.compute_node_max_fee_sat(&state, limits)?;
         Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
     }
 

@@ -1,8 +1,9 @@
 //! Charges against the two daily limits: payments without an approval, and the fees of channels
 //! that we fund.
 
+use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::compute_funder_cost_sat;
+use lnquorum_channel::{borsh_adapter, compute_funder_cost_sat};
 
 use crate::spend::{Purpose, SpendRequest};
 use crate::transition::require_evidence;
@@ -39,6 +40,15 @@ pub enum ChargeSubject {
     },
     /// The funding transaction whose first output is the channel of this slot.
     Funding(Slot),
+    /// The fee bump that spends this wallet output. A slot can name any transaction as its funding
+    /// transaction, so no funding charge covers it.
+    FundingBump(
+        #[borsh(
+            serialize_with = "borsh_adapter::serialize",
+            deserialize_with = "borsh_adapter::deserialize"
+        )]
+        OutPoint,
+    ),
 }
 
 impl Charge {
@@ -59,14 +69,24 @@ impl Charge {
     }
 
     /// Returns the charge for `request`, if it is a funding transaction: its fee, and for each channel
-    /// the largest fees of a fee bump and of a close without HTLCs. A close then needs no charge.
+    /// the largest fees of a close without HTLCs. A close then needs no charge. A fee bump is charged
+    /// its cap, which covers its replacements.
     pub fn from_spend(
         request: &SpendRequest,
         facts: &Facts,
         valid_until_s: u64,
     ) -> Result<Option<Self>, Refusal> {
-        let Purpose::Funding(slots) = &request.purpose else {
-            return Ok(None);
+        let slots = match &request.purpose {
+            Purpose::Funding(slots) => slots,
+            Purpose::FundingBump(_) => {
+                let max_fee_sat = facts.settings.limits.max_funding_fee_sat;
+                return Ok(request.wallet_inputs.first().map(|change| Self {
+                    subject: ChargeSubject::FundingBump(change.outpoint),
+                    amount_msat: max_fee_sat.saturating_mul(1000),
+                    valid_until_s,
+                }));
+            }
+            Purpose::Claims(_) | Purpose::Withdrawal(_) | Purpose::Drain => return Ok(None),
         };
         let mut amount_sat = request.fee_sat;
         for &slot in slots {
@@ -99,7 +119,7 @@ impl Charge {
     pub fn get_rule(&self) -> Rule {
         match self.subject {
             ChargeSubject::Payment { .. } => Rule::DailyLimit,
-            ChargeSubject::Funding(_) => Rule::DailyFeeLimit,
+            ChargeSubject::Funding(_) | ChargeSubject::FundingBump(_) => Rule::DailyFeeLimit,
         }
     }
 
@@ -107,7 +127,7 @@ impl Charge {
     pub fn check_total(&self, total_msat: u64, limits: &Limits) -> Result<(), Violation> {
         let limit_sat = match self.subject {
             ChargeSubject::Payment { .. } => limits.daily_spending_limit_sat,
-            ChargeSubject::Funding(_) => limits.daily_fee_limit_sat,
+            ChargeSubject::Funding(_) | ChargeSubject::FundingBump(_) => limits.daily_fee_limit_sat,
         };
         (self.get_rule()).require_at_most("sat in 24 hours", total_msat.div_ceil(1000), limit_sat)
     }
@@ -154,12 +174,11 @@ impl Charge {
 }
 
 impl Limits {
-    /// Returns the most that a channel of `funding_sat` can cost after its funding transaction's
-    /// own fee, if it closes without HTLCs.
+    /// Returns the most that a channel of `funding_sat` can cost in a close without HTLCs.
     pub fn compute_later_fees_sat(&self, funding_sat: u64) -> u64 {
         let force_close_sat = compute_funder_cost_sat(self.max_feerate_per_kw, 0)
             + FORCE_CLOSE_WEIGHT * u64::from(self.max_bump_feerate_per_kw) / 1000;
         let close_sat = force_close_sat.max(self.max_closing_fee_sat);
-        (self.max_funding_fee_sat).saturating_add(close_sat.min(funding_sat))
+        close_sat.min(funding_sat)
     }
 }

@@ -128,9 +128,14 @@ impl Voter {
             }
             // Once a commitment has confirmed, a later step proves nothing about its HTLCs.
             let Ok(book) = self.with_facts(context, |facts| {
-                check_funding(channel, facts).map(|()| facts.get_allowance_book())
+                check_funding(channel, facts)?;
+                // A revoked commitment of the peer could leave the returned amount to the miners.
+                if is_return {
+                    channel.check_incoming_exposure(&facts.settings.limits, &live.htlc)?;
+                }
+                Ok::<_, Refusal>(facts.get_allowance_book())
             }) else {
-                return;
+                continue;
             };
             let (payment_hash, mut records) = (live.htlc.payment_hash, self.records.lock());
             let allowance = &mut records.allowance;

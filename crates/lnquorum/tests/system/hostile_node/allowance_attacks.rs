@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use lnquorum_channel::Side;
-use lnquorum_protocol::spend::{Purpose, build_funding_transaction};
+use lnquorum_protocol::spend::{Purpose, WalletInput, build_funding_transaction};
 use lnquorum_protocol::{
     Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
     Slot, Update, VoterIndex,
@@ -262,4 +262,52 @@ fn amendment_moves_the_book_off_a_stalled_slot() {
     amend_limits(testbed, |limits| limits.allowance_slot = 3);
     let (channel, node) = testbed.get_channel(2);
     channel.send_signatures(node).unwrap();
+}
+
+/// The peer of slot 2 has a revoked commitment that pays almost all of its balance as fee.
+#[test]
+fn returned_payment_is_not_credited_if_a_revoked_commitment_would_burn_it() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| {
+        limits.daily_spending_limit_sat = AMOUNT_SAT
+    });
+    testbed.open_channels(2).unwrap();
+    for feerate_per_kw in [5_000_000, 253] {
+        (testbed.receive_update(2, Update::Fee { feerate_per_kw })).unwrap();
+    }
+    offer_payment(testbed, 0).unwrap();
+    testbed.receive_update(1, build_fulfill(0)).unwrap();
+    let add = build_add(0, AMOUNT_MSAT, INCOMING_EXPIRY, ());
+    testbed.receive_update(2, add).unwrap();
+    testbed.send_update(2, build_fulfill(0)).unwrap();
+    assert_refused(offer_payment(testbed, 1), "at most 1000000, got 2000000");
+}
+
+/// Each slot names the transaction of a wallet output as its funding transaction.
+#[test]
+fn funding_bumps_count_against_the_daily_fee_limit() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 120_000);
+    let fee_sat = testbed.node.settings.limits.max_funding_fee_sat;
+    let terms = ChannelTerms {
+        funder: Side::Local,
+        ..build_terms(0)
+    };
+    let mut input = testbed.deposits[0];
+    let result = (1..=10).try_for_each(|slot| {
+        let outpoint = OutPoint::new(input.outpoint.txid, 99);
+        ScriptedChannel::open(&mut testbed.node, slot, terms, |_| outpoint)?;
+        prefer_signer(testbed, HONEST_DEVICES[slot as usize % 3]);
+        // A replacement of the same bump needs no second charge.
+        testbed.sign_spend(Purpose::FundingBump(slot), &[input], FEE_SAT)?;
+        let bump = testbed.sign_spend(Purpose::FundingBump(slot), &[input], fee_sat)?;
+        assert!(testbed.mine_transaction(&bump));
+        input = WalletInput {
+            outpoint: OutPoint::new(bump.compute_txid(), 0),
+            value_sat: bump.output[0].value.to_sat(),
+        };
+        Ok(())
+    });
+    assert_eq!(input.value_sat, DEPOSIT_SAT - 2 * fee_sat);
+    assert_refused(result, "at most 120000, got 150000");
 }

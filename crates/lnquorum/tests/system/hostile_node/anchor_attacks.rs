@@ -5,7 +5,7 @@ use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_protocol::Rule;
 use lnquorum_protocol::spend::{ClaimInput, CommitmentKey};
-use lnquorum_sim::script::{ChannelTerms, ScriptError};
+use lnquorum_sim::script::{ChannelTerms, ScriptError, ScriptedChannel};
 
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
@@ -99,4 +99,27 @@ fn the_node_pays_no_anchor_fee_for_an_htlc_that_returns_to_the_peer() {
     );
     testbed.settle_payment().unwrap();
     sign_anchor_spend(testbed, &commitment, anchor, FEE_SAT).unwrap();
+}
+
+/// The funding outpoint is an output of the attackers, so they can sign any parent of the anchor.
+#[test]
+fn the_node_pays_no_anchor_fee_for_a_channel_without_a_funding_output() {
+    let testbed = &mut Testbed::start();
+    let output = TxOut {
+        value: Amount::from_sat(100_000),
+        script_pubkey: build_foreign_script(),
+    };
+    let funded = (testbed.runtime).block_on(testbed.ledger.fund(std::slice::from_ref(&output)));
+    let outpoint = funded.unwrap()[0];
+    let channel =
+        ScriptedChannel::open(&mut testbed.node, 1, ChannelTerms::default(), |_| outpoint);
+    testbed.channels.insert(1, channel.unwrap());
+    testbed.mine(3);
+    let (mut parent, anchor) = get_remote_commitment(testbed);
+    parent.output.extend(vec![output; 200]);
+    let anchor = OutPoint::new(parent.compute_txid(), anchor.vout);
+    assert_broken_rule(
+        sign_anchor_spend(testbed, &parent, anchor, 2_400_000),
+        Rule::FundingConfirmed,
+    );
 }

@@ -14,6 +14,10 @@ use serde::Serialize;
 use super::Recovery;
 use crate::AdminError;
 
+/// The commitments above which a plan takes only funded channels. A hostile node can open any number
+/// of others, and the plan must fit in a frame and in a proposal file.
+const MAX_PLANNED_COUNT: usize = 131_072;
+
 /// What the ledger shows of a funding output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -77,11 +81,12 @@ impl Recovery {
     pub async fn build_plan(&self, destination: ScriptBuf) -> Result<RecoveryPlan, AdminError> {
         self.catch_up_devices().await?;
         let (mut commitments, mut choices) = (Vec::new(), Vec::new());
-        for (commitment, proposal) in self
-            .records
-            .iter()
-            .filter_map(|record| self.select_commitment(record))
-        {
+        let candidates = self.records.iter().filter_map(|record| {
+            let channel = record.certified.as_ref()?.state.channel.as_ref()?;
+            let status = self.get_funding_status(record.slot, channel);
+            Some((status, self.select_commitment(record)?))
+        });
+        for (commitment, proposal) in limit_channels(candidates.collect()) {
             commitments.push(commitment.compute_id());
             choices
                 .extend(proposal.map(|proposal| Request::AdoptRecoveryVersion(Arc::new(proposal))));
@@ -200,4 +205,49 @@ pub(super) fn list_commitments(record: &SlotRecord) -> Vec<PlannedCommitment> {
     (proposals.map(|(proposal, version)| (version.commitment, Some(proposal))))
         .chain(held)
         .collect()
+}
+
+/// Returns the items of `candidates` in order, without the unfunded ones above [`MAX_PLANNED_COUNT`].
+fn limit_channels<T>(candidates: Vec<(FundingStatus, T)>) -> Vec<T> {
+    let count_status = |expected| {
+        candidates
+            .iter()
+            .filter(|(status, _)| *status == expected)
+            .count()
+    };
+    let funded_count = count_status(FundingStatus::Open) + count_status(FundingStatus::Spent);
+    let mut unknown_indexes = 0..MAX_PLANNED_COUNT.saturating_sub(funded_count);
+    let mut unconfirmed_indexes = count_status(FundingStatus::Unknown)..unknown_indexes.end;
+    if candidates.len() > funded_count.max(MAX_PLANNED_COUNT) {
+        tracing::warn!(
+            "the plan omits channels without a confirmed funding output; plan again if one confirms"
+        );
+    }
+    let planned = candidates.into_iter().filter(|(status, _)| match status {
+        FundingStatus::Open | FundingStatus::Spent => true,
+        FundingStatus::Unknown => unknown_indexes.next().is_some(),
+        FundingStatus::Unconfirmed => unconfirmed_indexes.next().is_some(),
+    });
+    planned.map(|(_, item)| item).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unfunded_channels_take_only_the_room_that_funded_ones_leave() {
+        let candidates = (1..1_000_000).map(|slot| match slot {
+            999_997 => (FundingStatus::Unknown, slot),
+            999_998 => (FundingStatus::Open, slot),
+            999_999 => (FundingStatus::Spent, slot),
+            _ => (FundingStatus::Unconfirmed, slot),
+        });
+        let expected = (1..=MAX_PLANNED_COUNT - 3).chain(999_997..1_000_000);
+        assert!(
+            limit_channels(candidates.collect())
+                .into_iter()
+                .eq(expected)
+        );
+    }
 }

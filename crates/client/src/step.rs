@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join;
 use lnquorum_crypto::{DeviceSet, PublicNonce};
 use lnquorum_protocol::{
-    CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, Settings,
+    CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, RuleSet, Settings,
     SignedStep, Slot, SlotState, Statement, Step, Transition,
 };
 use tokio::time::Instant;
@@ -350,14 +350,8 @@ impl Client {
             .read()
             .get_version(version)
             .ok_or(Missing::Settings(version))?;
-        let transition =
-            self.compute_transition(&settings, step.header.slot, parent, &step.operations)?;
-        if transition.header != step.header {
-            return Err(Refusal::from_invalid(
-                "the header does not match the operations",
-            ));
-        }
-        Ok(transition)
+        let parent = parent.map(|parent| (&*parent.state, parent.certificate.header.state));
+        Transition::replay_step(self.cluster(), &settings, parent, step, RuleSet::STORED)
     }
 
     /// Signs a request for votes on `statement`.

@@ -20,6 +20,7 @@ mod fee_reserve;
 pub mod history;
 pub mod ledger;
 mod manifest;
+mod memory_budget;
 mod message;
 mod offer;
 mod point;

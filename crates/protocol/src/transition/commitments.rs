@@ -8,7 +8,9 @@ use lnquorum_crypto::Point;
 
 use super::fees::record_fee_exposure;
 use super::opening::require_initial_commitments;
-use super::{CryptographicCheck, Draft, Effects, get_channel, refuse_order, require_phase};
+use super::{
+    CryptographicCheck, Draft, Effects, RuleSet, get_channel, refuse_order, require_phase,
+};
 use crate::history::{HistoryEntry, HtlcRecord};
 use crate::{
     Backing, Channel, Cluster, Link, LiveHtlc, LocalUpdate, Operation, PeerSignatures, Phase,
@@ -55,7 +57,10 @@ impl Draft<'_> {
                 live.first_remote_number.get_or_insert(number);
             }
         }
-        record_fee_exposure(channel, self.limits)
+        match self.rules {
+            RuleSet::Current => record_fee_exposure(channel, self.limits),
+            RuleSet::Format2 => Ok(()),
+        }
     }
 
     /// `StoreRemoteSecret(m)`: the secret matches the certified point, and K devices signed m+1.

@@ -12,6 +12,7 @@ mod cryptography;
 mod fees;
 mod links;
 mod opening;
+mod replay;
 mod routes;
 mod updates;
 
@@ -29,6 +30,7 @@ use crate::{
 
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningTerms, get_party_keys};
+pub use self::replay::RuleSet;
 pub(crate) use self::updates::check_dust_exposure;
 
 /// The most operations in one step.
@@ -65,6 +67,7 @@ pub struct Effects {
 struct Draft<'a> {
     cluster: &'a Cluster,
     limits: &'a Limits,
+    rules: RuleSet,
     parent: &'a SlotState,
     /// Whether the step may revoke the commitment before the one that it holds.
     is_mergeable: bool,
@@ -80,6 +83,24 @@ impl Transition {
         slot: Slot,
         parent: Option<(&SlotState, Digest)>,
         operations: &[Operation],
+    ) -> Result<Self, Refusal> {
+        Self::compute_under(
+            cluster,
+            settings,
+            slot,
+            parent,
+            operations,
+            RuleSet::Current,
+        )
+    }
+
+    fn compute_under(
+        cluster: &Cluster,
+        settings: &Settings,
+        slot: Slot,
+        parent: Option<(&SlotState, Digest)>,
+        operations: &[Operation],
+        rules: RuleSet,
     ) -> Result<Self, Refusal> {
         Rule::CommitmentOrder.require_within(
             "operation count",
@@ -108,6 +129,7 @@ impl Transition {
                 let mut draft = Draft {
                     cluster,
                     limits: &settings.limits,
+                    rules,
                     parent,
                     is_mergeable: commitments::is_mergeable(cluster, operations),
                     state,

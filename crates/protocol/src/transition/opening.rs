@@ -10,7 +10,7 @@ use lnquorum_channel::{
 use lnquorum_crypto::{KeyKind, MusigContext, Point, SlotKeys};
 
 use super::fees::check_feerate;
-use super::{CryptographicCheck, Draft, Effects, get_channel, require_phase};
+use super::{CryptographicCheck, Draft, Effects, RuleSet, get_channel, require_phase};
 use crate::{
     Act, Channel, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase, Refusal,
     RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
@@ -112,7 +112,7 @@ impl Draft<'_> {
             local_config: opening.local_config,
             remote_config: opening.remote_config,
         }
-        .check(self.limits)?;
+        .check_under(self.limits, self.rules)?;
         let musig = MusigContext::new(
             parameters.local_keys.funding_key,
             parameters.remote_keys.funding_key,
@@ -206,6 +206,10 @@ pub struct OpeningTerms {
 impl OpeningTerms {
     /// Checks the terms against `limits` and BOLT 2.
     pub fn check(&self, limits: &Limits) -> Result<(), Violation> {
+        self.check_under(limits, RuleSet::Current)
+    }
+
+    fn check_under(&self, limits: &Limits, rules: RuleSet) -> Result<(), Violation> {
         let rule = Rule::OpenParameters;
         rule.require_within(
             "funding_sat",
@@ -214,13 +218,6 @@ impl OpeningTerms {
         )?;
         self.check_config(limits, &self.local_config)?;
         self.check_config(limits, &self.remote_config)?;
-        // An output of a party that keeps its reserve is then never trimmed.
-        let (local, remote) = (&self.local_config, &self.remote_config);
-        rule.require_at_least(
-            "channel_reserve_sat",
-            local.channel_reserve_sat.min(remote.channel_reserve_sat),
-            local.dust_limit_sat.max(remote.dust_limit_sat),
-        )?;
         check_feerate(limits, self.funder, self.feerate_per_kw)?;
 
         let funding_msat = self.funding_sat.saturating_mul(1000);
@@ -228,6 +225,16 @@ impl OpeningTerms {
         let funder_sat = funding_msat.saturating_sub(self.push_msat) / 1000;
         let cost_sat = compute_funder_cost_sat(self.feerate_per_kw, 0);
         rule.require_at_least("funder's sat", funder_sat, cost_sat)?;
+        if rules == RuleSet::Format2 {
+            return Ok(());
+        }
+        // An output of a party that keeps its reserve is then never trimmed.
+        let (local, remote) = (&self.local_config, &self.remote_config);
+        rule.require_at_least(
+            "channel_reserve_sat",
+            local.channel_reserve_sat.min(remote.channel_reserve_sat),
+            local.dust_limit_sat.max(remote.dust_limit_sat),
+        )?;
         // Each party's reserve is in the other party's configuration.
         let (funder_config, fundee_config) = self.funder.select((local, remote), (remote, local));
         let (funder_sat, fundee_sat) = (funder_sat.saturating_sub(cost_sat), self.push_msat / 1000);

@@ -4,7 +4,7 @@ use bitcoin::absolute::LOCK_TIME_THRESHOLD;
 use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, compute_payment_hash};
 
 use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_funder_balance};
-use super::{Draft, LinkCheck, get_channel, refuse_order};
+use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
     Backing, Channel, Fulfillment, Generation, Limits, Link, LiveHtlc, Outcome, PROBE_PAYMENT_HASH,
     Route, Rule, Stage, Ticket, Update, Violation,
@@ -84,6 +84,9 @@ impl Draft<'_> {
                     live.htlc.offerer == Side::Local
                 })?;
             }
+        }
+        if self.rules == RuleSet::Format2 {
+            return Ok(());
         }
         if updates
             .iter()

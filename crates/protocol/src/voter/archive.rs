@@ -106,6 +106,7 @@ impl Records {
             }));
             self.archivable_slots.remove(&slot);
             self.archived_count += 1;
+            self.update_memory_usage(slot, None);
         }
     }
 }

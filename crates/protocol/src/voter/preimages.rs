@@ -51,6 +51,7 @@ impl Voter {
         if *stored != selected {
             *stored = selected;
             records.dirty_keys.insert(RecordKey::Preimages(slot));
+            records.update_memory_usage(slot, None);
         }
         Ok(Response::Recorded)
     }

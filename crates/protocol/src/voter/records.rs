@@ -16,6 +16,7 @@ use super::restart::Restart;
 use super::slot_record::{SlotRecord, VoteRecord, abridge_steps};
 use super::step_log::{CertifiedStep, StepLog};
 use crate::history::{HistoryEntry, HistoryHead};
+use crate::memory_budget::MemoryUsage;
 use crate::{
     CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, PAGE_BYTES, REPORT_SLOT_COUNT,
     Refusal, Settings, SignedEpoch, Slot, SlotState, StepHeader, count_encoded_bytes,
@@ -216,6 +217,7 @@ pub(super) struct Records {
     pub step_count: u64,
     pub dirty_keys: BTreeSet<RecordKey>,
     pub step_log: StepLog,
+    pub memory_usage: MemoryUsage,
     /// The resolved slots whose states are in memory, or not loaded yet.
     pub archivable_slots: BTreeSet<Slot>,
     pub archived_count: usize,
@@ -237,6 +239,7 @@ impl Records {
             step_count: 0,
             dirty_keys: BTreeSet::new(),
             step_log: StepLog::default(),
+            memory_usage: MemoryUsage::default(),
             archivable_slots: BTreeSet::new(),
             archived_count: 0,
             new_history: Vec::new(),
@@ -307,7 +310,8 @@ impl Records {
 
     /// Makes `certified`, which is later or was archived, the slot's state in memory.
     pub fn replace_state(&mut self, certified: Arc<CertifiedState>) {
-        let record = self.slots.entry(certified.state.slot).or_default();
+        let slot = certified.state.slot;
+        let record = self.slots.entry(slot).or_default();
         let step_count = record.count_steps();
         if record
             .certified
@@ -323,12 +327,24 @@ impl Records {
             );
         }
         if record.archived.take().is_some() {
-            self.archivable_slots.insert(certified.state.slot);
+            self.archivable_slots.insert(slot);
             self.archived_count -= 1;
         }
         record.certified = Some(certified);
         record.reconcile_votes();
         self.step_count += record.count_steps() - step_count;
+        self.update_memory_usage(slot, None);
+    }
+
+    /// Counts the record of `slot` again. `pending_state` is the result of a step that it is locked on.
+    pub fn update_memory_usage(&mut self, slot: Slot, pending_state: Option<&SlotState>) {
+        if let Some(record) = self.slots.get(&slot) {
+            let certified = record.certified.iter().map(|certified| &*certified.state);
+            let validated = record.validated.iter().map(|transition| &*transition.state);
+            let states = certified.chain(validated).chain(pending_state);
+            let preimage_count = self.preimages.get(&slot).map_or(0, BTreeSet::len);
+            (self.memory_usage).update_slot(slot, &record.votes.pending, preimage_count, states);
+        }
     }
 
     /// Takes over a state that is on disk.
@@ -341,6 +357,7 @@ impl Records {
         let record = self.slots.entry(slot).or_default();
         record.votes = votes;
         record.reconcile_votes();
+        self.update_memory_usage(slot, None);
     }
 
     fn read_record(&self, key: RecordKey) -> Option<StoredRecord> {
@@ -384,7 +401,8 @@ impl Voter {
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
             StoredRecord::ApprovalOrders(orders) => records.approval_orders = orders,
             StoredRecord::Preimages(slot, preimages) => {
-                drop(records.preimages.insert(slot, preimages))
+                records.preimages.insert(slot, preimages);
+                records.update_memory_usage(slot, None);
             }
             StoredRecord::Epoch(epoch) => records.epoch = Some(epoch),
             StoredRecord::Step(step) => {

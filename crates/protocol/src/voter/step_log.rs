@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Voter;
 use super::records::{RecordError, RecordKey};
-use crate::{Certificate, CertifiedState, Operation, Slot, StateSource, Step};
+use crate::{Certificate, CertifiedState, Operation, RuleSet, Slot, StateSource, Step};
 
 /// A slot's state is written once the voter has logged this many steps since that slot's oldest.
 /// It bounds the replay after a crash.
@@ -93,7 +93,7 @@ impl Voter {
             operations: stored.operations,
         };
         let transition = self
-            .compute_transition(&step, self.get_certified(slot).as_deref())
+            .compute_transition_under(&step, self.get_certified(slot).as_deref(), RuleSet::STORED)
             .map_err(|refusal| RecordError::Replay {
                 slot,
                 sequence,

@@ -8,8 +8,9 @@ use super::records::{RecordKey, Records, encode_value};
 use super::signing::AdmittedSigning;
 use super::slot_record::{Output, SlotRecord};
 use super::{CertifiedStep, Context, Reply, Voter};
+use crate::memory_budget::check_step_above_budget;
 use crate::{
-    Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule,
+    Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule, RuleSet,
     SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition, Vote,
 };
 
@@ -46,15 +47,15 @@ impl Voter {
         }
         signed.signature.verify(&self.cluster, &header)?;
         signed.step.check_size()?;
-        let (parent, validated) = {
+        let (is_above_budget, (parent, validated)) = {
             let records = self.lock_for_update()?;
             check_vote(&records, &signed)?;
-            records
-                .slots
-                .get(&header.slot)
-                .map_or((None, None), |record| {
-                    (record.certified.clone(), record.validated.clone())
-                })
+            let limits = &records.administration.get_current_settings().limits;
+            let is_above_budget =
+                records.memory_usage.is_above_budget(limits) && !records.is_locked_on(&header);
+            let record = records.slots.get(&header.slot);
+            let known = record.map(|record| (record.certified.clone(), record.validated.clone()));
+            (is_above_budget, known.unwrap_or_default())
         };
         let validated = validated.filter(|transition| transition.header == header);
         let is_validated = validated.is_some();
@@ -68,6 +69,12 @@ impl Voter {
                 }
                 self.check_own_evidence(&transition)?;
                 self.check_links(&transition, context)?;
+                if is_above_budget {
+                    let parent = parent.as_ref().map(|parent| &*parent.state);
+                    self.with_facts(context, |facts| {
+                        check_step_above_budget(&signed.step, parent, &transition.state, facts)
+                    })?;
+                }
                 self.record_vote(signed, &transition, statements)?;
                 Arc::new(transition)
             }
@@ -144,11 +151,27 @@ impl Voter {
         Ok(())
     }
 
-    /// Applies `step` to `parent`, and requires the header that follows from that.
+    /// Applies `step` to `parent`, and requires the header that follows from that. The rules of
+    /// earlier formats apply only if this voter is locked on the step already.
     pub(super) fn compute_transition(
         &self,
         step: &Step,
         parent: Option<&CertifiedState>,
+    ) -> Result<Transition, Refusal> {
+        let is_stored = self.records.lock().is_locked_on(&step.header);
+        let rule_sets = if is_stored {
+            RuleSet::STORED
+        } else {
+            &[RuleSet::Current]
+        };
+        self.compute_transition_under(step, parent, rule_sets)
+    }
+
+    pub(super) fn compute_transition_under(
+        &self,
+        step: &Step,
+        parent: Option<&CertifiedState>,
+        rule_sets: &[RuleSet],
     ) -> Result<Transition, Refusal> {
         let settings = self
             .records
@@ -156,19 +179,7 @@ impl Voter {
             .administration
             .get_settings(step.header.settings_version)?;
         let parent = parent.map(|parent| (&*parent.state, parent.certificate.header.state));
-        let transition = Transition::compute(
-            &self.cluster,
-            &settings,
-            step.header.slot,
-            parent,
-            &step.operations,
-        )?;
-        if transition.header != step.header {
-            return Err(Refusal::from_invalid(
-                "the header does not follow from the parent and the operations",
-            ));
-        }
-        Ok(transition)
+        Transition::replay_step(&self.cluster, &settings, parent, step, rule_sets)
     }
 
     pub(super) fn check_own_evidence(&self, transition: &Transition) -> Result<(), Refusal> {
@@ -258,7 +269,11 @@ impl Voter {
         let transition = match validated.filter(|transition| transition.header == *header) {
             Some(transition) => transition,
             None => {
-                let transition = self.compute_transition(&signed.step, parent.as_deref())?;
+                let transition = self.compute_transition_under(
+                    &signed.step,
+                    parent.as_deref(),
+                    RuleSet::STORED,
+                )?;
                 self.records.lock().append_history(&transition);
                 Arc::new(transition)
             }
@@ -369,6 +384,7 @@ impl Records {
                 votes.pending[1] = signed;
             }
         }
+        self.update_memory_usage(slot, Some(&transition.state));
         self.append_history(transition);
     }
 

@@ -1,10 +1,15 @@
 //! The voters' rules on the commitment fee, and on what may follow `Shutdown`.
 
+use std::sync::Arc;
+
 use lnquorum_channel::{Side, compute_funder_cost_sat};
-use lnquorum_protocol::{Operation, Route, Rule, SlotState, Update};
+use lnquorum_protocol::{
+    Certificate, CertifiedStep, Operation, Route, Rule, SlotState, StateSource, StoredRecord,
+    Update, Vote, VoteRecord,
+};
 use lnquorum_sim::script::{
-    ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
-    build_add,
+    ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError,
+    ScriptedChannel, build_add,
 };
 
 const SLOT: u32 = 1;
@@ -178,5 +183,74 @@ fn only_the_peer_fee_update_follows_shutdown() {
     assert_refused(
         channel.sign_remote(&mut node, build_fee(2_000)),
         Rule::CommitmentOrder,
+    );
+}
+
+/// Returns the `SignRemote` step with which format 2 answered a fee update that costs 29,160 sat.
+/// Its state has no peak.
+fn prepare_step_of_format_2() -> (InProcessCluster, Coordinator, PreparedStep) {
+    let (cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
+    let mut updates = build_fee(25_000);
+    updates.push(build_add(0, 100_000_000, 400, ()));
+    channel.hold_local(&mut node, updates).unwrap();
+    channel.revoke_local(&mut node).unwrap();
+    let operation = channel.build_sign_remote(&node, Vec::new()).unwrap();
+    let mut step = node.prepare_step(SLOT, vec![operation]);
+    let state = Arc::make_mut(step.state.as_mut().unwrap());
+    let extension = std::mem::take(&mut state.channel.as_mut().unwrap().extension);
+    assert_eq!(extension.peak_fee_exposure_sat, 29_160);
+    let signed = Arc::make_mut(&mut step.signed);
+    signed.step.header.state = state.compute_digest();
+    signed.signature = node.sign_request(&signed.step.header);
+    (cluster, node, step)
+}
+
+fn reboot_voters_with_record(cluster: &InProcessCluster, record: &StoredRecord) {
+    for host in cluster.hosts.iter() {
+        let mut host = host.lock();
+        host.disk.records.extend([record.encode()]);
+        host.reboot();
+    }
+}
+
+#[test]
+fn stored_step_from_before_the_fee_rules_replays() {
+    let (cluster, node, step) = prepare_step_of_format_2();
+    let header = step.signed.step.header;
+    let digest = node.cluster.hash_statement(&header);
+    let votes = (0..)
+        .zip(&cluster.keys.identities)
+        .map(|(voter, identity)| Vote {
+            voter,
+            attestation: identity.attest(&digest),
+        });
+    let record = StoredRecord::Step(CertifiedStep {
+        certificate: Arc::new(Certificate {
+            header,
+            votes: votes.collect(),
+        }),
+        operations: step.signed.step.operations.clone(),
+    });
+    reboot_voters_with_record(&cluster, &record);
+    let certified = cluster.hosts[0].lock().core.get_certified(SLOT).unwrap();
+    assert_eq!(certified.state, step.state.unwrap());
+}
+
+#[test]
+fn step_without_its_peak_gets_votes_only_from_voters_that_stored_it() {
+    let (cluster, mut node, step) = prepare_step_of_format_2();
+    assert!(node.collect_votes(&step).votes.is_empty());
+    let votes = VoteRecord {
+        pending: vec![step.signed.clone()],
+        ..VoteRecord::default()
+    };
+    reboot_voters_with_record(&cluster, &StoredRecord::Votes(SLOT, votes));
+    node.relay_reports();
+    let ballot = node.collect_votes(&step);
+    let certified = node.certify_step(&step, &ballot).unwrap();
+    node.deliver_certificate(&certified);
+    assert_eq!(
+        cluster.hosts[0].lock().core.get_certified(SLOT),
+        Some(certified)
     );
 }

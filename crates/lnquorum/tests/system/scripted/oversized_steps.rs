@@ -14,6 +14,12 @@ use lnquorum_transport::MAX_FRAME_BYTES;
 
 use super::Testbed;
 
+const PADDING_ITEM: CommitmentId = CommitmentId {
+    slot: 0,
+    number: 0,
+    version: [0; 32],
+};
+
 /// Proposes the step that `build_step` returns for as many items of `item_bytes` as fit in a frame,
 /// and asserts that no honest voter records it.
 fn propose_largest_step(
@@ -39,32 +45,34 @@ fn propose_largest_step(
     );
 }
 
-/// Reserves `slot` and proposes an `Open` that is valid but for its size: `push_approval` is not
-/// read if the peer is the funder.
+/// Prepares an `Open` of the reserved `slot` with `commitment_count` items of padding: `push_approval`
+/// is not read if the peer is the funder.
+pub fn prepare_padded_opening(
+    node: &Coordinator,
+    slot: Slot,
+    commitment_count: usize,
+) -> PreparedStep {
+    let (state, terms) = (node.get_state(slot).unwrap(), ChannelTerms::default());
+    let opening = Counterparty::new(99).build_opening(&state, terms, |_| OutPoint::null());
+    let mut opening = opening.unwrap();
+    opening.push_approval = Some(Approval::new(Proposal {
+        expires_at_s: 0,
+        act: Act::Recover(RecoveryPlan {
+            devices: DeviceSet::EMPTY,
+            destination: ScriptBuf::new(),
+            commitments: vec![PADDING_ITEM; commitment_count],
+        }),
+    }));
+    node.prepare_step(slot, vec![Operation::Open(Box::new(opening))])
+}
+
+/// Reserves `slot` and proposes an `Open` that is valid but for its size.
 pub fn propose_oversized_opening(node: &mut Coordinator, slot: Slot) {
-    let state = node.reserve_slot(slot).unwrap();
-    let commitment = CommitmentId {
-        slot: 0,
-        number: 0,
-        version: [0; 32],
-    };
+    node.reserve_slot(slot).unwrap();
     propose_largest_step(
         node,
-        count_encoded_bytes(&commitment),
-        |node, commitment_count| {
-            let terms = ChannelTerms::default();
-            let opening = Counterparty::new(99).build_opening(&state, terms, |_| OutPoint::null());
-            let mut opening = opening.unwrap();
-            opening.push_approval = Some(Approval::new(Proposal {
-                expires_at_s: 0,
-                act: Act::Recover(RecoveryPlan {
-                    devices: DeviceSet::EMPTY,
-                    destination: ScriptBuf::new(),
-                    commitments: vec![commitment; commitment_count],
-                }),
-            }));
-            node.prepare_step(slot, vec![Operation::Open(Box::new(opening))])
-        },
+        count_encoded_bytes(&PADDING_ITEM),
+        |node, commitment_count| prepare_padded_opening(node, slot, commitment_count),
     );
 }
 

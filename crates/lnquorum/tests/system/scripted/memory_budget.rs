@@ -1,0 +1,102 @@
+//! A node that fills many slots with large pending steps and states.
+
+use bitcoin::OutPoint;
+use lnquorum_protocol::{Act, Limits, Missing, Refusal, RemoteUpdate, Request, Response, Update};
+use lnquorum_sim::script::{
+    ChannelTerms, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
+};
+
+use super::oversized_steps::prepare_padded_opening;
+
+/// The padding of a step of 506,000 bytes.
+const PADDING_COUNT: usize = 11_500;
+
+fn start_cluster() -> InProcessCluster {
+    let limits = Limits {
+        max_slot_count: 1_000,
+        ..Limits::default()
+    };
+    assert_eq!(limits.get_memory_budget_bytes(), 64 << 20);
+    InProcessCluster::start(ClusterKeys::generate((2, 3, 1), limits, 1).unwrap())
+}
+
+fn build_additions(count: u64) -> Vec<RemoteUpdate> {
+    Vec::from_iter((0..count).map(|id| build_add(id, 1_000, 400, ())))
+}
+
+#[track_caller]
+fn assert_delayed<T>(result: Result<T, ScriptError>) {
+    let Err(ScriptError::Refused(refusals)) = result else {
+        panic!("expected a refusal by the voters");
+    };
+    let expected = Vec::from_iter((0..4).map(|voter| (voter, Refusal::NotYet(Missing::Capacity))));
+    assert_eq!(refusals, expected);
+}
+
+#[test]
+fn pending_steps_are_bounded_and_funded_channels_go_on() {
+    let cluster = start_cluster();
+    let mut node = cluster.connect_node();
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let [mut small, mut large] = [1, 2]
+        .map(|slot| ScriptedChannel::open(&mut node, slot, ChannelTerms::default(), fund).unwrap());
+    cluster.ledger.mine(3);
+    large
+        .receive_updates(&mut node, build_additions(400))
+        .unwrap();
+
+    let mut voted_steps = Vec::new();
+    let delayed = (3..200).find_map(|slot| {
+        node.reserve_slot(slot).ok()?;
+        let step = prepare_padded_opening(&node, slot, PADDING_COUNT);
+        let ballot = node.collect_votes(&step);
+        voted_steps.push((step, ballot));
+        node.reserve_slot(500 + slot).is_err().then_some(500 + slot)
+    });
+    assert_eq!(voted_steps.len(), (64 << 20) / 506_000 + 1);
+    for host in cluster.hosts.iter() {
+        host.lock().reboot();
+    }
+    node.relay_reports();
+    assert_delayed(node.reserve_slot(delayed.unwrap()));
+    let step = prepare_padded_opening(&node, 503, 0);
+    let ballot = node.collect_votes(&step);
+    assert_delayed(node.certify_step(&step, &ballot));
+
+    assert_delayed(small.hold_local(&mut node, build_additions(100)));
+    small
+        .receive_updates(&mut node, build_additions(30))
+        .unwrap();
+    let failures = (0..200).map(|htlc_id| Update::Fail { htlc_id }).collect();
+    large.send_updates(&mut node, failures).unwrap();
+    node.force_close(1).unwrap();
+
+    // The delay has locked no voter, and a certificate makes room.
+    let (voted, ballot) = &voted_steps[0];
+    let certified = node.certify_step(voted, ballot).unwrap();
+    node.deliver_certificate(&certified);
+    assert_eq!(node.collect_votes(&step).votes.len(), 4);
+}
+
+#[test]
+fn states_are_bounded_until_an_amendment_raises_the_budget() {
+    let cluster = start_cluster();
+    let mut node = cluster.connect_node();
+    let mut fill_slot = |slot| {
+        let terms = ChannelTerms::default();
+        let mut channel = ScriptedChannel::open(&mut node, slot, terms, |_| OutPoint::null())?;
+        channel.hold_local(&mut node, build_additions(483))
+    };
+    let delayed_slot = (1..500).find(|&slot| fill_slot(slot).is_err()).unwrap();
+    assert_eq!(delayed_slot, (64 << 20) / (483 * 384 - 2048) + 2);
+    assert_delayed(node.reserve_slot(999));
+
+    node.settings.version += 1;
+    node.settings.limits.max_slot_count = 1_000_000;
+    let approval = (cluster.keys).approve_act(Act::Amend(node.settings.clone()), u64::MAX);
+    for voter in 0..4 {
+        let response = node.call(voter, Request::SubmitApproval(approval.clone().into()));
+        assert_eq!(response, Some(Response::Recorded));
+    }
+    node.reserve_slot(999).unwrap();
+}

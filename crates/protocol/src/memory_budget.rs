@@ -1,0 +1,104 @@
+//! Bounds the memory that a node can fill with pending steps and with large states, over all slots.
+//!
+//! Each voter counts for itself, and above its budget answers "not yet" before it locks on a step.
+//! No voter so prefers another step, and the same step is certified once there is room.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::{
+    Facts, Limits, Missing, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step,
+    check_funding, count_encoded_bytes,
+};
+
+/// The budget for each of `max_slot_count` slots, so that an amendment can raise it.
+const BUDGET_BYTES_PER_SLOT: usize = 256;
+
+/// The smallest budget.
+const MIN_BUDGET_BYTES: usize = 64 << 20;
+
+/// The lists of a state that do not count, because `max_slot_count` bounds them with the rest of it.
+const UNCOUNTED_LIST_BYTES: usize = 2 << 10;
+
+/// The step and the lists that a funded channel may have above the budget: about 80 HTLCs.
+const ORDINARY_BYTES: usize = 32 << 10;
+
+/// An HTLC with the peer's signatures on two commitments.
+const HTLC_BYTES: usize = 320;
+
+/// A recorded preimage or a fulfilled ticket. An HTLC without a removal counts one already, so a
+/// settlement adds nothing.
+const FULFILLMENT_BYTES: usize = 64;
+
+/// What counts against one voter's budget.
+#[derive(Debug, Default)]
+pub(crate) struct MemoryUsage {
+    slot_bytes: BTreeMap<Slot, usize>,
+    total_bytes: usize,
+}
+
+impl Limits {
+    /// Returns the total of pending steps and of the lists in states, above which a voter votes only
+    /// on the ordinary steps of funded channels.
+    pub fn get_memory_budget_bytes(&self) -> usize {
+        let budget_bytes = BUDGET_BYTES_PER_SLOT.saturating_mul(self.max_slot_count as usize);
+        budget_bytes.max(MIN_BUDGET_BYTES)
+    }
+}
+
+impl MemoryUsage {
+    /// Counts `pending`, the recorded preimages and the largest of `states` for `slot`, instead of what it counted before.
+    pub fn update_slot<'a>(
+        &mut self,
+        slot: Slot,
+        pending: &[Arc<SignedStep>],
+        preimage_count: usize,
+        states: impl IntoIterator<Item = &'a SlotState>,
+    ) {
+        let list_bytes = states.into_iter().map(estimate_list_bytes).max();
+        let list_bytes = list_bytes.unwrap_or(0) + FULFILLMENT_BYTES * preimage_count;
+        let size_bytes = (pending.iter().map(count_encoded_bytes)).sum::<usize>()
+            + list_bytes.saturating_sub(UNCOUNTED_LIST_BYTES);
+        let previous_bytes = match size_bytes {
+            0 => self.slot_bytes.remove(&slot),
+            _ => self.slot_bytes.insert(slot, size_bytes),
+        };
+        self.total_bytes = self.total_bytes + size_bytes - previous_bytes.unwrap_or(0);
+    }
+
+    pub fn is_above_budget(&self, limits: &Limits) -> bool {
+        self.total_bytes > limits.get_memory_budget_bytes()
+    }
+}
+
+/// Decides on `step`, from `parent` to `state`, while the usage is above the budget. Slots without
+/// a funding output cost a hostile node nothing, so only funded channels and the books go on.
+pub(crate) fn check_step_above_budget(
+    step: &Step,
+    parent: Option<&SlotState>,
+    state: &SlotState,
+    facts: &Facts,
+) -> Result<(), Refusal> {
+    let max_bytes = ORDINARY_BYTES.max(parent.map_or(0, estimate_list_bytes));
+    let is_admitted = match &state.channel {
+        None => [PAYMENT_SLOT, facts.settings.limits.allowance_slot].contains(&state.slot),
+        Some(channel) => {
+            check_funding(channel, facts).is_ok()
+                && estimate_list_bytes(state).max(count_encoded_bytes(step)) <= max_bytes
+        }
+    };
+    is_admitted.then_some(()).ok_or(Missing::Capacity.into())
+}
+
+/// Returns the approximate size of the lists in the channel of `state`.
+fn estimate_list_bytes(state: &SlotState) -> usize {
+    let Some(channel) = &state.channel else {
+        return 0;
+    };
+    let tickets = &channel.tickets;
+    let unremoved = channel.htlcs.iter().filter(|live| live.removal.is_none());
+    HTLC_BYTES * (channel.htlcs.len() + channel.replaced_htlcs.len())
+        + FULFILLMENT_BYTES * (unremoved.count() + tickets.fulfilled.len())
+        + size_of_val(&tickets.used[..])
+        + size_of_val(&tickets.released[..])
+}

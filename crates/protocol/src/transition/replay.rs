@@ -1,0 +1,45 @@
+//! Steps that were accepted before, possibly under the rules of format 1 or 2.
+
+use lnquorum_crypto::Digest;
+
+use super::Transition;
+use crate::{Cluster, Refusal, Settings, SlotState, Step};
+
+/// The rules under which operations are applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RuleSet {
+    /// The rules for every new vote.
+    Current,
+    /// Without `peak_fee_exposure_sat`, and without the checks of fees and of opening terms that
+    /// formats 1 and 2 lacked.
+    Format2,
+}
+
+impl RuleSet {
+    /// For a step that is certified, or that a voter has stored as pending.
+    pub const STORED: &[Self] = &[Self::Current, Self::Format2];
+}
+
+impl Transition {
+    /// Applies `step` to `parent` under the first of `rule_sets` that gives its header. Otherwise
+    /// returns the refusal under the first.
+    pub fn replay_step(
+        cluster: &Cluster,
+        settings: &Settings,
+        parent: Option<(&SlotState, Digest)>,
+        step: &Step,
+        rule_sets: &[RuleSet],
+    ) -> Result<Self, Refusal> {
+        let (slot, mut first_refusal) = (step.header.slot, None);
+        for &rules in rule_sets {
+            match Self::compute_under(cluster, settings, slot, parent, &step.operations, rules) {
+                Ok(transition) if transition.header == step.header => return Ok(transition),
+                Ok(_) => first_refusal.get_or_insert(None),
+                Err(refusal) => first_refusal.get_or_insert(Some(refusal)),
+            };
+        }
+        Err(first_refusal.flatten().unwrap_or_else(|| {
+            Refusal::from_invalid("the header does not follow from the parent and the operations")
+        }))
+    }
+}

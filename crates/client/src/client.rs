@@ -194,7 +194,12 @@ impl Client {
 
     /// Returns the Unix time.
     pub fn get_time_s(&self) -> u64 {
-        self.shared.options.start_time_s + self.shared.started_at.elapsed().as_secs()
+        self.get_time().as_secs()
+    }
+
+    /// Returns the time since the Unix epoch.
+    pub fn get_time(&self) -> std::time::Duration {
+        self.shared.options.start_time + self.shared.started_at.elapsed()
     }
 
     /// Returns a clone that does not keep the client running.

@@ -24,8 +24,8 @@ pub struct ClientOptions {
     pub ledger: Arc<dyn LedgerView>,
     /// The seed of nonce salts and challenges. It must differ in every start.
     pub rng_seed: [u8; 32],
-    /// The Unix time at the start; `tokio::time` advances it.
-    pub start_time_s: u64,
+    /// The time since the Unix epoch at the start; `tokio::time` advances it.
+    pub start_time: Duration,
     /// Whether large computations run on the blocking pool. Deterministic simulations clear it.
     pub offload_computation: bool,
     /// Whether outputs are requested with the votes, which saves one round for each. If not, only
@@ -52,7 +52,7 @@ impl ClientOptions {
             log: None,
             ledger: Arc::new(StaleLedger),
             rng_seed: rand::random(),
-            start_time_s: unix_time.as_secs(),
+            start_time: unix_time,
             offload_computation: true,
             vote_locked_outputs: true,
             standby_steps_per_s: 1600.0,

@@ -210,7 +210,7 @@ impl Node {
         }
         let handles: Vec<_> = states
             .into_iter()
-            .filter_map(|state| self.registry.insert_channel(state))
+            .filter_map(|state| self.registry.insert_channel(state, self.client.get_time()))
             .collect();
         tracing::info!(
             channel_count = handles.len(),

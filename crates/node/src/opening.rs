@@ -138,7 +138,7 @@ async fn accept_channel(
     ];
     let step = submit_opening(node, &mut slot, operations, peer_nonce).await?;
     let (state, signature) = (step.state.clone(), get_first_signature(step).await?);
-    if let Some(handle) = node.registry.insert_channel(state) {
+    if let Some(handle) = node.registry.insert_channel(state, node.client.get_time()) {
         connection.send_message(FundingSigned {
             channel_id,
             signature,
@@ -182,7 +182,7 @@ pub(crate) async fn open_channel(
     let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
     let local_config =
         build_local_config(node, limits, request.funding_sat, limits.max_dust_limit_sat);
-    let temporary_channel_id = ChannelId(rand::random());
+    let temporary_channel_id = ChannelId(node.client.generate_randomness());
     // The peer has not named its terms yet, and most likely asks for the same reserve.
     let spare_sat = (request.funding_sat.saturating_sub(push_msat.div_ceil(1000)))
         .saturating_sub(local_config.channel_reserve_sat);
@@ -329,7 +329,10 @@ async fn fund_channel(
             false => error.into(),
         })?;
     let mut is_signed = true;
-    if let Some(handle) = node.registry.insert_channel(step.state) {
+    if let Some(handle) = node
+        .registry
+        .insert_channel(step.state, node.client.get_time())
+    {
         negotiation.finish(node, &handle);
         let result = node
             .onchain

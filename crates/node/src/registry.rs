@@ -1,7 +1,8 @@
 //! The indexes of channels and connected peers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::{Slot, SlotState};
@@ -13,14 +14,14 @@ use crate::peer::{Connection, PeerId};
 #[derive(Default)]
 pub(crate) struct Registry {
     channels: RwLock<Channels>,
-    connections: Mutex<HashMap<PeerId, Arc<Connection>>>,
+    connections: Mutex<BTreeMap<PeerId, Arc<Connection>>>,
     /// The ids of channels whose first commitments are being certified.
     opening_ids: Mutex<HashSet<ChannelId>>,
 }
 
 #[derive(Default)]
 struct Channels {
-    by_slot: HashMap<Slot, Arc<ChannelHandle>>,
+    by_slot: BTreeMap<Slot, Arc<ChannelHandle>>,
     by_id: HashMap<ChannelId, Arc<ChannelHandle>>,
     by_peer: HashMap<PeerId, Vec<Arc<ChannelHandle>>>,
 }
@@ -32,9 +33,13 @@ pub(crate) struct OpeningGuard<'a> {
 }
 
 impl Registry {
-    /// Adds the channel of `state`, if it has one.
-    pub fn insert_channel(&self, state: Arc<SlotState>) -> Option<Arc<ChannelHandle>> {
-        let handle = Arc::new(ChannelHandle::new(state)?);
+    /// Adds the channel of `state`, if it has one. `now` is the time since the Unix epoch.
+    pub fn insert_channel(
+        &self,
+        state: Arc<SlotState>,
+        now: Duration,
+    ) -> Option<Arc<ChannelHandle>> {
+        let handle = Arc::new(ChannelHandle::new(state, now)?);
         let mut channels = self.channels.write();
         channels.by_slot.insert(handle.slot, handle.clone());
         channels.by_id.insert(handle.id, handle.clone());

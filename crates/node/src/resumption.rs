@@ -37,7 +37,9 @@ fn start_channel(node: &Arc<Node>, state: Arc<SlotState>) {
     if let Some(channel) = &state.channel
         && let channel_id = ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint)
         && let Some(_guard) = node.registry.begin_opening(channel_id)
-        && let Some(handle) = node.registry.insert_channel(state.clone())
+        && let Some(handle) = node
+            .registry
+            .insert_channel(state.clone(), node.client.get_time())
     {
         if let Some(connection) = node.registry.find_connection(&handle.setup.peer_id) {
             handle.receive_connection(&connection);

@@ -213,7 +213,7 @@ impl TestCluster {
             log: log.map(|log| log as _),
             ledger: self.ledger.clone(),
             rng_seed: self.rng.lock().random(),
-            start_time_s: NOW_S,
+            start_time: std::time::Duration::from_secs(NOW_S),
             offload_computation: false,
             slot_pool_size: 4,
             nonce_pool_size: 64,

@@ -66,7 +66,7 @@ async fn replaced_process_gets_no_vote_and_requests_no_close() {
     set_reachable(&cluster, &[0, 1, 2, 3, 4]);
     // With a later clock the first bid wins, so the hook drops no poll of the new process.
     let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
-    options.start_time_s += 1000;
+    options.start_time += Duration::from_secs(1000);
     let client = cluster.start_client(options).await;
     let ((), takeover_time) = measure(wait_until(|| client.is_available())).await;
     assert!(
@@ -144,7 +144,7 @@ async fn one_of_several_processes_wins_whatever_their_clocks() {
     let mut clients = Vec::new();
     for _ in 0..3 {
         let mut options = cluster.build_options(&cluster.node_key, Some(Arc::default()));
-        options.start_time_s -= 1000;
+        options.start_time -= Duration::from_secs(1000);
         clients.push(cluster.start_client(options).await);
     }
     sleep(Duration::from_secs(5)).await;

@@ -279,7 +279,10 @@ impl ChannelTask {
 
     /// Lets the outgoing channels forget the tickets of a channel that fails no more HTLCs.
     pub(super) fn drop_all_tickets(&mut self) {
-        for route in self.routes.drain().filter_map(|(_, entry)| entry.route) {
+        for route in std::mem::take(&mut self.routes)
+            .into_values()
+            .filter_map(|entry| entry.route)
+        {
             if let Some(outgoing) = self.node.registry.find_by_slot(route.slot) {
                 outgoing.drop_ticket(route.ticket);
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bitcoin::Txid;
 use lnquorum_channel::wire::{ChannelId, Message};
@@ -98,14 +98,12 @@ pub(super) struct Shared {
 }
 
 impl ChannelHandle {
-    /// Returns `None` if `state` has no channel.
-    pub fn new(state: Arc<SlotState>) -> Option<Self> {
+    /// Returns `None` if `state` has no channel. `now` is the time since the Unix epoch.
+    pub fn new(state: Arc<SlotState>, now: Duration) -> Option<Self> {
         let channel = state.channel.as_ref()?;
         // Pending steps of other slots may name tickets from before a restart. Starting at the
         // time in microseconds avoids them without waiting for those slots.
-        let now_us = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .map_or(0, |elapsed| elapsed.as_micros() as u64);
+        let now_us = now.as_micros() as u64;
         let after_used = channel
             .tickets
             .used

@@ -18,7 +18,7 @@ mod shutdown;
 mod signing;
 mod step;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -57,7 +57,7 @@ pub(crate) struct ChannelTask {
     /// How to remove incoming HTLCs, by id.
     resolutions: BTreeMap<u64, Resolution>,
     /// What has been started for incoming HTLCs, by id.
-    routes: HashMap<u64, RouteEntry>,
+    routes: BTreeMap<u64, RouteEntry>,
     close_replies: Vec<oneshot::Sender<Result<Txid, ControlError>>>,
     /// The evidence of a closing transaction at depth.
     close_evidence: Option<Box<Evidence>>,
@@ -123,7 +123,7 @@ impl ChannelTask {
             session: None,
             offers: Vec::new(),
             resolutions: BTreeMap::new(),
-            routes: HashMap::new(),
+            routes: BTreeMap::new(),
             close_replies: Vec::new(),
             close_evidence: None,
             rejected_feerate_per_kw: None,

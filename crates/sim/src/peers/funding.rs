@@ -1,6 +1,6 @@
 //! Funds the peers' channels from the faucet in batches, and reports confirmations.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,8 +45,8 @@ pub(super) async fn serve_requests(
     mut requests: mpsc::Receiver<FundingRequest>,
     shared: Arc<Shared>,
 ) {
-    let mut watchers: HashMap<Txid, Vec<Watcher>> = HashMap::new();
-    let (mut deferred, mut due) = (HashMap::new(), Vec::new());
+    let mut watchers: BTreeMap<Txid, Vec<Watcher>> = BTreeMap::new();
+    let (mut deferred, mut due) = (BTreeMap::new(), Vec::new());
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let (mut recipients, mut outputs) = (Vec::new(), Vec::new());
@@ -104,7 +104,7 @@ pub(super) async fn serve_requests(
 /// Adds to `deferred` one unpublished transaction for each of `outputs`, and returns their outpoints.
 async fn prepare_transactions(
     outputs: Vec<TxOut>,
-    deferred: &mut HashMap<Txid, Transaction>,
+    deferred: &mut BTreeMap<Txid, Transaction>,
     shared: &Shared,
 ) -> Result<Vec<OutPoint>, RpcError> {
     let script = [OP_TRUE.to_u8()];
@@ -137,7 +137,7 @@ async fn prepare_transactions(
 }
 
 async fn report_confirmations(
-    watchers: &mut HashMap<Txid, Vec<Watcher>>,
+    watchers: &mut BTreeMap<Txid, Vec<Watcher>>,
     shared: &Shared,
 ) -> Result<(), RpcError> {
     let rpc = shared.config.ledger.get_rpc();

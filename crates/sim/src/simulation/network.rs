@@ -59,7 +59,7 @@ impl World {
             log,
             ledger,
             rng_seed,
-            start_time_s: self.get_time_s(),
+            start_time: Duration::from_secs(self.get_time_s()),
             offload_computation: false,
             vote_locked_outputs: self.draw_bool(0.7),
             standby_steps_per_s: if rng_seed[0] < 100 { 0.0 } else { f64::MAX },

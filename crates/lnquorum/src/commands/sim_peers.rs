@@ -8,6 +8,7 @@ use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::Point;
 use lnquorum_sim::ledger::LedgerClient;
 use lnquorum_sim::peers::{Dialer, PeerOptions, PeersConfig, serve_control_socket};
+use lnquorum_sim::workload::PeerProfile;
 use tokio::net::TcpListener;
 
 /// Arguments of `lnquorum sim-peers`.
@@ -31,6 +32,9 @@ pub struct Args {
     /// Number of peers, with one connection each.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     peer_count: u32,
+    /// Milliseconds added to each round trip between a peer and the node.
+    #[arg(long, default_value_t = 0.0)]
+    round_trip_ms: f64,
     /// Seed of all keys and preimages.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -49,8 +53,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             cookie_file: args.ledger_cookie_file,
             ..RpcConfig::new(args.ledger_url)
         };
+        let profile = PeerProfile {
+            round_trip_ms: args.round_trip_ms,
+        };
         let config = PeersConfig {
-            dialer: Dialer::for_addresses(args.node),
+            dialer: Dialer::for_addresses(args.node).add_round_trip(profile.get_round_trip()?)?,
             node_id: args.node_id,
             ledger: LedgerClient::new(&ledger)?,
             peer_count: args.peer_count,

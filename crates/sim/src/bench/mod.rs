@@ -286,6 +286,7 @@ pub async fn run_benchmark(
         ..Report::default()
     };
     report.add_arrivals(&arrivals);
+    report.add_forwards(evidence.history.list_forward_latencies(), elapsed_s);
     report.burst = BurstRecovery::measure(&evidence.history, &workload.traffic.bursts, start);
     report.add_usage(&usage_before, &usage_after, workload.device_count);
     report.add_findings(check_history(&evidence));

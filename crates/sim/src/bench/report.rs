@@ -11,7 +11,8 @@ use super::BurstRecovery;
 use super::resources::ResourceUsage;
 use crate::checker::{Category, Finding};
 use crate::clock::{Timestamp, to_milliseconds};
-use crate::cluster::Process;
+use crate::cluster::{Process, Standby};
+use crate::load::arrivals::ARRIVALS_PER_FORWARD;
 use crate::load::{Arrival, Outcome};
 
 const MAX_LISTED_FINDING_COUNT: usize = 20;
@@ -28,10 +29,13 @@ pub struct Report {
     pub arrival_count: usize,
     pub completed_count: usize,
     pub refused_count: usize,
+    pub completed_forward_count: usize,
+    pub completed_per_s: f64,
     pub update_count: u64,
     pub updates_per_s: f64,
     pub htlc_signatures_per_s: f64,
     pub latency_ms: Latency,
+    pub forward_latency_ms: Latency,
     pub busiest_channel_latency_ms: Latency,
     pub other_channels_latency_ms: Latency,
     /// `None` for a workload without a burst.
@@ -49,6 +53,12 @@ pub struct Report {
     pub audit_ms: Option<f64>,
     pub device_cpu_us_per_update: Option<f64>,
     pub device_peak_rss_mib: Option<f64>,
+    pub device_cpu_us_per_arrival: Option<f64>,
+    pub node_cpu_us_per_arrival: Option<f64>,
+    pub voter_write_bytes_per_arrival: Option<f64>,
+    pub node_write_bytes_per_arrival: Option<f64>,
+    /// Always `None`, because no workload can replace a voter.
+    pub rotation_ms: Option<f64>,
     /// By process name; empty for a deployed cluster.
     pub processes: BTreeMap<String, ProcessReport>,
     /// The first findings of the history checker.
@@ -62,6 +72,9 @@ pub struct Report {
 pub struct ProcessReport {
     /// During the load; `None` if there was no update.
     pub cpu_us_per_update: Option<f64>,
+    /// During the load, over the arrivals of completed forwards; `None` if there were none.
+    pub cpu_us_per_arrival: Option<f64>,
+    pub write_bytes_per_arrival: Option<f64>,
     /// Since the process started, set-up included.
     pub peak_rss_mib: f64,
 }
@@ -88,7 +101,14 @@ impl Report {
             Latency::from_arrivals(arrivals.iter().filter(|arrival| !is_busiest(arrival)));
     }
 
-    /// Requires `update_count` to be set.
+    /// `latencies` has one entry for each completed forward.
+    pub(super) fn add_forwards(&mut self, latencies: Vec<Duration>, elapsed_s: f64) {
+        self.completed_forward_count = latencies.len();
+        self.completed_per_s = (latencies.len() * ARRIVALS_PER_FORWARD) as f64 / elapsed_s;
+        self.forward_latency_ms = Latency::from_durations(latencies);
+    }
+
+    /// Requires `update_count` and `completed_forward_count` to be set.
     pub(super) fn add_usage(
         &mut self,
         before: &BTreeMap<Process, (String, ResourceUsage)>,
@@ -96,14 +116,22 @@ impl Report {
         device_count: u8,
     ) {
         let select_max = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(f64::max);
+        let add = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(|a, b| a + b);
+        let divide = |total: f64, count: u64| (count > 0).then(|| (total / count as f64).round());
+        let arrival_count = (self.completed_forward_count * ARRIVALS_PER_FORWARD) as u64;
         for (process, (name, usage)) in after {
-            let earlier_time = before
+            let earlier = before
                 .get(process)
-                .map_or(Duration::ZERO, |(_, usage)| usage.cpu_time);
-            let cpu_us = usage.cpu_time.saturating_sub(earlier_time).as_micros() as f64;
+                .map(|(_, usage)| *usage)
+                .unwrap_or_default();
+            let cpu_us = usage.cpu_time.saturating_sub(earlier.cpu_time).as_micros() as f64;
+            let write_bytes = (usage.write_bytes)
+                .map(|bytes| bytes.saturating_sub(earlier.write_bytes.unwrap_or(0)));
             let report = ProcessReport {
-                cpu_us_per_update: (self.update_count > 0)
-                    .then(|| (cpu_us / self.update_count as f64).round()),
+                cpu_us_per_update: divide(cpu_us, self.update_count),
+                cpu_us_per_arrival: divide(cpu_us, arrival_count),
+                write_bytes_per_arrival: write_bytes
+                    .and_then(|bytes| divide(bytes as f64, arrival_count)),
                 peak_rss_mib: (usage.peak_rss_kib as f64 / 102.4).round() / 10.0,
             };
             if matches!(process, Process::Voter(voter) if *voter < device_count) {
@@ -111,6 +139,21 @@ impl Report {
                     select_max(self.device_cpu_us_per_update, report.cpu_us_per_update);
                 self.device_peak_rss_mib =
                     select_max(self.device_peak_rss_mib, Some(report.peak_rss_mib));
+                self.device_cpu_us_per_arrival =
+                    select_max(self.device_cpu_us_per_arrival, report.cpu_us_per_arrival);
+            }
+            if matches!(process, Process::Voter(_)) {
+                self.voter_write_bytes_per_arrival = select_max(
+                    self.voter_write_bytes_per_arrival,
+                    report.write_bytes_per_arrival,
+                );
+            } else if [Process::Node, Standby::PROCESS].contains(process) {
+                self.node_cpu_us_per_arrival =
+                    add(self.node_cpu_us_per_arrival, report.cpu_us_per_arrival);
+                self.node_write_bytes_per_arrival = add(
+                    self.node_write_bytes_per_arrival,
+                    report.write_bytes_per_arrival,
+                );
             }
             self.processes.insert(name.clone(), report);
         }
@@ -151,6 +194,12 @@ impl std::fmt::Display for Report {
             "Arrivals     {} completed, {} refused",
             self.completed_count, self.refused_count
         )?;
+        writeln!(
+            formatter,
+            "Goodput      {:.0} arrivals/s in {} forwards",
+            self.completed_per_s, self.completed_forward_count
+        )?;
+        writeln!(formatter, "Forward      {}", self.forward_latency_ms)?;
         writeln!(formatter, "Latency      {}", self.latency_ms)?;
         writeln!(
             formatter,
@@ -213,10 +262,15 @@ impl std::fmt::Display for Latency {
 impl Latency {
     /// Summarizes the completed ones of `arrivals`.
     pub fn from_arrivals<'a>(arrivals: impl IntoIterator<Item = &'a Arrival>) -> Self {
-        let mut latencies: Vec<Duration> = arrivals
-            .into_iter()
-            .filter_map(Arrival::get_latency)
-            .collect();
+        Self::from_durations(
+            arrivals
+                .into_iter()
+                .filter_map(Arrival::get_latency)
+                .collect(),
+        )
+    }
+
+    fn from_durations(mut latencies: Vec<Duration>) -> Self {
         latencies.sort();
         let get_percentile = |per_mille: usize| {
             let rank = (latencies.len() * per_mille).div_ceil(1000);
@@ -263,6 +317,30 @@ pub fn write_arrivals(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn costs_are_divided_by_the_arrivals_of_completed_forwards() {
+        let build_usage = |factor: u64| {
+            let processes = [Process::Voter(0), Process::Voter(1), Process::Node];
+            let entries = (1..).zip(processes).map(|(weight, process)| {
+                let usage = ResourceUsage {
+                    cpu_time: Duration::from_millis(8 * weight * factor),
+                    peak_rss_kib: 0,
+                    write_bytes: Some(80 * weight * factor),
+                };
+                (process, (weight.to_string(), usage))
+            });
+            entries.collect()
+        };
+        let mut report = Report::default();
+        report.add_forwards(vec![Duration::from_millis(5); 2], 4.0);
+        report.add_usage(&build_usage(1), &build_usage(2), 1);
+        assert_eq!(report.completed_per_s, 2.0);
+        assert_eq!(report.device_cpu_us_per_arrival, Some(1000.0));
+        assert_eq!(report.node_cpu_us_per_arrival, Some(3000.0));
+        assert_eq!(report.voter_write_bytes_per_arrival, Some(20.0));
+        assert_eq!(report.node_write_bytes_per_arrival, Some(30.0));
+    }
 
     #[test]
     fn percentiles_use_the_nearest_rank_of_completed_arrivals() {

@@ -1,4 +1,4 @@
-//! CPU time and peak memory of processes, from Linux's `/proc`.
+//! CPU time, peak memory and disk writes of processes, from Linux's `/proc`.
 
 use std::time::Duration;
 
@@ -8,6 +8,8 @@ pub struct ResourceUsage {
     /// User and system time.
     pub cpu_time: Duration,
     pub peak_rss_kib: u64,
+    /// Bytes sent to the disk, in whole pages; `None` if the kernel does not count them.
+    pub write_bytes: Option<u64>,
 }
 
 impl ResourceUsage {
@@ -22,7 +24,12 @@ impl ResourceUsage {
         let peak_rss = status
             .lines()
             .find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let io = std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+        let write_bytes = io
+            .lines()
+            .find_map(|line| line.strip_prefix("write_bytes:"));
         Some(Self {
+            write_bytes: write_bytes.and_then(|text| text.trim().parse().ok()),
             cpu_time: Duration::from_secs(tick_count)
                 / rustix::param::clock_ticks_per_second() as u32,
             peak_rss_kib: peak_rss.split_whitespace().next()?.parse().ok()?,
@@ -34,6 +41,8 @@ impl ResourceUsage {
         Self {
             cpu_time: self.cpu_time + successor.cpu_time,
             peak_rss_kib: self.peak_rss_kib.max(successor.peak_rss_kib),
+            write_bytes: (self.write_bytes.into_iter().chain(successor.write_bytes))
+                .reduce(u64::saturating_add),
         }
     }
 }

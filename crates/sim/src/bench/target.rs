@@ -128,7 +128,8 @@ impl Target {
         let peers = match &testbed {
             Some(testbed) => connect_peers(testbed.get_peers_address()).await?,
             None => Peers::start(PeersConfig {
-                dialer: Dialer::for_addresses(peer_addresses),
+                dialer: Dialer::for_addresses(peer_addresses)
+                    .add_round_trip(workload.peers.get_round_trip()?)?,
                 node_id: NodeKey::derive(&KeyFile::load(&node_directory)?.identity).get_node_id(),
                 ledger: ledger.clone(),
                 peer_count: workload.get_peer_count(),

@@ -69,6 +69,7 @@ impl Testbed {
             format!("--ledger-url={}", testbed.cluster.get_ledger_config().url),
             format!("--peer-count={}", workload.get_peer_count()),
             format!("--seed={}", workload.seed),
+            format!("--round-trip-ms={}", workload.peers.round_trip_ms),
             "--no-close-on-error".into(),
         ];
         if (workload.faults.iter()).any(|fault| fault.kind == FaultKind::Failover) {

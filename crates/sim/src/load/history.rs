@@ -167,6 +167,18 @@ impl History {
         arrivals
     }
 
+    /// Returns, for each timed forward that was not refused, the time from its schedule until its
+    /// incoming HTLC was irrevocably removed.
+    pub fn list_forward_latencies(&self) -> Vec<Duration> {
+        let measure_forward = |forward: &ForwardRecord| {
+            let mut arrivals = Vec::new();
+            self.append_arrivals(forward, &mut arrivals);
+            let removal = arrivals.get(INCOMING_REMOVAL)?;
+            Some((removal.start + removal.get_latency()?).duration_since(forward.scheduled_at?))
+        };
+        self.forwards.iter().filter_map(measure_forward).collect()
+    }
+
     fn append_arrivals(&self, forward: &ForwardRecord, arrivals: &mut Vec<Arrival>) {
         let Some(mut start) = forward.scheduled_at else {
             return;
@@ -258,6 +270,14 @@ mod tests {
     }
 
     #[test]
+    fn forward_latency_runs_from_the_schedule_to_the_incoming_removal() {
+        for resolution in [Resolution::Fulfill, Resolution::Fail] {
+            let latencies = build_history(resolution).list_forward_latencies();
+            assert_eq!(latencies, [Duration::from_millis(59)]);
+        }
+    }
+
+    #[test]
     fn refusal_ends_the_forward() {
         let mut history = build_history(Resolution::Fulfill);
         history.forwards[0].commits[OUTGOING_ADD] = None;
@@ -265,6 +285,7 @@ mod tests {
             list_outcomes(&history),
             [to_completed(14), Outcome::Refused]
         );
+        assert!(history.list_forward_latencies().is_empty());
     }
 
     #[test]

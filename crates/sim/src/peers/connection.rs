@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{Encoder, FramedRead};
 
 use super::PeersConfig;
+use super::delay::StreamDelay;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
@@ -62,6 +63,18 @@ impl Dialer {
             *attempt_count += 1;
             dial_address(address)
         })
+    }
+
+    /// Adds `round_trip` to each stream, half in each direction.
+    pub fn add_round_trip(self, round_trip: Duration) -> io::Result<Self> {
+        if round_trip.is_zero() {
+            return Ok(self);
+        }
+        let delay = StreamDelay::start(round_trip)?;
+        Ok(Self::new(move |peer_index| {
+            let (attempt, delay) = ((self.0)(peer_index), delay.clone());
+            async { Ok(delay.wrap_stream(attempt.await?)) }
+        }))
     }
 }
 

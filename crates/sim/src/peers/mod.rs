@@ -9,6 +9,7 @@ mod api;
 mod channel;
 mod connection;
 mod control;
+mod delay;
 mod funding;
 pub(crate) mod keys;
 pub(crate) mod musig;

@@ -215,6 +215,7 @@ enum KindName {
     NodeRestart,
     Failover,
     ReconnectAll,
+    Replace,
     ForceClose,
     PeerBreach,
 }
@@ -267,6 +268,11 @@ impl TryFrom<FaultTable> for Fault {
             KindName::NodeRestart => FaultKind::NodeRestart,
             KindName::Failover => FaultKind::Failover,
             KindName::ReconnectAll => FaultKind::ReconnectAll,
+            KindName::Replace => {
+                return Err(
+                    "kind `replace` is not supported: this release cannot replace a voter".into(),
+                );
+            }
             KindName::ForceClose => FaultKind::ForceClose {
                 channel_count: take_value(&mut table.channel_count, "channel_count")?,
             },

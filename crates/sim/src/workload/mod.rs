@@ -19,6 +19,8 @@ const DEFAULT_MAX_PEER_COUNT: u32 = 4000;
 const MAX_CHANNEL_COUNT: u32 = 1_000_000;
 const MAX_TIME_S: f64 = 7.0 * 24.0 * 3600.0;
 const MAX_DELAY_MS: f64 = 60_000.0;
+/// A handshake must end within the timeouts of both parties.
+const MAX_PEER_ROUND_TRIP_MS: f64 = 2000.0;
 const MAX_UPDATES_PER_S: f64 = 1_000_000.0;
 
 /// Why a workload file cannot be run.
@@ -58,6 +60,9 @@ pub struct Workload {
     pub device_count: u8,
     /// The offered load.
     pub traffic: Traffic,
+    /// The links of the peers.
+    #[serde(default)]
+    pub peers: PeerProfile,
     /// Links and disks of devices. A device without a table has no added delay.
     #[serde(default)]
     pub devices: Vec<VoterProfile>,
@@ -107,6 +112,29 @@ pub struct Burst {
     pub updates_per_s: f64,
 }
 
+/// The `[peers]` table.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerProfile {
+    /// Round trip between each peer and the node.
+    #[serde(default)]
+    pub round_trip_ms: f64,
+}
+
+impl PeerProfile {
+    /// Returns `round_trip_ms`, or an error if it is out of range.
+    pub fn get_round_trip(&self) -> Result<Duration, WorkloadError> {
+        check_range(
+            "peers.round_trip_ms",
+            self.round_trip_ms,
+            0.0,
+            MAX_PEER_ROUND_TRIP_MS,
+        )
+        .map_err(WorkloadError::InvalidValue)?;
+        Ok(Duration::from_secs_f64(self.round_trip_ms / 1000.0))
+    }
+}
+
 /// A `[[devices]]` or `[[witnesses]]` table.
 #[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq)]
 #[serde(deny_unknown_fields)]
@@ -144,6 +172,7 @@ impl Workload {
         workload
             .validate_values()
             .map_err(WorkloadError::InvalidValue)?;
+        workload.peers.get_round_trip()?;
         Ok(workload)
     }
 

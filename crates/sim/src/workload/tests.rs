@@ -51,6 +51,14 @@ fn errors_name_the_key() {
             "[[devices]]\nindex = 1\n[[devices]]\nindex = 1".to_owned(),
             "repeats index 1",
         ),
+        (
+            "[peers]\nround_trip_ms = -1".to_owned(),
+            "peers.round_trip_ms is -1",
+        ),
+        (
+            format!("{fault}'replace'\ndevices = [4]"),
+            "cannot replace a voter",
+        ),
         (format!("{fault}'flood'"), "unknown variant `flood`"),
         (format!("{fault}'slow'\ndevices = [0]"), "requires delay_ms"),
         (format!("{fault}'crash'"), "requires devices or witnesses"),

@@ -20,7 +20,12 @@ use crate::slots::SlotEntry;
 /// follow before the slowest device has answered twice.
 const MIN_QUEUE_LENGTH: u64 = 4;
 
-const MAX_QUEUE_LENGTH: u64 = 32;
+/// A queue is filled at once if one of this many next points is not in a batch. A merged step uses
+/// its point before it starts, and the following one a round trip later.
+const URGENT_POINT_COUNT: u64 = 3;
+
+/// At one revocation every 2 ms, this lasts until a stalled device is marked slow.
+const MAX_QUEUE_LENGTH: u64 = 80;
 
 /// A queue grows by the revocations that its channel had in about this time. It covers a batch
 /// that waits until a stalled device is marked slow.
@@ -167,13 +172,15 @@ impl Client {
         }
         let next_number = state.revoked_count + 2;
         let numbers = data.points.advance(next_number);
-        let is_empty = data.points.find_state(next_number).is_none();
+        // After a start or in a burst, the next revocations cannot wait for the next batch.
+        let is_urgent = (next_number..next_number + URGENT_POINT_COUNT).any(|number| {
+            matches!(
+                data.points.find_state(number),
+                None | Some(PointState::Queued)
+            )
+        });
         drop(data);
-        // After a start, the two updates of the first HTLC cannot wait for the next batch.
-        if is_empty {
-            self.request_points(&entry, slot, next_number..next_number + 2, true);
-        }
-        self.request_points(&entry, slot, numbers, false);
+        self.request_points(&entry, slot, numbers, is_urgent);
     }
 
     /// Turns the requested points into batches.

@@ -165,7 +165,7 @@ impl TestChannel {
         operations: Vec<Operation>,
         peer_nonce: Option<PublicNonce>,
     ) -> Result<CertifiedStep, ClientError> {
-        let note = vec![self.get_state().sequence as u8 + 1];
+        let note = vec![(self.get_state().sequence + 1) as u8];
         self.client
             .submit(StepRequest {
                 slot: self.slot,
@@ -200,14 +200,18 @@ impl TestChannel {
         Ok(())
     }
 
-    pub async fn store_secret_and_hold(&self) {
+    pub fn build_peer_revocation(&self) -> Operation {
         let number = self.get_state().get_channel().unwrap().history.count;
-        let store = Operation::StoreRemoteSecret {
+        Operation::StoreRemoteSecret {
             number,
             secret: RemoteSecret(derive_peer_secret(number)),
             next_point: derive_peer_point(number + 2),
             proof: None,
-        };
+        }
+    }
+
+    pub async fn store_secret_and_hold(&self) {
+        let store = self.build_peer_revocation();
         let hold = self.build_hold_after(std::slice::from_ref(&store));
         self.submit(vec![store, hold], None).await.unwrap();
     }

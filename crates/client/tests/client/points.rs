@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lnquorum_protocol::Request;
+use lnquorum_protocol::{Request, Update};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -50,6 +50,37 @@ async fn no_update_waits_for_its_point_while_a_device_is_faulty() {
         cluster.connect_node(&channel.client, 4);
         sleep(Duration::from_secs(61)).await;
         run_updates_without_waiting(&channel).await;
+    }
+}
+
+/// Each step holds one commitment and revokes another, so every round trip uses up a point.
+#[tokio::test(start_paused = true)]
+async fn no_merged_step_waits_for_its_point_when_a_device_turns_slow() {
+    const STEP_COUNT: u32 = 130;
+    for round_trip_ms in [2, 20] {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        for voter in 0..7 {
+            cluster.lock_host(voter).round_trip = Duration::from_millis(round_trip_ms);
+        }
+        sleep(Duration::from_secs(5)).await;
+        for index in 0..2 * STEP_COUNT {
+            if index == STEP_COUNT {
+                cluster.lock_host(0).round_trip += Duration::from_millis(300);
+            }
+            let prepared = channel.client.prepare_revocation(channel.slot);
+            let (revocation, duration) = measure(prepared).await;
+            assert_eq!(duration, Duration::ZERO, "{round_trip_ms} ms, step {index}");
+            let feerate_per_kw = 600 + index % 2;
+            let hold = channel.build_hold_with(&[], vec![Update::Fee { feerate_per_kw }]);
+            let step = channel.submit(vec![hold, revocation.unwrap()], None).await;
+            step.unwrap().secret.unwrap().await.unwrap();
+            // Only 64 fee updates may be in flight.
+            if index % 60 == 59 {
+                channel.sign_remote(Vec::new()).await.unwrap();
+                let store = channel.build_peer_revocation();
+                channel.submit(vec![store], None).await.unwrap();
+            }
+        }
     }
 }
 

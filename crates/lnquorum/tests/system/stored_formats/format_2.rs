@@ -1,6 +1,8 @@
 //! This release must resume the two snapshots of a 2-of-3 cluster in `fixtures/format-2`.
 
 use std::collections::BTreeMap;
+use std::fs::{Permissions, set_permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use bitcoin::{Address, ScriptBuf};
@@ -11,7 +13,7 @@ use lnquorum_crypto::PointId;
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Operation, PointEvidence, PointProposal, Sharing, StoredRecord};
-use lnquorum_setup::{DATA_DIRECTORY, MANIFEST_FILE, ManifestFile, VoterDirectory};
+use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, VoterDirectory};
 use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
 use lnquorum_sim::ledger::LedgerClient;
 use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
@@ -133,8 +135,13 @@ fn every_device_accepts_the_endorsements_in_stored_steps() {
     }
     let mut endorsement_count = 0;
     for name in ["device0", "device1", "device2"] {
-        let directory = VoterDirectory::load(&get_path(RUNNING_DIRECTORY).join(name)).unwrap();
-        let keys = directory.group_keys.unwrap();
+        let copy = TempDir::new().unwrap();
+        copy_directory(&get_path(RUNNING_DIRECTORY).join(name), copy.path()).unwrap();
+        set_permissions(copy.path().join(KEY_FILE), Permissions::from_mode(0o600)).unwrap();
+        let keys = VoterDirectory::load(copy.path())
+            .unwrap()
+            .group_keys
+            .unwrap();
         for (slot, PointProposal { point, evidence }) in &proposals {
             if let (Sharing::Shamir(share_points), PointEvidence::Endorsement(endorsement)) =
                 (&point.sharing, evidence)

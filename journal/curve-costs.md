@@ -1,5 +1,7 @@
 # Reducing the curve work of an update
 
+[less-cryptography.md](less-cryptography.md) later removed both tables and the second and third libsecp256k1.
+
 ## Problem
 
 A device that validates and signs spent 1.4 to 1.5 ms on the cryptography of an update with three HTLCs

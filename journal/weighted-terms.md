@@ -1,5 +1,7 @@
 # Weighted terms or share points (VPSS1) for per-commitment points
 
+[less-cryptography.md](less-cryptography.md) later removed share points.
+
 ## Problem
 
 The point for state n+2 is fixed during an update, and updates must continue while K-1 devices are

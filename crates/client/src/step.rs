@@ -286,11 +286,12 @@ impl Client {
             self.check_decided(header.slot)?;
             let checked = self.compute(count_peer_signatures(&step.operations), move |client| {
                 let transition = client.replay_step(parent.as_deref(), &step)?;
-                transition
-                    .check_peer_signatures()
-                    .map(|()| (step, transition.state))
+                transition.check_peer_signatures()?;
+                Ok::<_, Refusal>((step, transition.state, transition.rules))
             });
-            let (step, state) = match checked.await {
+            let drop_step =
+                || (entry.data.lock().pending_steps).retain(|step| step.header != header);
+            let (step, state, rules) = match checked.await {
                 Ok(checked) => checked,
                 Err(Refusal::NotYet(missing)) => {
                     return Err(ClientError::from_unavailable(missing));
@@ -301,11 +302,7 @@ impl Client {
                         header.sequence,
                         "a pending step does not follow from its parent: {refusal}"
                     );
-                    entry
-                        .data
-                        .lock()
-                        .pending_steps
-                        .retain(|step| step.header != header);
+                    drop_step();
                     continue;
                 }
             };
@@ -329,6 +326,8 @@ impl Client {
                 .await
             {
                 Ok(_) | Err(ClientError::Superseded) => has_changed = true,
+                // Only voters that have stored such a step vote for it, and too few have.
+                Err(ClientError::Refused(_)) if rules == RuleSet::Format2 => drop_step(),
                 Err(ClientError::Refused(_)) if let Some(error) = sign_check => {
                     return Err(ClientError::from_unavailable(error));
                 }

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lnquorum_client::{ClientError, LogError, LogWrite, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
-use lnquorum_protocol::{Act, Operation, Response, Settings};
+use lnquorum_protocol::{Act, Operation, Response, Settings, SlotState, Step, Update};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -59,6 +59,45 @@ async fn logged_step_is_finished_after_a_crash_with_its_note() {
         channel.store_secret_and_hold().await;
         channel.revoke_local().await.unwrap();
     }
+}
+
+/// Format 2 recorded no peak of the peer's fee, so no voter that lacks this step accepts it.
+#[tokio::test(start_paused = true)]
+async fn logged_step_of_format_2_is_dropped_if_the_voters_refuse_it() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    let updates = vec![Update::Fee {
+        feerate_per_kw: 40_000,
+    }];
+    let hold = channel.build_hold_with(&[], updates);
+    channel.submit(vec![hold], None).await.unwrap();
+    channel.revoke_local().await.unwrap();
+    let operations = vec![Operation::SignRemote {
+        number: 1,
+        updates: Vec::new(),
+        dropped_htlc_ids: Vec::new(),
+    }];
+    let transition = channel.client.dry_run(channel.slot, &operations).unwrap();
+    let (mut header, mut state) = (transition.header, SlotState::clone(&transition.state));
+    state.channel.as_mut().unwrap().extension = Default::default();
+    header.state = state.compute_digest();
+    assert_ne!(header, transition.header);
+    channel.client.shut_down().await;
+
+    // The key of a step, and the variant `StepV2` with an empty note.
+    let key = [&[1], &channel.slot.to_be_bytes()[..]].concat();
+    let record = (4u8, Step { header, operations }, Vec::<u8>::new());
+    let write = (
+        key.try_into().unwrap(),
+        Some(borsh::to_vec(&record).unwrap()),
+    );
+    log.commit(vec![write]).await.unwrap();
+    let channel = TestChannel {
+        client: cluster.start_node(&log).await,
+        ..channel
+    };
+    let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
+    assert_eq!(resumed.state.sequence + 1, header.sequence);
+    channel.sign_remote(Vec::new()).await.unwrap();
 }
 
 /// Keeps a copy of the log after each commit.

@@ -45,6 +45,8 @@ pub struct Transition {
     pub state: Arc<SlotState>,
     /// What else follows from the operations.
     pub effects: Effects,
+    /// The rules under which they were applied.
+    pub rules: RuleSet,
 }
 
 /// What follows from a step besides its state.
@@ -155,6 +157,7 @@ impl Transition {
             header,
             state: Arc::new(state),
             effects,
+            rules,
         })
     }
 }

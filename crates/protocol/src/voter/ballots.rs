@@ -48,7 +48,14 @@ impl BallotRecord {
     fn record_prepare(&mut self, prepare: BallotPrepare) -> Result<(), Refusal> {
         self.enter_ballot(prepare.ballot);
         let earlier = (self.prepares.iter()).find(|earlier| earlier.number == prepare.number);
-        if self.ballot != prepare.ballot || earlier.is_some_and(|earlier| *earlier != prepare) {
+        // After a restart from an old disk, only an adopted lock may show the earlier vote.
+        let locked = self
+            .find_lock(prepare.number)
+            .filter(|lock| lock.ballot == prepare.ballot);
+        if self.ballot != prepare.ballot
+            || earlier.is_some_and(|earlier| *earlier != prepare)
+            || locked.is_some_and(|lock| lock.build_prepare() != prepare)
+        {
             return Err(Refusal::Conflict);
         }
         if earlier.is_none() {

@@ -6,6 +6,7 @@
 //! [`ScriptedChannel`] has the honest sequences, which a script uses to reach the state it needs.
 
 mod allowances;
+mod ballots;
 mod channel;
 mod colluder;
 mod coordinator;

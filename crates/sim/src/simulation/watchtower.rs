@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lnquorum_client::SignedClose;
-use lnquorum_protocol::Slot;
+use lnquorum_protocol::{CloseAuthority, Slot};
 
 use super::world::World;
 use super::{Property, Violation};
@@ -32,7 +32,7 @@ impl World {
         let _process_guard = process.drop_guard();
         let mut closes = Vec::new();
         for &slot in slots {
-            let mut last_error = None;
+            let (mut last_error, started_at) = (None, tokio::time::Instant::now());
             let retry = async {
                 loop {
                     match client.force_close(slot).await {
@@ -49,6 +49,10 @@ impl World {
                         "the watchtower cannot close slot {slot}: {last_error:?}"
                     ))
                 })?;
+            if matches!(close.certificate.authority, CloseAuthority::Ballot { .. }) {
+                let bound_s = started_at.elapsed().as_secs().div_euclid(5) * 5 + 5;
+                self.count_event(&format!("closes/through ballots, within {bound_s:02} s"));
+            }
             self.check_close(slot, &close)?;
             closes.push(close);
         }

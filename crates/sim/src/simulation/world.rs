@@ -79,6 +79,7 @@ pub(super) struct World {
     machines: Vec<RefCell<Machine>>,
     rng: RefCell<StdRng>,
     started_at: Instant,
+    skipped_s: Cell<u64>,
     trace: RefCell<blake3::Hasher>,
     event_counts: RefCell<BTreeMap<String, u64>>,
     violation: RefCell<Option<Violation>>,
@@ -111,6 +112,7 @@ impl World {
             is_close_allowed: Cell::new(plan.mode == Mode::Hostile),
             rng: RefCell::new(StdRng::seed_from_u64(!plan.seed)),
             started_at: Instant::now(),
+            skipped_s: Cell::new(0),
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),
             trace: RefCell::default(),
@@ -133,7 +135,12 @@ impl World {
 
     /// Returns the Unix time.
     pub fn get_time_s(&self) -> u64 {
-        ClusterKeys::NOW_S + self.started_at.elapsed().as_secs()
+        ClusterKeys::NOW_S + self.started_at.elapsed().as_secs() + self.skipped_s.get()
+    }
+
+    /// Lets `duration_s` pass on every clock, with no timer firing.
+    pub fn advance_clocks(&self, duration_s: u64) {
+        self.skipped_s.update(|skipped_s| skipped_s + duration_s);
     }
 
     pub fn get_rng(&self) -> RefMut<'_, StdRng> {

@@ -59,6 +59,7 @@ impl BalanceChecker {
         channels: [(Slot, &Counterparty); 2],
     ) -> Result<(), Violation> {
         let (mut choices, mut known_hashes) = (Vec::new(), self.revealed_hashes.clone());
+        known_hashes.extend(checker.ballot_preimages.iter().map(compute_payment_hash));
         for (slot, peer) in channels {
             let state = checker.get_state(slot)?;
             let routes = state
@@ -68,7 +69,13 @@ impl BalanceChecker {
                 .filter_map(|live| live.get_route());
             self.routes
                 .extend(routes.map(|route| (route.slot, route.ticket)));
-            choices.push(self.list_live_commitments(&state, peer)?);
+            let mut live = self.list_live_commitments(&state, peer)?;
+            if !self.confirmed.contains_key(&slot) {
+                // A ballot can choose a version that no certified state holds.
+                let signed = checker.list_signed_commitments(slot).iter();
+                live.extend(signed.map(|signed| signed.content.clone()));
+            }
+            choices.push(live);
             known_hashes.extend(
                 list_stored_preimages(&state)?
                     .iter()

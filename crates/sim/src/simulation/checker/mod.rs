@@ -29,8 +29,10 @@ pub(super) struct Checker {
     /// The step that each voter voted for at each slot and sequence number.
     locks: BTreeMap<(VoterIndex, Slot, u64), StepHeader>,
     slots: BTreeMap<Slot, SlotHistory>,
-    /// The preimages of the HTLCs that a certified step fulfills.
+    /// The preimages of the HTLCs that a certified step or a committed ballot fulfills.
     pub fulfilled_preimages: Vec<[u8; 32]>,
+    /// The preimages that an honest voter has stored with a lock.
+    pub ballot_preimages: Vec<[u8; 32]>,
 }
 
 /// What has crossed the wire for one slot.
@@ -62,6 +64,7 @@ impl Checker {
             locks: BTreeMap::new(),
             slots: BTreeMap::new(),
             fulfilled_preimages: Vec::new(),
+            ballot_preimages: Vec::new(),
         })
     }
 
@@ -96,6 +99,11 @@ impl Checker {
         Ok(state.clone())
     }
 
+    /// Lists our commitments of `slot` of which a device has given a signature share.
+    pub fn list_signed_commitments(&self, slot: Slot) -> &[LocalCommitment] {
+        (self.slots.get(&slot)).map_or(&[], |history| &history.signed_commitments)
+    }
+
     pub fn check_response(
         &mut self,
         voter: VoterIndex,
@@ -108,6 +116,22 @@ impl Checker {
             (Request::Propose { step, .. }, Response::StepVote(vote)) => {
                 check_durability(voter, step, disk)?;
                 self.count_vote(voter, step, vote)
+            }
+            (Request::CommitBallot(lock), Response::CloseVote(_)) => {
+                let slot = lock.version.commitment.slot;
+                self.ballot_preimages.extend(&lock.version.preimages);
+                self.fulfilled_preimages.extend(&lock.version.preimages);
+                let locks = read_votes(slot, disk)
+                    .and_then(|votes| Some(votes.get_ballots()?.locks.clone()));
+                Property::P3.require(
+                    (locks.iter().flatten()).any(|stored| {
+                        stored.version.get_number() == lock.version.get_number()
+                            && stored.ballot >= lock.ballot
+                    }),
+                    format_args!(
+                        "voter {voter} committed in a ballot of slot {slot} before its sync"
+                    ),
+                )
             }
             (Request::VoteClose(request), Response::CloseVote(_)) => {
                 let CommitmentId { slot, number, .. } = request.commitment;

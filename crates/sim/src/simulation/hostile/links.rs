@@ -26,6 +26,11 @@ impl VoterLinks for HostileLinks {
     fn call(&mut self, voter: VoterIndex, request: Request) -> Option<Response> {
         let (world, mut state) = (&self.world, self.state.borrow_mut());
         let sender = world.keys.node.public_identity();
+        // Writes become durable in order, so a request does not overtake the commit task's sync.
+        let mut machine = world.get_machine(voter);
+        machine.syncing_writes.is_none().then_some(())?;
+        machine.host.now_s = world.get_time_s();
+        drop(machine);
         let is_effective = request.slot().is_some() || matches!(request, Request::DeliverReport(_));
         if is_effective && state.sent_requests.last() != Some(&request) {
             state.sent_requests.push(request.clone());
@@ -54,6 +59,7 @@ impl VoterLinks for HostileLinks {
                 Refusal::NotYet(Missing::Evidence(rule, _)) => rule.name(),
                 Refusal::NotYet(_) => "not yet",
                 Refusal::Superseded(_) => "superseded",
+                Refusal::NeedsBallot => "needs a ballot",
                 Refusal::Conflict => "conflicting step",
                 Refusal::Closing { .. } => "sign watermark",
                 Refusal::UnknownNonce => "used nonce",

@@ -3,6 +3,7 @@
 //! The adversary takes random actions. Most are the next move of an honest exchange, so that the
 //! channels reach states worth attacking, and none is checked before the voters see it.
 
+mod ballots;
 mod closes;
 mod forwards;
 mod links;
@@ -17,6 +18,7 @@ use lnquorum_crypto::Point;
 use lnquorum_protocol::{CertifiedState, CloseCertificate, PAYMENT_SLOT, Slot, Ticket, VoterIndex};
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use self::ballots::BallotMaterial;
 use self::links::{HostileLinks, LinkState};
 use super::Violation;
 use super::checker::BalanceChecker;
@@ -40,7 +42,7 @@ type Action = (
 );
 
 /// Split votes and closes end a channel's updates, so runs aimed at the policy keep them for last.
-const ACTIONS: [Action; 20] = [
+const ACTIONS: [Action; 22] = [
     (
         "next step of an exchange",
         [6, 8],
@@ -96,6 +98,8 @@ const ACTIONS: [Action; 20] = [
         [3, 5],
         Adversary::crash_voter,
     ),
+    ("split merged step", [1, 6], Adversary::split_merged_step),
+    ("ballot", [0, 3], Adversary::run_ballot),
     ("voter restart", [0, 2], Adversary::restart_voters),
 ];
 
@@ -112,6 +116,9 @@ struct Adversary {
     /// Steps with too few votes.
     unfinished_steps: Vec<(PreparedStep, Ballot)>,
     close_certificates: Vec<Arc<CloseCertificate>>,
+    ballots: BTreeMap<Slot, BallotMaterial>,
+    /// Whether time passes when the adversary wants, because no watchtower is running yet.
+    is_clock_controlled: bool,
     /// The point of the commitment that closed each channel on the ledger.
     confirmed_points: BTreeMap<Slot, Point>,
     /// Whether an update is usually followed by the rest of its exchange.
@@ -157,7 +164,12 @@ pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
             world.get_machine(voter).link_faults.is_unreachable = true;
         }
     }
-    world.close_channels(&CHANNEL_SLOTS).await?;
+    tokio::select! {
+        biased;
+        result = world.close_channels(&CHANNEL_SLOTS) => drop(result?),
+        () = adversary.preempt_ballots() => {}
+    }
+    adversary.check_balance();
     // The watchtower's close must not give the adversary a second chance.
     adversary.collect_all_outputs();
     Ok(())
@@ -197,6 +209,8 @@ impl Adversary {
             balance: BalanceChecker::default(),
             unfinished_steps: Vec::new(),
             close_certificates: Vec::new(),
+            ballots: BTreeMap::new(),
+            is_clock_controlled: true,
             confirmed_points: BTreeMap::new(),
             is_settling: true,
             next_payment_id: 0,

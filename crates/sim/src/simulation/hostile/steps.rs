@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_channel::Side;
 use lnquorum_crypto::PointId;
-use lnquorum_protocol::{LocalUpdate, Operation, RemoteSecret, RemoteUpdate, Slot, Update};
+use lnquorum_protocol::{LocalUpdate, Operation, RemoteSecret, RemoteUpdate, Slot, Stage, Update};
 
 use super::{ActionResult, Adversary, require_item};
 use crate::script::{Ballot, PointForgery, PreparedStep, ScriptError};
@@ -82,6 +82,21 @@ impl Adversary {
         }
         self.check_balance();
         Ok(())
+    }
+
+    /// Gets `step` certified by the targets, and shows the certificate to no voter.
+    pub(super) fn propose_hidden_step(&mut self, step: PreparedStep) -> ActionResult {
+        let probability = std::mem::replace(&mut self.deviation_probability, 1.0);
+        let result = self.propose_step(step, Ballot::default());
+        self.deviation_probability = probability;
+        result.or(Ok(()))
+    }
+
+    /// Tells whether the next hold goes into one step with its revocation.
+    fn is_merging(&self) -> bool {
+        let allows_merged_steps = self.node.cluster.quorums().allows_merged_steps;
+        self.world
+            .draw_bool(if allows_merged_steps { 0.6 } else { 0.02 })
     }
 
     /// Proposes the unfinished steps of `slot` to all voters.
@@ -173,8 +188,17 @@ impl Adversary {
         let state = self.node.get_state(slot)?;
         let channel = state.get_channel()?;
         let mut operations = Vec::new();
+        let has_own_updates = (channel.list_updates())
+            .any(|(sender, stage)| sender == Side::Local && stage < Stage::Returned);
         if channel.local_versions.len() > 1 {
             operations.push(self.build_revocation(slot)?);
+        } else if has_own_updates && self.is_merging() {
+            self.node.targets = self.shuffle_honest_voters();
+            let stores_secret = channel.is_awaiting_revocation();
+            let scripted = &mut self.channels[slot as usize - 1];
+            return scripted
+                .build_merged_step(&mut self.node, stores_secret, Vec::new())
+                .map(Some);
         } else if channel.is_commitment_due(Side::Local) {
             operations.push(self.build_hold(slot, Vec::new())?);
         }
@@ -249,8 +273,11 @@ impl Adversary {
             let operation = self.build_revocation(slot)?;
             self.submit(slot, vec![operation])?;
         }
-        let operation = self.build_hold(slot, updates)?;
-        self.submit(slot, vec![operation])?;
+        let mut operations = vec![self.build_hold(slot, updates)?];
+        if self.is_merging() {
+            operations.push(self.build_revocation(slot)?);
+        }
+        self.submit(slot, operations)?;
         self.continue_exchange(slot)
     }
 

@@ -1,0 +1,380 @@
+//! Merged steps, and closes after a split vote on one.
+
+use std::sync::Arc;
+
+use lnquorum_crypto::IdentityKey;
+use lnquorum_protocol::{
+    Act, BallotProposal, CloseAuthority, CloseCertificate, Evidence, Freeze, Operation,
+    RecoveryPlan, Refusal, Request, Response, Rule, Update, VoterIndex,
+};
+use lnquorum_sim::build_test_limits;
+use lnquorum_sim::ledger::verify_scripts;
+use lnquorum_sim::script::{
+    ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError, ScriptedChannel,
+    build_preimage,
+};
+
+use crate::life_cycle::{forward_payment, open_channel};
+
+const SLOT: u32 = 1;
+const HONEST_VOTERS: [VoterIndex; 5] = [0, 1, 2, 5, 6];
+
+/// A 3-of-5 cluster whose devices 3 and 4 collude with the node.
+struct Fixture {
+    cluster: InProcessCluster,
+    node: Coordinator,
+    channel: ScriptedChannel,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let keys = ClusterKeys::generate((3, 5, 2), build_test_limits(), 1).unwrap();
+        let cluster = InProcessCluster::start(keys);
+        let mut node = cluster.connect_node();
+        let channel = open_channel(&cluster, &mut node, SLOT);
+        node.colluders =
+            Vec::from([3, 4].map(|voter| Arc::new(cluster.keys.create_colluder(voter).unwrap())));
+        Self {
+            cluster,
+            node,
+            channel,
+        }
+    }
+
+    /// Each call gives another version, because the peer signs with a new nonce.
+    fn prepare_merged_step(&mut self, stores_secret: bool) -> (PreparedStep, BallotProposal) {
+        self.node.targets = HONEST_VOTERS.to_vec();
+        let operations = self
+            .channel
+            .build_merged_step(&mut self.node, stores_secret, Vec::new());
+        self.prepare_step(operations.unwrap())
+    }
+
+    fn prepare_step(&self, operations: Vec<Operation>) -> (PreparedStep, BallotProposal) {
+        let step = self.node.prepare_step(SLOT, operations);
+        let (certified, hold) = (self.node.certified[&SLOT].clone(), step.find_hold());
+        (step, BallotProposal::Fresh { certified, hold })
+    }
+
+    fn propose_step(&mut self, step: &PreparedStep, voters: &[VoterIndex]) {
+        self.node.targets = voters.to_vec();
+        self.node.collect_votes(step);
+        self.node.targets = HONEST_VOTERS.to_vec();
+    }
+
+    /// Brings the honest voters to `ballot`, and prepares `proposal` on `voters` with their entries.
+    fn prepare_ballot(
+        &mut self,
+        ballot: u32,
+        proposal: &BallotProposal,
+        voters: &[VoterIndex],
+    ) -> Result<Arc<lnquorum_protocol::BallotLock>, ScriptError> {
+        self.node.targets = HONEST_VOTERS.to_vec();
+        let mut entries = self.node.enter_ballot(SLOT, &[])?;
+        while entries[0].statement.ballot < ballot {
+            (self.cluster.hosts.iter()).for_each(|host| host.lock().now_s += 1);
+            entries = self.node.enter_ballot(SLOT, &entries)?;
+        }
+        entries.retain(|entry| voters.contains(&entry.vote.voter));
+        let entries = self.node.add_false_entries(SLOT, ballot, entries);
+        self.node.targets = voters.to_vec();
+        self.node.prepare_ballot(ballot, proposal, entries)
+    }
+
+    fn assert_closes(&mut self, certificate: &Arc<CloseCertificate>) {
+        self.node.targets = HONEST_VOTERS.to_vec();
+        self.node.colluders.clear();
+        let transaction = self.node.sign_close(certificate).unwrap();
+        let state = self.node.get_state(SLOT).unwrap();
+        let funding_output = state
+            .get_channel()
+            .unwrap()
+            .setup
+            .context
+            .build_funding_output();
+        verify_scripts(&transaction, &[funding_output]).unwrap();
+    }
+
+    /// Freezes devices 0 to 2, and returns the coordinator of their recovery.
+    fn start_recovery(&mut self) -> Coordinator {
+        let key = IdentityKey::from_seed(&[9; 32]);
+        self.submit_act(Act::Freeze(Freeze {
+            devices: (0..3).collect(),
+            coordinator_key: key.public_identity(),
+        }));
+        let mut recovery = self.cluster.connect(key);
+        recovery.certified = self.node.certified.clone();
+        recovery.targets = vec![0, 1, 2];
+        recovery
+    }
+
+    fn submit_act(&mut self, act: Act) {
+        let approval = self
+            .cluster
+            .keys
+            .approve_act(act, ClusterKeys::NOW_S + 3600);
+        for device in 0..3 {
+            let response =
+                (self.node).call(device, Request::SubmitApproval(Arc::new(approval.clone())));
+            assert_eq!(response, Some(Response::Recorded));
+        }
+    }
+}
+
+fn list_refusals<T>(result: Result<T, ScriptError>) -> Vec<(VoterIndex, Refusal)> {
+    match result.map(drop) {
+        Err(ScriptError::Refused(refusals)) => refusals,
+        other => panic!("expected refusals, got {other:?}"),
+    }
+}
+
+fn bind_device(
+    recovery: &mut Coordinator,
+    device: VoterIndex,
+    proposal: &BallotProposal,
+) -> Response {
+    let request = Request::AdoptRecoveryVersion(Arc::new(proposal.clone()));
+    recovery.call(device, request).unwrap()
+}
+
+#[test]
+fn merged_step_is_refused_with_fewer_than_3k_minus_2_voters() {
+    for (witness_count, is_allowed) in [(0, false), (1, false), (2, true)] {
+        let keys = ClusterKeys::generate((3, 5, witness_count), build_test_limits(), 1).unwrap();
+        let cluster = InProcessCluster::start(keys);
+        let mut node = cluster.connect_node();
+        let mut channel = open_channel(&cluster, &mut node, SLOT);
+        let operations = channel
+            .build_merged_step(&mut node, false, Vec::new())
+            .unwrap();
+        match node.submit(SLOT, operations) {
+            Ok(_) => assert!(is_allowed && node.fetch_secret(SLOT).is_ok()),
+            Err(error) => assert_eq!(
+                (is_allowed, error.get_rule()),
+                (false, Some(Rule::CommitmentOrder))
+            ),
+        }
+    }
+}
+
+#[test]
+fn merged_step_stores_no_secret_for_a_commitment_that_it_signs() {
+    let mut fixture = Fixture::start();
+    let mut operations = fixture
+        .prepare_merged_step(false)
+        .0
+        .signed
+        .step
+        .operations
+        .clone();
+    operations.push(
+        fixture
+            .channel
+            .build_sign_remote(&fixture.node, Vec::new())
+            .unwrap(),
+    );
+    let state = fixture.prepare_step(operations.clone()).0.state.unwrap();
+    operations.push(fixture.channel.peer.build_revocation(&state).unwrap());
+    let error = fixture.node.submit(SLOT, operations).map(drop).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::CommitmentOrder));
+}
+
+#[test]
+fn split_vote_closes_through_a_ballot_with_one_version() {
+    let mut fixture = Fixture::start();
+    let [(first, first_proposal), (second, second_proposal)] =
+        [(); 2].map(|()| fixture.prepare_merged_step(false));
+    fixture.propose_step(&first, &[0, 5]);
+    fixture.propose_step(&second, &[1, 6]);
+    let refusals = list_refusals(fixture.node.force_close(SLOT));
+    assert_eq!(
+        refusals,
+        [0, 1, 5, 6].map(|voter| (voter, Refusal::NeedsBallot))
+    );
+
+    let lock = fixture
+        .prepare_ballot(1, &first_proposal, &[0, 1, 2])
+        .unwrap();
+    let certificate = fixture.node.commit_ballot(&lock).unwrap();
+    let refusals = list_refusals(fixture.prepare_ballot(1, &second_proposal, &[2, 5, 6]));
+    assert_eq!(
+        refusals.len(),
+        3,
+        "the lock of voter 2 justifies no other version"
+    );
+    let refusals = list_refusals(fixture.prepare_ballot(2, &first_proposal, &[2, 5, 6]));
+    assert_eq!(
+        refusals[0].1,
+        Refusal::Unauthorized,
+        "ballot 2 is the watchtower's"
+    );
+    assert_eq!(
+        list_refusals(fixture.prepare_ballot(3, &second_proposal, &[2, 5, 6])).len(),
+        3
+    );
+    fixture
+        .prepare_ballot(3, &BallotProposal::Locked(lock), &[2, 5, 6])
+        .unwrap();
+    fixture.assert_closes(&certificate);
+}
+
+#[test]
+fn false_entries_move_no_voter_to_a_later_ballot() {
+    let mut fixture = Fixture::start();
+    fixture.node.targets = vec![0];
+    for _ in 0..3 {
+        let own = fixture.node.enter_ballot(SLOT, &[]).unwrap();
+        fixture.cluster.hosts[0].lock().now_s += 100;
+        let entries = fixture.node.add_false_entries(SLOT, 99, own);
+        assert_eq!(
+            fixture.node.enter_ballot(SLOT, &entries).unwrap()[0]
+                .statement
+                .ballot,
+            1
+        );
+    }
+}
+
+#[test]
+fn merged_step_binds_no_voter_if_it_is_invalid_or_its_sibling_is_certified() {
+    for has_valid_signature in [false, true] {
+        let mut fixture = Fixture::start();
+        let mut operations = fixture
+            .prepare_merged_step(false)
+            .0
+            .signed
+            .step
+            .operations
+            .clone();
+        if let Operation::HoldLocal { signatures, .. } = &mut operations[0] {
+            Arc::make_mut(signatures).partial_signature.0[31] ^= u8::from(!has_valid_signature);
+        }
+        let (step, _) = fixture.prepare_step(operations);
+        fixture.propose_step(&step, &[0, 5]);
+        if has_valid_signature {
+            fixture
+                .node
+                .submit(SLOT, vec![Operation::ForgetRelease(7)])
+                .unwrap();
+        }
+        fixture.node.colluders.clear();
+        let state = fixture.node.get_state(SLOT).unwrap();
+        let certificate = fixture
+            .node
+            .certify_close(state.get_local_commitment(0).unwrap())
+            .unwrap();
+        fixture.assert_closes(&certificate);
+    }
+}
+
+#[test]
+fn version_without_the_secret_of_a_hidden_certificate_is_refused() {
+    let mut fixture = Fixture::start();
+    fixture
+        .channel
+        .sign_remote(&mut fixture.node, Vec::new())
+        .unwrap();
+    let (certified_step, _) = fixture.prepare_merged_step(true);
+    let (_, without_secret) = fixture.prepare_merged_step(false);
+    let (_, with_secret) = fixture.prepare_merged_step(true);
+    fixture.propose_step(&certified_step, &[0, 1, 5]);
+    assert_eq!(
+        list_refusals(fixture.prepare_ballot(1, &without_secret, &[2, 5, 6])).len(),
+        3
+    );
+    fixture.prepare_ballot(1, &with_secret, &[2, 5, 6]).unwrap();
+
+    let mut recovery = fixture.start_recovery();
+    assert_eq!(
+        bind_device(&mut recovery, 0, &without_secret),
+        Response::Refused(Refusal::Conflict)
+    );
+    assert_eq!(
+        bind_device(&mut recovery, 0, &with_secret),
+        Response::Recorded
+    );
+}
+
+#[test]
+fn forward_that_only_the_version_of_a_ballot_fulfills_is_not_failed_back() {
+    let mut fixture = Fixture::start();
+    let Fixture {
+        cluster,
+        node,
+        channel,
+    } = &mut fixture;
+    let colluders = std::mem::take(&mut node.colluders);
+    let mut incoming = open_channel(cluster, node, 2);
+    forward_payment(node, &mut incoming, channel, 0);
+    node.colluders = colluders;
+    let fulfill = Update::Fulfill {
+        htlc_id: 0,
+        preimage: build_preimage(0),
+    };
+    let operations = channel
+        .build_merged_step(node, false, vec![fulfill])
+        .unwrap();
+    let (_, proposal) = fixture.prepare_step(operations);
+    let lock = fixture.prepare_ballot(1, &proposal, &[0, 1, 2]).unwrap();
+    let certificate = fixture.node.commit_ballot(&lock).unwrap();
+    let transaction = fixture.node.sign_close(&certificate).unwrap();
+    fixture
+        .cluster
+        .ledger
+        .mine_transactions(&[transaction])
+        .unwrap();
+    fixture.cluster.ledger.mine(3);
+
+    fixture.node.targets = HONEST_VOTERS.to_vec();
+    let evidence = Evidence::Ledger {
+        per_commitment_point: certificate.commitment.content.per_commitment_point,
+    };
+    let unroute = Operation::UnrouteHtlc {
+        htlc_id: 0,
+        evidence,
+    };
+    let error = fixture
+        .node
+        .submit(incoming.slot, vec![unroute])
+        .map(drop)
+        .unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::FailBack));
+}
+
+#[test]
+fn recovery_signs_one_pending_version_despite_a_hidden_certificate() {
+    let mut fixture = Fixture::start();
+    let [(hidden, hidden_proposal), (other, proposal)] =
+        [(); 2].map(|()| fixture.prepare_merged_step(false));
+    fixture.propose_step(&other, &[0]);
+    let parent = fixture.node.certified[&SLOT].clone();
+    let votes = fixture.node.collect_votes(&hidden);
+    let certified = fixture.node.certify_step(&hidden, &votes).unwrap();
+    fixture.node.certified.insert(SLOT, parent);
+
+    let mut recovery = fixture.start_recovery();
+    assert_eq!(bind_device(&mut recovery, 0, &proposal), Response::Recorded);
+    let response = fixture.node.call(1, Request::Adopt(certified));
+    assert_eq!(response, Some(Response::Refused(Refusal::Frozen)));
+    assert_eq!(
+        bind_device(&mut recovery, 0, &hidden_proposal),
+        Response::Refused(Refusal::Conflict)
+    );
+    for device in [1, 2] {
+        assert_eq!(
+            bind_device(&mut recovery, device, &proposal),
+            Response::Recorded
+        );
+    }
+    let commitment = proposal.validate(&recovery.cluster).unwrap().commitment;
+    fixture.submit_act(Act::Recover(RecoveryPlan {
+        devices: (0..3).collect(),
+        destination: fixture.channel.peer.build_payout_script(),
+        commitments: vec![commitment.compute_id()],
+    }));
+    fixture.node = recovery;
+    fixture.assert_closes(&Arc::new(CloseCertificate {
+        commitment,
+        authority: CloseAuthority::Recovery,
+    }));
+}

@@ -74,6 +74,11 @@ impl VersionCandidates {
         }
     }
 
+    /// Tells whether a recovery has bound a device to a version.
+    pub fn has_recovery_choice(&self) -> bool {
+        self.recovery_choice.is_some()
+    }
+
     /// Lists the versions that a ballot has prepared or a recovery has chosen.
     pub fn list_decided_versions(&self) -> impl Iterator<Item = &ClosingVersion> {
         let locked = self.locks.iter().map(|lock| &lock.version);

@@ -100,8 +100,14 @@ impl Recovery {
                     .get_state(slot)
                     .map_or(0, |state| state.sequence + 1)
             };
-            let result = source.read_later_states(voter, get_step_count).await;
-            if let Ok(states) = &result {
+            let mut result = source.read_later_states(voter, get_step_count).await;
+            if let Ok(states) = &mut result {
+                // With a later state, a device would refuse the version that another is bound to.
+                states.retain(|certified| {
+                    let index = (self.records)
+                        .binary_search_by_key(&certified.state.slot, |record| record.slot);
+                    !index.is_ok_and(|index| self.records[index].candidates.has_recovery_choice())
+                });
                 for device in self.devices.iter() {
                     self.send_states(device, states.clone()).await?;
                 }

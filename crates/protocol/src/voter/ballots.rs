@@ -5,10 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::Records;
-use super::{Context, Reply, Voter};
+use super::{Context, Reply, VoteRecord, Voter};
 use crate::{
     Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal, CloseRequest,
-    ClosingVersion, Missing, Refusal, Response, Slot, compute_rank, find_ballot, insert_lock,
+    ClosingVersion, Missing, Refusal, Response, Slot, find_ballot, insert_lock,
 };
 
 /// What a voter has promised in the ballots of one slot.
@@ -75,6 +75,21 @@ impl BallotRecord {
     }
 }
 
+impl VoteRecord {
+    pub(super) fn build_entry(&self, slot: Slot, rank: u64) -> BallotEntry {
+        let locks = self
+            .get_ballots()
+            .into_iter()
+            .flat_map(|record| &record.locks);
+        BallotEntry {
+            slot,
+            ballot: self.get_ballot(),
+            rank,
+            locks: locks.map(|lock| lock.build_prepare()).collect(),
+        }
+    }
+}
+
 impl Voter {
     /// Enters the ballot that `entries` and the voter's own timer allow, and states its entry.
     ///
@@ -116,16 +131,9 @@ impl Voter {
         // The voter has stopped voting on steps, so the rank covers every vote that it will cast.
         let holds = self.validate_pending_holds(slot);
         let records = self.records.lock();
-        let (step_count, hold) = (records.count_steps(slot), holds.find_highest(&records));
-        let record = records.slots[&slot].votes.get_ballots();
-        let entry = BallotEntry {
-            slot,
-            ballot: record.map_or(0, |record| record.ballot),
-            rank: compute_rank(step_count, hold),
-            locks: (record.iter().flat_map(|record| &record.locks))
-                .map(|lock| lock.build_prepare())
-                .collect(),
-        };
+        let entry = records.slots[&slot]
+            .votes
+            .build_entry(slot, holds.compute_rank(&records));
         drop(records);
         let report = Box::new(self.read_record(slot)?);
         let digest = self.cluster.hash_statement(&entry);

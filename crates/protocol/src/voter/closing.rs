@@ -29,11 +29,7 @@ impl Voter {
             return Err(Missing::Reports.into());
         }
         records.check_signable(id.slot, id.number, &holds)?;
-        // A recovery or a ballot may choose another version than the certified one.
-        let has_merged_steps = self.cluster.quorums().allows_merged_steps;
-        if has_merged_steps && records.administration.freeze.is_some() {
-            return Err(Refusal::Frozen);
-        }
+        // A ballot may choose another version than the certified one.
         if records.slots[&id.slot].votes.get_ballots().is_some() {
             return Err(Refusal::NeedsBallot);
         }
@@ -42,16 +38,11 @@ impl Voter {
                 "the version is not the certified one",
             ));
         }
-        let votes = &mut records.modify_votes(id.slot).votes;
-        votes.record_close_request(request);
-        if has_merged_steps {
-            let highest = &mut votes.merged.get_or_insert_default().close_vote;
-            *highest = Some(
-                highest
-                    .filter(|highest| highest.number > id.number)
-                    .unwrap_or(id),
-            );
-        }
+        records.check_unfrozen(&self.cluster)?;
+        records
+            .modify_votes(id.slot)
+            .votes
+            .record_close_request(request);
         Ok(Reply::from_vote(
             self.cluster.hash_statement(&id),
             Response::CloseVote,

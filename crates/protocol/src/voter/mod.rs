@@ -234,6 +234,7 @@ impl Voter {
         context: &mut Context,
     ) -> Result<Progress, Refusal> {
         self.authorize_request(&context.sender, &request)?;
+        self.check_state_source(&request, context)?;
         let _epoch_guard = self.check_epoch(&request, context)?;
         if let Some(slot) = request.slot() {
             self.restore_state(slot)?;

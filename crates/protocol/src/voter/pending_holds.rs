@@ -7,7 +7,7 @@
 
 use super::Voter;
 use super::records::Records;
-use crate::{Operation, Slot, StepHeader};
+use crate::{Operation, Slot, StepHeader, compute_rank};
 
 /// The pending merged steps of a slot that are known to bind the voter to nothing.
 pub(super) struct PendingHolds {
@@ -31,10 +31,13 @@ impl PendingHolds {
             .filter_map(|signed| signed.step.find_merged_hold())
     }
 
-    /// Returns the binding hold of the highest rank.
-    pub fn find_highest<'a>(&'a self, records: &'a Records) -> Option<&'a [Operation]> {
+    /// Returns the rank of the slot's certified state with its highest binding hold.
+    pub fn compute_rank(&self, records: &Records) -> u64 {
         let holds = self.list_binding(records).map(|(hold, _)| hold);
-        holds.max_by_key(|hold| hold.len())
+        compute_rank(
+            records.count_steps(self.slot),
+            holds.max_by_key(|hold| hold.len()),
+        )
     }
 }
 

@@ -137,9 +137,13 @@ impl StoredRecord {
     /// Parses a stored value.
     pub fn decode(mut value: &[u8]) -> Result<Self, RecordError> {
         match u8::deserialize(&mut value)? {
-            // These two end with a `VoteRecord`, whose last field is new in version 3.
-            1 | 2 if matches!(value.first(), Some(&(VOTES_TAG | CHECKPOINT_TAG))) => {
-                Ok(borsh::from_slice(&[value, &[0]].concat())?)
+            // These two end with `VoteRecord::merged`, which is left out if it is `None`.
+            1..=RECORD_FORMAT_VERSION
+                if matches!(value.first(), Some(&(VOTES_TAG | CHECKPOINT_TAG))) =>
+            {
+                let record = Self::deserialize_reader(&mut io::Read::chain(&mut value, &[0][..]))?;
+                borsh::from_slice::<()>(value)?;
+                Ok(record)
             }
             1..=RECORD_FORMAT_VERSION => Ok(borsh::from_slice(value)?),
             version => Err(RecordError::UnsupportedVersion(version)),
@@ -184,7 +188,12 @@ impl StoredRecord {
             RecordKey::Step(..) => 2000,
             _ => 1000,
         };
-        let value = encode_with_capacity(&(RECORD_FORMAT_VERSION, self), capacity_bytes);
+        let mut value = encode_with_capacity(&(RECORD_FORMAT_VERSION, self), capacity_bytes);
+        if let Self::Votes(_, votes) | Self::Checkpoint(_, votes) = self
+            && votes.merged.is_none()
+        {
+            value.pop();
+        }
         (encode_key(&key), value)
     }
 }

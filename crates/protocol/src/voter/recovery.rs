@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::records::Records;
 use super::{Context, VoteRecord, Voter};
 use crate::{
-    BallotProposal, ClosingVersion, LocalCommitment, MAX_LOCK_COUNT, Refusal, Response, SlotState,
+    BallotProposal, ClosingVersion, Cluster, LocalCommitment, MAX_LOCK_COUNT, Refusal, Request,
+    Response, SlotState,
 };
 
 /// A version that a recovery has chosen for good, because the plan names no certified one.
@@ -52,30 +54,58 @@ impl VoteRecord {
             .find(|commitment| commitment.content.number == number)
     }
 
-    /// Tells whether no vote of this device has helped to certify a close with another version.
-    fn admits_version(&self, proposal: &BallotProposal, version: &ClosingVersion) -> bool {
-        let number = version.get_number();
-        let own_lock = self
-            .get_ballots()
-            .and_then(|ballots| ballots.find_lock(number));
-        let own_vote = self.merged.as_ref().and_then(|merged| merged.close_vote);
-        match (self.find_bound_commitment(number), proposal) {
-            (Some(bound), _) => *bound == version.commitment,
-            (None, BallotProposal::Locked(lock)) => {
-                own_lock.is_none_or(|own| own.ballot < lock.ballot || own.version == *version)
-            }
-            (None, BallotProposal::Fresh { .. }) => {
-                own_lock.is_none()
-                    && own_vote.is_none_or(|id| {
-                        id.number != number || id == version.commitment.compute_id()
-                    })
-            }
+    /// Tells whether no vote of this device, whose records have `rank`, has helped to certify a close
+    /// with another version, or a step that `proposal` contradicts.
+    fn admits_version(
+        &self,
+        rank: u64,
+        proposal: &BallotProposal,
+        version: &ClosingVersion,
+    ) -> bool {
+        if let Some(bound) = self.find_bound_commitment(version.get_number()) {
+            return *bound == version.commitment;
         }
+        let prepare = version.build_prepare(0);
+        proposal.is_justified_by(&prepare, &self.build_entry(prepare.slot, rank))
+    }
+}
+
+impl Records {
+    /// Where steps can be merged, a frozen device gives no close vote.
+    pub(super) fn check_unfrozen(&self, cluster: &Cluster) -> Result<(), Refusal> {
+        if cluster.quorums().allows_merged_steps && self.administration.freeze.is_some() {
+            return Err(Refusal::Frozen);
+        }
+        Ok(())
     }
 }
 
 impl Voter {
-    /// Binds a frozen device to the version of `proposal`, whatever state it installs later.
+    /// Where steps can be merged, a frozen device takes states only from its recovery. So a hidden
+    /// certificate cannot reach one of the K devices after another is bound to a sibling of its step.
+    pub(super) fn check_state_source(
+        &self,
+        request: &Request,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        if !matches!(
+            request,
+            Request::Commit(_)
+                | Request::Apply { .. }
+                | Request::Adopt(_)
+                | Request::DeliverReport(_)
+                | Request::PrepareBallot { .. }
+        ) {
+            return Ok(());
+        }
+        let records = self.records.lock();
+        match &records.administration.freeze {
+            Some(freeze) if freeze.coordinator_key == context.sender => Ok(()),
+            _ => records.check_unfrozen(&self.cluster),
+        }
+    }
+
+    /// Binds a frozen device to the version of `proposal`, for good.
     pub(super) fn adopt_recovery_version(
         &self,
         proposal: &Arc<BallotProposal>,
@@ -86,18 +116,17 @@ impl Voter {
             return Err(Refusal::Unauthorized);
         }
         let version = self.validate_proposal(proposal)?;
+        let slot = proposal.get_slot();
+        let holds = self.validate_pending_holds(slot);
         let mut records = self.records.lock();
-        let step_count = records.count_steps(proposal.get_slot());
-        let votes = &mut records.modify_votes(proposal.get_slot()).votes;
-        let is_admitted = votes.admits_version(proposal, &version);
+        let rank = holds.compute_rank(&records);
+        let votes = &mut records.modify_votes(slot).votes;
+        let is_admitted = votes.admits_version(rank, proposal, &version);
         let chosen = &mut votes.merged.get_or_insert_default().recovery_versions;
         if chosen.iter().any(|chosen| chosen.version == version) {
             return Ok(Response::Recorded);
         }
-        // A certified sibling of the hold contradicts nothing in it, but the sibling's child can.
-        let is_stale = matches!(&**proposal, BallotProposal::Fresh { certified, .. }
-            if certified.state.sequence + 2 < step_count);
-        if !is_admitted || is_stale || chosen.len() >= MAX_LOCK_COUNT {
+        if !is_admitted || chosen.len() >= MAX_LOCK_COUNT {
             return Err(Refusal::Conflict);
         }
         let proposal = proposal.clone();

@@ -128,8 +128,7 @@ impl Records {
     fn adopt_reported_locks(&mut self, slot: Slot, locks: &[Arc<BallotLock>]) {
         let is_closing =
             (self.slots.get(&slot)).is_some_and(|record| record.votes.close_request.is_some());
-        // The records of a frozen device stay as its recovery has read them.
-        if (is_closing || !locks.is_empty()) && self.administration.freeze.is_none() {
+        if is_closing || !locks.is_empty() {
             let ballots = self.modify_votes(slot).votes.modify_ballots();
             ballots.enter_ballot(1);
             locks.iter().for_each(|lock| ballots.adopt_lock(lock));

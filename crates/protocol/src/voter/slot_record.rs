@@ -7,8 +7,8 @@ use lnquorum_crypto::{Digest, SignatureShare, Terms};
 
 use super::{BallotRecord, RecoveryVersion};
 use crate::{
-    BallotNumber, CertifiedState, CloseCertificate, CloseRequest, CommitmentId, Refusal,
-    SignedStep, StepHeader, Transition, Vote,
+    BallotNumber, CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, StepHeader,
+    Transition, Vote,
 };
 
 /// Releases that the output log keeps. An earlier one precedes them, and is of a lower number.
@@ -59,8 +59,6 @@ pub struct MergedVotes {
     pub offer_statements: Vec<Vote>,
     /// The ballots, once one has started.
     pub ballots: Option<BallotRecord>,
-    /// The highest commitment that the voter has voted to close with outside a ballot.
-    pub close_vote: Option<CommitmentId>,
     /// On a frozen device, the version that the recovery has chosen for each commitment number.
     pub recovery_versions: Vec<RecoveryVersion>,
 }

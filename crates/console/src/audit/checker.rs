@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lnquorum_crypto::{DeviceSet, GroupKeys, SignatureShare, Terms, Threshold};
-use lnquorum_protocol::{Cluster, Output, Quorums};
+use lnquorum_protocol::{Cluster, Output};
 use rayon::prelude::*;
 
 use super::assembly::{SecretTarget, SignatureTarget};
@@ -13,7 +13,7 @@ use super::{AuditReport, FindingKind, SlotEvidence, VoterOutputs};
 #[derive(Clone)]
 pub struct Auditor {
     threshold: Threshold,
-    quorums: Quorums,
+    update_quorum: usize,
     keys: Vec<GroupKeys>,
     /// The first set is empty.
     colluder_sets: Vec<DeviceSet>,
@@ -34,7 +34,7 @@ impl Auditor {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             threshold: cluster.threshold(),
-            quorums: cluster.quorums(),
+            update_quorum: cluster.quorums().update,
             keys: Vec::new(),
             colluder_sets: vec![DeviceSet::EMPTY],
         }
@@ -79,13 +79,8 @@ impl Auditor {
         if self.colluder_sets.len() > 1 {
             numbers.extend([revoked_count, revoked_count.saturating_add(1)]);
         }
-        // Terms that left with a vote on a merged step bind the device only if a quorum revokes.
-        let first_void_number = match self.quorums.allows_merged_steps {
-            true => revoked_count,
-            false => u64::MAX,
-        };
         for voter in &evidence.voters {
-            check_order(evidence, voter, first_void_number, &mut report);
+            check_order(evidence, voter, revoked_count, &mut report);
             numbers.extend(voter.outputs.iter().map(get_number));
         }
         for number in numbers {
@@ -101,7 +96,7 @@ impl Auditor {
         is_certified_revoked: bool,
         report: &mut AuditReport,
     ) {
-        let outputs = collect_outputs(evidence, number, self.quorums);
+        let outputs = collect_outputs(evidence, number);
         let secret_target = SecretTarget::find(evidence, number);
         let signature_targets = match outputs.shares.is_empty() {
             true => Vec::new(),
@@ -156,7 +151,7 @@ impl Auditor {
                     .iter()
                     .filter(|device| !outputs.revokers.contains(device))
                     .count();
-            let is_revoked = is_certified_revoked || vote_count >= self.quorums.update;
+            let is_revoked = is_certified_revoked || vote_count >= self.update_quorum;
             let has_secret = is_secret_public
                 || secret_target.as_ref().is_some_and(|target| {
                     if !set.is_empty() && colluder_terms.is_empty() {
@@ -212,11 +207,12 @@ impl Auditor {
 fn get_number(output: &Output) -> u64 {
     let (Output::Released { number, .. }
     | Output::Locked { number, .. }
+    | Output::Merged { number, .. }
     | Output::Signed { number, .. }) = output;
     *number
 }
 
-fn collect_outputs(evidence: &SlotEvidence, number: u64, quorums: Quorums) -> StateOutputs<'_> {
+fn collect_outputs(evidence: &SlotEvidence, number: u64) -> StateOutputs<'_> {
     let mut collected = StateOutputs::default();
     for VoterOutputs {
         voter,
@@ -236,8 +232,10 @@ fn collect_outputs(evidence: &SlotEvidence, number: u64, quorums: Quorums) -> St
                 Output::Released { terms, .. } => collected.released.push((*voter, terms)),
                 Output::Locked { terms, .. } => {
                     collected.locked.push((*voter, terms));
-                    is_revoker |= !quorums.allows_merged_steps;
+                    is_revoker = true;
                 }
+                // The watermarks show such a vote for as long as its step is pending.
+                Output::Merged { terms, .. } => collected.locked.push((*voter, terms)),
                 Output::Signed { share, .. } => collected.shares.push((*voter, *share)),
             }
         }
@@ -248,12 +246,12 @@ fn collect_outputs(evidence: &SlotEvidence, number: u64, quorums: Quorums) -> St
     collected
 }
 
-/// Checks one device's outputs against its earlier ones and its watermarks. Vote-locked terms from
-/// `first_void_number` on may never open, so they forbid no later signature.
+/// Checks one device's outputs against its earlier ones and its watermarks. The terms of a merged
+/// step count only below the certified `revoked_count`, because that step may be void.
 fn check_order(
     evidence: &SlotEvidence,
     voter: &VoterOutputs,
-    first_void_number: u64,
+    revoked_count: u64,
     report: &mut AuditReport,
 ) {
     let device = voter.voter;
@@ -287,10 +285,10 @@ fn check_order(
                     signed_number,
                 });
             }
-            let is_binding =
-                matches!(output, Output::Released { .. }) || number < first_void_number;
+            let is_merged = matches!(output, Output::Merged { .. });
+            let is_binding = !is_merged || number < revoked_count;
             highest_released = highest_released.max(is_binding.then_some(number));
-            !is_binding
+            is_merged
                 || voter
                     .watermarks
                     .is_none_or(|marks| marks.revoked_count > number)

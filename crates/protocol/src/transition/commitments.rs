@@ -191,6 +191,7 @@ impl Draft<'_> {
         }
         self.state.points.push(next_point.point.clone());
         self.effects.revoked_number = Some(number);
+        self.effects.is_merged = self.is_mergeable;
         self.effects
             .cryptographic_checks
             .push(CryptographicCheck::Point(next_point.clone()));

@@ -56,6 +56,8 @@ pub struct Effects {
     pub history: Vec<(HistoryHead, HistoryEntry)>,
     /// The commitment of ours that the step revokes.
     pub revoked_number: Option<u64>,
+    /// Whether the step also holds the commitment after that one.
+    pub is_merged: bool,
     /// The HTLCs that no commitment which can still confirm has any more. One without a removal
     /// was only in replaced versions.
     pub finished_htlcs: Vec<LiveHtlc>,

@@ -87,6 +87,14 @@ pub enum Output {
         /// The terms.
         terms: Terms,
     },
+    /// Like [`Self::Locked`], with a vote on a merged step. If that step can get no certificate, the
+    /// device may still sign the commitment.
+    Merged {
+        /// The commitment number.
+        number: u64,
+        /// The terms.
+        terms: Terms,
+    },
 }
 
 impl SlotRecord {

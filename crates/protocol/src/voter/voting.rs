@@ -222,9 +222,11 @@ impl Voter {
         let revoked_number = transition.effects.revoked_number.filter(|_| request.terms);
         let terms = revoked_number
             .map(|number| {
-                self.release_terms(&transition.state, number, |terms| Output::Locked {
-                    number,
-                    terms,
+                self.release_terms(&transition.state, number, |terms| {
+                    match transition.effects.is_merged {
+                        true => Output::Merged { number, terms },
+                        false => Output::Locked { number, terms },
+                    }
                 })
             })
             .transpose()?;

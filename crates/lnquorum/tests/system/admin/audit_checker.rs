@@ -317,3 +317,36 @@ fn every_other_violation_is_reported() {
         }
     });
 }
+
+#[test]
+fn terms_of_a_merged_step_forbid_a_signature_once_the_revocation_is_certified() {
+    let fixture = Fixture::new(false);
+    let terms = fixture.derive_terms(0);
+    let outputs = [(0, Output::Merged { number: 0, terms }), fixture.sign(0)];
+    assert_eq!(fixture.list_findings(&fixture.held, &outputs, &[]), []);
+    assert_eq!(
+        fixture.list_findings(&fixture.revoked, &outputs, &[]),
+        [FindingKind::SignatureAfterRelease {
+            device: 0,
+            released_number: 0
+        }]
+    );
+}
+
+#[test]
+fn shares_of_two_devices_on_different_versions_are_reported() {
+    let fixture = Fixture::new(false);
+    let mut other = fixture.held.get_local_commitment(0).unwrap();
+    other.content.feerate_per_kw += 1;
+    let (_, session) = other.build_session(&fixture.held).unwrap();
+    let share = fixture.keys.group_keys[1].sign_commitment_share(&session);
+    let outputs = [fixture.sign(0), (1, Output::Signed { number: 0, share })];
+    let mut evidence = fixture.build_evidence(&fixture.held, &outputs);
+    evidence.commitments.push(other);
+    assert_eq!(
+        fixture.audit_evidence(&evidence, &[]).findings[0].kind,
+        FindingKind::ConflictingVersions {
+            devices: vec![0, 1]
+        }
+    );
+}

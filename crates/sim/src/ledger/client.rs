@@ -1,9 +1,12 @@
 //! The client for the simulated ledger's test-only calls.
 
+use std::sync::Arc;
+
 use bitcoin::{
     Amount, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, consensus::encode::serialize_hex,
 };
-use lnquorum_chain::{RpcClient, RpcConfig, RpcError};
+use futures::future::BoxFuture;
+use lnquorum_chain::{RpcClient, RpcConfig, RpcError, RpcTransport};
 use serde_json::json;
 
 use super::{Behavior, TransactionReport};
@@ -12,6 +15,15 @@ use super::{Behavior, TransactionReport};
 #[derive(Clone, Debug)]
 pub struct LedgerClient {
     rpc: RpcClient,
+}
+
+#[derive(Debug)]
+struct FixedFaucet(OutPoint);
+
+impl RpcTransport for FixedFaucet {
+    fn exchange(&self, _: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
+        Box::pin(async { Ok(json!({"result": [self.0]}).to_string().into_bytes()) })
+    }
 }
 
 impl LedgerClient {
@@ -25,6 +37,12 @@ impl LedgerClient {
     /// Creates a client that makes its calls through `rpc`.
     pub fn from_rpc(rpc: RpcClient) -> Self {
         Self { rpc }
+    }
+
+    /// Creates a client that answers every call with `outpoint`, for a peer that names it as its
+    /// funding output.
+    pub fn with_fixed_faucet(outpoint: OutPoint) -> Self {
+        Self::from_rpc(RpcClient::with_transport(Arc::new(FixedFaucet(outpoint))))
     }
 
     /// Returns the client for the calls that bitcoind has too.

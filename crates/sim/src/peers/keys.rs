@@ -9,6 +9,7 @@ use bitcoin::secp256k1::{self as legacy_secp256k1, Secp256k1, SignOnly};
 use bitcoin::{ScriptBuf, WitnessProgram, WitnessVersion};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::single_signer::to_point;
+use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_channel::{Basepoint, MAX_COMMITMENT_NUMBER, PartyKeys};
 use lnquorum_crypto::Point;
@@ -128,6 +129,11 @@ impl HtlcSigner {
 pub(crate) struct NonceIndex(u64);
 
 impl ChannelKeys {
+    /// Returns the `temporary_channel_id` of a channel that the peer opens.
+    pub fn derive_temporary_id(&self) -> ChannelId {
+        ChannelId(self.seed.derive_bytes(b"temporary id", 0))
+    }
+
     pub fn new(seed: PeerSeed, uses_shachain: bool) -> Self {
         let funding_keypair = seed.derive_secret_key(b"funding", 0).keypair();
         let derive_point =

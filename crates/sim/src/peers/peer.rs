@@ -220,6 +220,10 @@ impl Peer {
             (Message::Warning(warning), _) => {
                 return tracing::debug!(text = %String::from_utf8_lossy(&warning.data), "warning from the node");
             }
+            // The refusal of `funding_created` has the temporary id.
+            (Message::Error(_), Some(id)) => (self.channels.values())
+                .find(|channel| channel.is_opening_as(id))
+                .map_or(id, |channel| channel.get_id()),
             (_, Some(channel_id)) => channel_id,
             (_, None) => return,
         };

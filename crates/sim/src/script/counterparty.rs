@@ -10,10 +10,11 @@ use lnquorum_channel::{
     Basepoint, ChannelContext, Claim, Commitment, CommitmentContent, FundingKey, PartyConfig, Side,
     attach_funding_signature,
 };
-use lnquorum_crypto::{PartialSignature, Point, PublicNonce, SchnorrSignature};
+use lnquorum_crypto::{DeviceSet, PartialSignature, Point, PublicNonce, SchnorrSignature};
 use lnquorum_protocol::{
-    Cluster, Opening, Operation, PeerSignatures, RemoteSecret, RemoteUpdate, Settings,
-    SignatureProof, SlotState, Transition, get_party_keys,
+    Act, Approval, Cluster, CommitmentId, Opening, Operation, PeerSignatures, Proposal,
+    RecoveryPlan, RemoteSecret, RemoteUpdate, Settings, SignatureProof, SlotState, Transition,
+    get_party_keys,
 };
 use secp256k1::{SecretKey, musig, schnorr};
 
@@ -110,6 +111,31 @@ impl Counterparty {
     /// Returns the peer's point `number`.
     pub fn derive_point(&self, number: u64) -> Point {
         self.keys.derive_commitment_point(number)
+    }
+
+    /// The size of one item of [`Self::build_padded_opening`].
+    pub const PADDING_ITEM_BYTES: usize = 44;
+
+    /// Builds an `Open` of the reserved `state` with `padding_count` items in `push_approval`, which
+    /// is not read if the peer is the funder.
+    pub fn build_padded_opening(state: &SlotState, padding_count: usize) -> Operation {
+        let opening =
+            Self::new(99).build_opening(state, ChannelTerms::default(), |_| OutPoint::null());
+        let mut opening = opening.expect("the default terms are valid");
+        let item = CommitmentId {
+            slot: 0,
+            number: 0,
+            version: [0; 32],
+        };
+        opening.push_approval = Some(Approval::new(Proposal {
+            expires_at_s: 0,
+            act: Act::Recover(RecoveryPlan {
+                devices: DeviceSet::EMPTY,
+                destination: ScriptBuf::new(),
+                commitments: vec![item; padding_count],
+            }),
+        }));
+        Operation::Open(Box::new(opening))
     }
 
     /// Builds the content of `Open` on a reserved slot. `fund` creates the funding output.

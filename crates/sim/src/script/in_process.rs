@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bitcoin::constants::ChainHash;
 use lnquorum_crypto::{
-    GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
-    generate_local_group_keys, hash_tagged,
+    DeviceSet, GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey,
+    Threshold, generate_local_group_keys, hash_tagged,
 };
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
@@ -109,12 +109,17 @@ impl ClusterKeys {
 
     /// Approves `act` on the consoles of the first K devices.
     pub fn approve_act(&self, act: Act, expires_at_s: u64) -> Approval {
+        let devices = (0..self.cluster.threshold().k()).collect();
+        self.approve_act_on(devices, act, expires_at_s)
+    }
+
+    /// Approves `act` on the consoles of `devices`.
+    pub fn approve_act_on(&self, devices: DeviceSet, act: Act, expires_at_s: u64) -> Approval {
         let proposal = Proposal { expires_at_s, act };
         let digest = self.cluster.hash_statement(&proposal);
-        let votes = (0..self.cluster.threshold().k()).zip(&self.identities);
-        let votes = votes.map(|(voter, identity)| Vote {
+        let votes = devices.iter().map(|voter| Vote {
             voter,
-            attestation: identity.attest(&digest),
+            attestation: self.identities[usize::from(voter)].attest(&digest),
         });
         Approval {
             votes: votes.collect(),

@@ -7,7 +7,7 @@ use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_client::{Client, ClientOptions, ResponseSender, StepLog, VoterLink};
-use lnquorum_crypto::{IdentityKey, PublicIdentity};
+use lnquorum_crypto::{DeviceSet, IdentityKey, PublicIdentity};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{ConnectionEpoch, Request, Response, VoterIndex};
 use lnquorum_transport::MAX_FRAME_BYTES;
@@ -19,6 +19,7 @@ use super::{Property, Violation};
 
 /// Short, because every virtual second of waiting costs status polls.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const REPLAY_PROBABILITY: f64 = 0.01;
 
 /// What happens to one voter's messages, in both directions, and to its process.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,13 +54,26 @@ impl World {
         ledger: Arc<dyn LedgerView>,
         process: &CancellationToken,
     ) -> Result<Client, Violation> {
+        let voters = self.plan.list_voters().collect();
+        (self.start_client_for(voters, identity, log, ledger, process)).await
+    }
+
+    /// Like [`Self::start_client`], for a client that has only the addresses of `voters`.
+    pub async fn start_client_for(
+        self: &Rc<Self>,
+        voters: DeviceSet,
+        identity: &IdentityKey,
+        log: Option<Arc<dyn StepLog>>,
+        ledger: Arc<dyn LedgerView>,
+        process: &CancellationToken,
+    ) -> Result<Client, Violation> {
         let has_log = log.is_some();
         let rng_seed = self.get_rng().random();
         let options = ClientOptions {
             log,
             ledger,
             rng_seed,
-            start_time: Duration::from_secs(self.get_time_s()),
+            start_time: self.get_time(),
             offload_computation: false,
             vote_locked_outputs: self.draw_bool(0.7),
             standby_steps_per_s: if rng_seed[0] < 100 { 0.0 } else { f64::MAX },
@@ -75,7 +89,7 @@ impl World {
         };
         let client = Client::start(options).await;
         let client = client.map_err(|error| Property::Execution.build_violation(error))?;
-        for voter in self.plan.list_voters() {
+        for voter in voters.iter() {
             let task =
                 self.clone()
                     .keep_connected(client.clone(), identity.public_identity(), voter);
@@ -125,12 +139,27 @@ impl World {
                             connection_epoch: connection_epoch.clone(),
                             responses,
                         };
+                        self.schedule_replay(voter, &envelope);
                         self.transmit(voter, move |world| world.receive_request(voter, envelope));
                     }
                 }
             }
             self.sleep_between(10..=50).await;
         }
+    }
+
+    /// Delivers a few requests again, long after the state has moved on.
+    fn schedule_replay(self: &Rc<Self>, voter: VoterIndex, envelope: &Envelope) {
+        if matches!(envelope.request, Request::GetStatus) || !self.draw_bool(REPLAY_PROBABILITY) {
+            return;
+        }
+        let (world, envelope) = (self.clone(), envelope.clone());
+        self.spawn(&self.stopped, async move {
+            let max_delay_ms = world.choose(&[300, 3_000, 60_000]);
+            world.sleep_between(50..=max_delay_ms).await;
+            world.add_to_count("inputs/replayed requests", 1);
+            world.receive_request(voter, envelope);
+        });
     }
 
     /// Calls `deliver` after the link's delay: once, twice or never.

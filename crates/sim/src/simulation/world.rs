@@ -133,9 +133,14 @@ impl World {
         self.machines[usize::from(voter)].borrow_mut()
     }
 
+    /// Returns the time since the Unix epoch.
+    pub fn get_time(&self) -> Duration {
+        Duration::from_secs(ClusterKeys::NOW_S + self.skipped_s.get()) + self.started_at.elapsed()
+    }
+
     /// Returns the Unix time.
     pub fn get_time_s(&self) -> u64 {
-        ClusterKeys::NOW_S + self.started_at.elapsed().as_secs() + self.skipped_s.get()
+        self.get_time().as_secs()
     }
 
     /// Lets `duration_s` pass on every clock, with no timer firing.

@@ -2,23 +2,15 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_crypto::{DeviceSet, Point, TermPoints};
+use lnquorum_crypto::{Point, TermPoints};
 use lnquorum_protocol::{
-    Act, Approval, CommitmentId, Operation, PointEvidence, Proposal, RecoveryPlan, Refusal,
-    Request, Slot, TermStatement, count_encoded_bytes,
+    Operation, PointEvidence, Refusal, Request, Slot, TermStatement, count_encoded_bytes,
 };
 use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{ChannelTerms, Coordinator, Counterparty, PreparedStep};
+use lnquorum_sim::script::{Coordinator, Counterparty, PreparedStep};
 use lnquorum_transport::MAX_FRAME_BYTES;
 
 use super::Testbed;
-
-const PADDING_ITEM: CommitmentId = CommitmentId {
-    slot: 0,
-    number: 0,
-    version: [0; 32],
-};
 
 /// Proposes the step that `build_step` returns for as many items of `item_bytes` as fit in a frame,
 /// and asserts that no honest voter records it.
@@ -45,25 +37,15 @@ fn propose_largest_step(
     );
 }
 
-/// Prepares an `Open` of the reserved `slot` with `commitment_count` items of padding: `push_approval`
-/// is not read if the peer is the funder.
+/// Prepares an `Open` of the reserved `slot` with `commitment_count` items of padding.
 pub fn prepare_padded_opening(
     node: &Coordinator,
     slot: Slot,
     commitment_count: usize,
 ) -> PreparedStep {
-    let (state, terms) = (node.get_state(slot).unwrap(), ChannelTerms::default());
-    let opening = Counterparty::new(99).build_opening(&state, terms, |_| OutPoint::null());
-    let mut opening = opening.unwrap();
-    opening.push_approval = Some(Approval::new(Proposal {
-        expires_at_s: 0,
-        act: Act::Recover(RecoveryPlan {
-            devices: DeviceSet::EMPTY,
-            destination: ScriptBuf::new(),
-            commitments: vec![PADDING_ITEM; commitment_count],
-        }),
-    }));
-    node.prepare_step(slot, vec![Operation::Open(Box::new(opening))])
+    let opening =
+        Counterparty::build_padded_opening(&node.get_state(slot).unwrap(), commitment_count);
+    node.prepare_step(slot, vec![opening])
 }
 
 /// Reserves `slot` and proposes an `Open` that is valid but for its size.
@@ -71,7 +53,7 @@ pub fn propose_oversized_opening(node: &mut Coordinator, slot: Slot) {
     node.reserve_slot(slot).unwrap();
     propose_largest_step(
         node,
-        count_encoded_bytes(&PADDING_ITEM),
+        Counterparty::PADDING_ITEM_BYTES,
         |node, commitment_count| prepare_padded_opening(node, slot, commitment_count),
     );
 }

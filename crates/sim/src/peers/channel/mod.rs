@@ -136,6 +136,12 @@ impl PeerChannel {
             .filter(|_| self.local.remote_signature.is_none())
     }
 
+    /// Tells whether the channel awaits `funding_signed`, and was opened as `temporary_id`.
+    pub fn is_opening_as(&self, temporary_id: ChannelId) -> bool {
+        self.get_unfinished_request_id().is_some()
+            && self.keys.derive_temporary_id() == temporary_id
+    }
+
     /// Handles one message of the node. A violation fails the channel.
     pub fn handle_message(&mut self, message: Message, outbox: &mut Outbox) {
         if self.is_abandoned {

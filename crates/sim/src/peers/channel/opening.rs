@@ -58,7 +58,7 @@ impl Negotiation {
         let local_nonce = keys.generate_nonce();
         let message = OpenChannel {
             chain_hash: ChainHash::REGTEST,
-            temporary_channel_id: ChannelId(keys.seed.derive_bytes(b"temporary id", 0)),
+            temporary_channel_id: keys.derive_temporary_id(),
             funding_sat,
             push_msat,
             feerate_per_kw: FEERATE_PER_KW,

@@ -3,19 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut};
-use lnquorum_channel::compute_payment_hash;
+use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::spend;
 
 use super::System;
+use super::claims::is_pin;
 use super::opening::PUSH_SAT;
+use super::recovery::build_destination;
 use crate::ledger::TransactionReport;
-use crate::peers::TransactionKind;
+use crate::peers::{HtlcChange, TransactionKind};
 use crate::simulation::plan::DAILY_LIMIT_SAT;
 use crate::simulation::world::World;
 use crate::simulation::{Property, Violation};
 
 const ANCHOR_SAT: u64 = 330;
 const WALLET_OUTPUT_SAT: u64 = 10_000_000;
+/// Far more slots than a run reserves.
+const MAX_SLOT_COUNT: u32 = 1_000;
 const OUTPUT_COUNT: usize = 8;
 /// The simulated peers' `to_self_delay`, after which a revoked output would be the peer's.
 const CONTEST_DELAY_BLOCKS: u32 = 144;
@@ -24,6 +28,10 @@ const CONTEST_DELAY_BLOCKS: u32 = 144;
 pub(super) struct Account {
     deposit_sat: u64,
     first_height: u32,
+    pub first_deposit: OutPoint,
+    pub has_wallet_funds: bool,
+    /// The invoice of each payment to the node, by payment id.
+    pub invoice_hashes: BTreeMap<u64, [u8; 32]>,
     /// The amounts of our invoices, by hash.
     pub invoices_msat: BTreeMap<[u8; 32], u64>,
     /// The amounts that the operator asked to pay, by hash.
@@ -31,7 +39,7 @@ pub(super) struct Account {
 }
 
 impl Account {
-    /// Funds the wallet and the fee reserve.
+    /// Funds the fee reserve, and usually the wallet.
     pub fn deposit_funds(world: &World) -> Self {
         let cluster = &world.keys.cluster;
         let reserve_sat = cluster.manifest().settings.limits.fee_reserve_sat;
@@ -46,9 +54,14 @@ impl Account {
             value: Amount::from_sat(value_sat),
             script_pubkey: cluster.get_script(account).clone(),
         });
-        let outputs = outputs.map(|output| vec![output; OUTPUT_COUNT]).concat();
-        (world.ledger.fund(&outputs)).expect("the faucet covers the deposits");
+        let has_wallet_funds = world.draw_bool(0.75);
+        let outputs = outputs.map(|output| vec![output; OUTPUT_COUNT]);
+        let outputs = outputs[usize::from(!has_wallet_funds)..].concat();
+        world.add_to_count("seeds/with an empty wallet", (!has_wallet_funds).into());
+        let outpoints = (world.ledger.fund(&outputs)).expect("the faucet covers the deposits");
         Self {
+            first_deposit: outpoints[0],
+            has_wallet_funds,
             deposit_sat: outputs.iter().map(|output| output.value.to_sat()).sum(),
             first_height: world.ledger.mine(6) + 1,
             ..Self::default()
@@ -133,7 +146,27 @@ impl System {
             paid_sat <= DAILY_LIMIT_SAT,
             format_args!("{paid_sat} sat were paid under a daily limit of {DAILY_LIMIT_SAT}"),
         )?;
+        let confirmed = self.list_confirmed_transactions();
+        let pin_count = (confirmed.iter())
+            .filter(|report| is_pin(&report.transaction))
+            .count();
+        self.world
+            .add_to_count("closes/pins that confirmed", pin_count as u64);
+        self.check_invoices()?;
         self.check_penalties()
+    }
+
+    /// An invoice settles one payment, so that no payer pays twice.
+    fn check_invoices(&self) -> Result<(), Violation> {
+        let (observed, mut paid_hashes) = (self.peers.observed.borrow(), BTreeSet::new());
+        for (&payment_id, hash) in &self.account.borrow().invoice_hashes {
+            let change = observed.htlcs.get(&(payment_id, Side::Local));
+            Property::Balance.require(
+                change != Some(&HtlcChange::Fulfilled) || paid_hashes.insert(*hash),
+                format_args!("payment {payment_id} settled a paid invoice"),
+            )?;
+        }
+        Ok(())
     }
 
     /// Each revocable output of a confirmed breach must reach us within the contest delay, directly
@@ -151,17 +184,23 @@ impl System {
             let TransactionKind::Commitment {
                 is_revoked: true,
                 revocable_output_indexes,
-                ..
+                number,
             } = kind
             else {
                 continue;
             };
-            let Some(height) = ledger
-                .get_transaction(*txid)
-                .and_then(|report| report.height)
+            let Some(TransactionReport {
+                transaction,
+                height: Some(height),
+                ..
+            }) = ledger.get_transaction(*txid)
             else {
                 continue;
             };
+            // A secret that the peer sent while no quorum could store it has revoked nothing.
+            if *number >= self.count_stored_secrets(transaction.input[0].previous_output) {
+                continue;
+            }
             self.world.count_event("closes/confirmed breaches");
             for &index in revocable_output_indexes {
                 let is_punished =
@@ -182,8 +221,24 @@ impl System {
         Ok(())
     }
 
-    fn list_own_scripts(&self) -> [bitcoin::ScriptBuf; 2] {
-        spend::Account::ALL.map(|account| self.world.keys.cluster.get_script(account).clone())
+    /// Counts the peer's secrets in the steps that have a quorum of votes.
+    fn count_stored_secrets(&self, funding_outpoint: OutPoint) -> u64 {
+        let checker = self.world.checker.borrow();
+        let states = (0..MAX_SLOT_COUNT).filter_map(|slot| checker.get_state(slot).ok());
+        let mut counts = states.filter_map(|state| {
+            let channel = state.channel.as_ref()?;
+            (channel.parameters().funding_outpoint == funding_outpoint)
+                .then_some(channel.history.count)
+        });
+        counts
+            .next()
+            .expect("a commitment that we signed has a certified channel")
+    }
+
+    fn list_own_scripts(&self) -> [bitcoin::ScriptBuf; 3] {
+        let [wallet, reserve] =
+            spend::Account::ALL.map(|account| self.world.keys.cluster.get_script(account).clone());
+        [wallet, reserve, build_destination()]
     }
 
     fn list_confirmed_transactions(&self) -> Vec<TransactionReport> {

@@ -5,23 +5,27 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bitcoin::Txid;
+use lnquorum_channel::Side;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::Request;
+use lnquorum_protocol::spend::Account;
 
 use super::System;
+use super::claims::{PIN_SPIKE_RANGE_SAT_PER_VB, PeerStrategies, PeerStrategy, Tactic};
 use super::faults::OPTIONAL_METHODS;
 use super::peers::{FundedChannel, PEER_COUNT};
+use super::recovery::RecoveryRun;
 use crate::ledger::Behavior;
 use crate::peers::{ChannelAction, CommitmentChoice, ConnectionAction, Resolution};
-use crate::simulation::Violation;
+use crate::simulation::{Property, Violation};
 
 /// Longer than a request's timeout, as a real block interval is.
 const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
 /// Blocks at a time while only contest delays run.
 const BLOCK_BATCH_SIZE: u32 = 24;
 const MAX_BATCH_COUNT: u32 = 40;
-/// A fee that every HTLC of a run can pay.
-const MAX_SPIKE_SAT_PER_VB: u64 = 45;
+/// Feerates that every HTLC of a run can pay.
+const SPIKE_RANGE_SAT_PER_VB: std::ops::RangeInclusive<u64> = 5..=45;
 
 /// Who defends our funds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,39 +33,84 @@ enum Defender {
     Node,
     NodeAndWatchtower,
     Watchtower,
+    /// K frozen devices and the recovery tool.
+    Recovery,
 }
 
 impl System {
+    /// Closes and resolves every channel, and checks our funds.
     pub async fn close_all_channels(self: &Rc<Self>) -> Result<(), Violation> {
         let world = &self.world;
         world.is_close_allowed.set(true);
         use Defender::*;
-        let defender = world.choose(&[Node, Node, NodeAndWatchtower, Watchtower, Watchtower]);
+        let defender = world.choose(&[
+            Node,
+            Node,
+            NodeAndWatchtower,
+            Watchtower,
+            Watchtower,
+            Recovery,
+            Recovery,
+        ]);
+        // The node cannot spend the fee reserve, so with an empty wallet it needs a watchtower.
+        let defender = match defender {
+            Node if !self.account.borrow().has_wallet_funds => NodeAndWatchtower,
+            _ => defender,
+        };
         world.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
-        if defender == Watchtower {
-            self.nodes.crash_all_nodes();
-            if world.draw_bool(0.5) {
-                world.cut_power();
-            }
+        let abandoned = match world.draw_bool(0.25) {
+            true => self.abandon_invoice().await,
+            false => None,
+        };
+        if world.draw_bool(0.5) {
+            self.start_last_updates().await;
         }
+        let has_node = matches!(defender, Node | NodeAndWatchtower);
+        if !has_node {
+            self.nodes.crash_all_nodes();
+        }
+        if defender == Watchtower && world.draw_bool(0.5) {
+            world.cut_power();
+        }
+        self.restore_link_delays();
+        let mut recovery = match defender {
+            Recovery => Some(self.freeze_devices().await?),
+            _ => None,
+        };
         if matches!(defender, NodeAndWatchtower | Watchtower) {
             self.nodes.restart_watchtower().await?;
         }
-        let has_node = matches!(defender, Node | NodeAndWatchtower);
         // Late funding transactions confirm.
         world.ledger.mine(1);
+        let mut strategies = self.draw_strategies();
         for (&id, channel) in &self.list_confirmed_channels() {
-            self.start_close(id, channel, has_node);
+            if strategies[&id].tactic == Tactic::PinCommitment {
+                let choice = world.choose(&[
+                    CommitmentChoice::Latest,
+                    CommitmentChoice::Latest,
+                    CommitmentChoice::NewestRevoked,
+                ]);
+                self.peers.send_action(id, ChannelAction::Broadcast(choice));
+            } else if abandoned.is_none_or(|abandoned| abandoned.id != id) {
+                self.start_close(id, channel, has_node);
+            }
             world.sleep_between(0..=100).await;
         }
-        self.mine_past_deadlines(defender).await?;
+        if let Some(run) = &mut recovery {
+            self.plan_recovery(run).await?;
+            self.restart_sweep(run).await?;
+        }
+        self.mine_past_deadlines(defender, &mut strategies, &mut recovery)
+            .await?;
         self.repair_ledger();
+        let is_recovered = || recovery.as_ref().is_none_or(RecoveryRun::is_finished);
         for batch_index in 0..MAX_BATCH_COUNT {
             let open_ids = self.list_open_channels();
             if batch_index > 0
                 && open_ids.is_empty()
                 && self.find_shortfall().is_none()
                 && world.ledger.get_mempool_size() == 0
+                && is_recovered()
             {
                 break;
             }
@@ -69,11 +118,22 @@ impl System {
                 self.peers
                     .send_action(id, ChannelAction::Broadcast(CommitmentChoice::Latest));
             }
-            self.mine_blocks(3, &BTreeMap::new()).await;
+            self.mine_blocks(3, &strategies).await;
+            strategies.clear();
             world.ledger.mine(BLOCK_BATCH_SIZE);
             tokio::time::sleep(BLOCK_INTERVAL).await;
         }
-        Ok(())
+        self.check_funds()?;
+        let balances = Account::ALL.map(|account| {
+            world
+                .ledger
+                .get_balance(world.keys.cluster.get_script(account))
+                .to_sat()
+        });
+        Property::Convergence.require(
+            is_recovered() && (recovery.is_none() || balances == [0, 0]),
+            format_args!("the recovery has not ended, and our accounts hold {balances:?} sat"),
+        )
     }
 
     /// Returns the channels whose funding transaction is confirmed.
@@ -171,42 +231,75 @@ impl System {
         }
     }
 
+    /// Draws what each peer does on the ledger. At most one channel is pinned.
+    fn draw_strategies(&self) -> PeerStrategies {
+        let world = &self.world;
+        let held = Vec::from_iter(
+            self.payments
+                .borrow()
+                .iter()
+                .filter_map(|payment| payment.holding_channel),
+        );
+        let pinned = world.draw_item(&held).filter(|_| world.draw_bool(0.3));
+        let draw_strategy = |id| {
+            let tactic = world.choose(&match pinned.is_some_and(|pinned| pinned.id == id) {
+                true => [Tactic::PinCommitment, Tactic::PinHtlc],
+                false => [Tactic::LowFee, Tactic::HighFee],
+            });
+            world.count_event(&format!("closes/tactic {tactic:?}").to_lowercase());
+            let strategy = PeerStrategy {
+                tactic,
+                // A peer claims at once, or holds its preimages back until the last moment.
+                claim_height: world.ledger.get_height() + world.choose(&[0, 10, 30, 33, 36]),
+                timeout_height: None,
+            };
+            (id, strategy)
+        };
+        self.list_confirmed_channels()
+            .into_keys()
+            .map(draw_strategy)
+            .collect()
+    }
+
     /// Mines block by block, under faults, until every HTLC has expired.
-    async fn mine_past_deadlines(self: &Rc<Self>, defender: Defender) -> Result<(), Violation> {
+    async fn mine_past_deadlines(
+        self: &Rc<Self>,
+        defender: Defender,
+        strategies: &mut PeerStrategies,
+        recovery: &mut Option<RecoveryRun>,
+    ) -> Result<(), Violation> {
         let (world, ledger) = (&self.world, &self.world.ledger);
-        if world.draw_bool(0.4) {
-            self.spike_feerate(MAX_SPIKE_SAT_PER_VB);
+        let has_pin = (strategies.values())
+            .any(|strategy| matches!(strategy.tactic, Tactic::PinCommitment | Tactic::PinHtlc));
+        if has_pin {
+            self.spike_feerate(PIN_SPIKE_RANGE_SAT_PER_VB);
+        } else if world.draw_bool(0.5) {
+            self.spike_feerate(SPIKE_RANGE_SAT_PER_VB);
         }
-        if world.draw_bool(0.4) {
+        // `docs/security.md` promises no answer to a pin while the mempool cannot be read.
+        if !has_pin && world.draw_bool(0.5) {
             self.break_ledger(&OPTIONAL_METHODS);
         }
         let mut last_expiry = ledger.get_height();
-        for id in self.list_confirmed_channels().into_keys() {
-            let htlcs = self
-                .peers
-                .take_snapshot(id)
-                .await
-                .map(|snapshot| snapshot.htlcs);
-            last_expiry = (htlcs.into_iter().flatten())
-                .fold(last_expiry, |last, htlc| last.max(htlc.cltv_expiry));
+        for (&id, strategy) in strategies.iter_mut() {
+            let htlcs = (self.peers.take_snapshot(id).await).map(|snapshot| snapshot.htlcs);
+            for htlc in htlcs.into_iter().flatten() {
+                last_expiry = last_expiry.max(htlc.cltv_expiry);
+                if htlc.offerer == Side::Local {
+                    strategy.timeout_height = strategy.timeout_height.max(Some(htlc.cltv_expiry));
+                }
+            }
         }
-        // A peer claims at once, or holds its preimages back until the last moment.
-        let draw_claim_height = |id| (id, ledger.get_height() + world.choose(&[0, 10, 30, 33, 36]));
-        let claim_heights = BTreeMap::from_iter(
-            self.list_confirmed_channels()
-                .into_keys()
-                .map(draw_claim_height),
-        );
         let mut reorganized_at = 0;
         while ledger.get_height() <= last_expiry + 3 {
-            if ledger.get_height() + 1 >= last_expiry {
+            if !has_pin && ledger.get_height() + 1 >= last_expiry {
                 // Miners now take the peers' cheap claims too.
                 ledger.set_behavior(Behavior {
                     mining_sat_per_vb: 0,
                     ..Behavior::clone(&ledger.get_behavior())
                 });
             }
-            self.mine_blocks(1, &claim_heights).await;
+            self.mine_blocks(1, strategies).await;
             match world.draw_range(0..60) {
                 0 | 1 if ledger.get_height() > reorganized_at + 3 => {
                     self.reorganize_ledger();
@@ -222,38 +315,21 @@ impl System {
                     self.nodes.crash_node(host, false);
                     self.nodes.start_node(host).await?;
                 }
+                4 if let Some(run) = recovery => {
+                    world.count_event("faults/crashes of the recovery's sweep");
+                    self.restart_sweep(run).await?;
+                }
                 _ => {}
             }
         }
         Ok(())
     }
 
-    /// Before each block, the peers claim what they can from their `claim_heights` on.
-    async fn mine_blocks(&self, block_count: u32, claim_heights: &BTreeMap<ChannelId, u32>) {
+    async fn mine_blocks(&self, block_count: u32, strategies: &PeerStrategies) {
         for _ in 0..block_count {
-            for (id, channel) in self.list_confirmed_channels() {
-                let is_due = (claim_heights.get(&id))
-                    .is_some_and(|height| *height <= self.world.ledger.get_height());
-                if is_due && self.has_unspent_htlc(&channel) {
-                    self.peers.send_action(id, ChannelAction::ClaimHtlcs);
-                }
-            }
+            self.attack_channels(strategies);
             tokio::time::sleep(BLOCK_INTERVAL).await;
-            self.world.ledger.mine(1);
+            self.mine_block(strategies);
         }
-    }
-
-    fn has_unspent_htlc(&self, channel: &FundedChannel) -> bool {
-        let ledger = &self.world.ledger;
-        let Some(close) = ledger
-            .get_spend(&channel.funding_outpoint)
-            .filter(|spend| spend.height.is_some())
-        else {
-            return false;
-        };
-        (0..).zip(&close.transaction.output).any(|(index, output)| {
-            super::traffic::HTLC_RANGE_SAT.contains(&output.value.to_sat())
-                && (ledger.get_spend(&bitcoin::OutPoint::new(close.txid, index))).is_none()
-        })
     }
 }

@@ -1,5 +1,6 @@
 //! The faults of the voters, the node and the ledger while channels are open.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -89,7 +90,7 @@ impl System {
         let is_chaos = world.plan.mode == Mode::Chaos;
         let peer_index = world.draw_range(0..PEER_COUNT);
         let host = nodes.get_host(peer_index);
-        match world.draw_range(0..16) {
+        match world.draw_range(0..17) {
             0..3 => {
                 world.count_event("faults/node crashes");
                 nodes.crash_node(host, world.draw_bool(0.2));
@@ -130,9 +131,24 @@ impl System {
                 let methods = [&OPTIONAL_METHODS[..], &ESSENTIAL_METHODS].concat();
                 self.break_ledger(&methods);
             }
-            12 => self.spike_feerate(150),
+            12 => self.spike_feerate(5..=150),
             13 => self.reorganize_ledger(),
             14 => drop(world.ledger.mine(1)),
+            15 if world.draw_bool(0.5) => {
+                let system = self.clone();
+                world.spawn(
+                    &world.stopped,
+                    async move { system.send_random_bytes().await },
+                );
+            }
+            15 => {
+                if let Some(client) = world.draw_item(&nodes.list_clients()) {
+                    let system = self.clone();
+                    world.spawn(&world.stopped, async move {
+                        system.propose_oversized_step(client).await;
+                    });
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -152,11 +168,11 @@ impl System {
         world.ledger.set_behavior(behavior);
     }
 
-    /// Raises the feerate that miners require to at most `max_sat_per_vb`.
-    pub fn spike_feerate(&self, max_sat_per_vb: u64) {
+    /// Raises the feerate that miners require to a value in `range_sat_per_vb`.
+    pub fn spike_feerate(&self, range_sat_per_vb: RangeInclusive<u64>) {
         self.world.count_event("faults/fee spikes");
         self.world.ledger.set_behavior(Behavior {
-            mining_sat_per_vb: self.world.draw_range(5..=max_sat_per_vb),
+            mining_sat_per_vb: self.world.draw_range(range_sat_per_vb),
             ..Behavior::clone(&self.world.ledger.get_behavior())
         });
     }

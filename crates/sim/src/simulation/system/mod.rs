@@ -5,11 +5,14 @@
 //! under further faults. It ends with an account of our funds.
 
 mod account;
+mod claims;
 mod closing;
 mod faults;
+mod inputs;
 mod nodes;
 mod opening;
 mod peers;
+mod recovery;
 mod traffic;
 
 use std::cell::RefCell;
@@ -65,8 +68,7 @@ pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
     } else {
         world.count_event("closes/that race an honest node's updates");
     }
-    system.close_all_channels().await?;
-    system.check_funds()
+    system.close_all_channels().await
 }
 
 impl System {

@@ -52,10 +52,10 @@ struct Host {
 }
 
 /// Dropping it is a crash: whatever tasks remain reach no voter, peer, ledger or disk.
-struct Process<T> {
-    handle: T,
-    client: Client,
-    token: CancellationToken,
+pub(super) struct Process<T> {
+    pub handle: T,
+    pub client: Client,
+    pub token: CancellationToken,
 }
 
 /// A log whose commit takes time, and takes effect at its start or at its end.

@@ -66,7 +66,10 @@ impl System {
             })
             .await?;
         }
-        if world.draw_bool(0.6) {
+        if world.draw_bool(0.25) {
+            self.open_misfunded_channel().await;
+        }
+        if self.account.borrow().has_wallet_funds && world.draw_bool(0.75) {
             self.open_own_channel().await?;
         }
         Ok(())

@@ -9,6 +9,7 @@ use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
 use lnquorum_channel::wire::ChannelId;
 use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
 use super::nodes::Nodes;
 use crate::ledger::LedgerClient;
@@ -48,12 +49,24 @@ pub(super) struct FundedChannel {
 
 impl PeerDriver {
     pub fn start(world: &Rc<World>, nodes: &Rc<Nodes>) -> Rc<Self> {
-        let (dial_sender, mut dials) = mpsc::unbounded_channel::<(u32, oneshot::Sender<_>)>();
         let options = PeerOptions {
             uses_shachain: world.draw_bool(0.3),
             defers_funding: true,
             ..PeerOptions::new(world.plan.seed)
         };
+        let ledger = LedgerClient::from_rpc(world.connect_ledger_reliably());
+        Self::start_with(world, nodes, options, ledger, &world.stopped)
+    }
+
+    /// Starts peers that run until `process` is cancelled.
+    pub fn start_with(
+        world: &Rc<World>,
+        nodes: &Rc<Nodes>,
+        options: PeerOptions,
+        ledger: LedgerClient,
+        process: &CancellationToken,
+    ) -> Rc<Self> {
+        let (dial_sender, mut dials) = mpsc::unbounded_channel::<(u32, oneshot::Sender<_>)>();
         let mut peers = Peers::start(PeersConfig {
             dialer: Dialer::new(move |peer_index| {
                 let (reply, stream) = oneshot::channel();
@@ -65,7 +78,7 @@ impl PeerDriver {
                 }
             }),
             node_id: nodes.get_node_id(),
-            ledger: LedgerClient::from_rpc(world.connect_ledger_reliably()),
+            ledger,
             peer_count: PEER_COUNT,
             options,
         });
@@ -76,7 +89,7 @@ impl PeerDriver {
             snapshot_requests: RefCell::default(),
         });
         let (task_world, task_driver, nodes) = (world.clone(), driver.clone(), nodes.clone());
-        world.spawn(&world.stopped, async move {
+        world.spawn(process, async move {
             // The whole value moves here, because dropping any part of it stops the peers.
             let peers = &mut peers;
             loop {

@@ -1,12 +1,16 @@
 //! Forwards, payments in both directions and fee updates.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_node::control::{Invoice, PayRequest, PaymentReceipt, Request};
+use tokio::time::{sleep, timeout};
 
 use super::{OpenChannel, System};
-use crate::peers::{ChannelAction, Forward, HtlcChange, Instruction, Payment, Resolution};
+use crate::peers::{
+    ChannelAction, ConnectionAction, Forward, HtlcChange, Instruction, Payment, Resolution,
+};
 use crate::simulation::plan::DAILY_LIMIT_SAT;
 use crate::simulation::{Mode, Violation};
 
@@ -14,6 +18,7 @@ use crate::simulation::{Mode, Violation};
 const EXPIRY_DISTANCE_BLOCKS: u32 = 34;
 pub(super) const HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 250_000..=450_000;
 const EXPIRY_GAP_BLOCKS: u32 = 40;
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A payment that a peer has been told to offer.
 #[derive(Clone, Copy)]
@@ -151,21 +156,77 @@ impl System {
         sent.id
     }
 
+    /// Starts updates that are in flight when the closes begin, on links of unequal delay.
+    pub async fn start_last_updates(self: &Rc<Self>) {
+        let world = &self.world;
+        world.count_event("closes/with steps in flight");
+        for voter in world.plan.list_voters() {
+            world.get_machine(voter).link_faults.delay_ms = world.choose(&[0, 0, 5, 15]);
+        }
+        (0..world.draw_range(1..=3)).for_each(|_| self.start_action());
+        world.sleep_between(0..=300).await;
+    }
+
+    pub fn restore_link_delays(&self) {
+        for voter in self.world.plan.list_voters() {
+            self.world.get_machine(voter).link_faults.delay_ms = 0;
+        }
+    }
+
+    /// Has a peer pay an invoice, and go offline for good about when the node releases the preimage.
+    /// Returns its channel.
+    pub async fn abandon_invoice(&self) -> Option<OpenChannel> {
+        let (channel, payment_hash) = self.create_invoice().await?;
+        self.send_invoice_payment(channel, payment_hash);
+        let is_released = || {
+            let preimages = &self.world.checker.borrow().fulfilled_preimages;
+            (preimages.iter()).any(|preimage| compute_payment_hash(preimage) == payment_hash)
+        };
+        let wait_until_released = async {
+            while !is_released() {
+                sleep(Duration::from_millis(2)).await;
+            }
+        };
+        timeout(RELEASE_TIMEOUT, wait_until_released).await.ok()?;
+        self.world
+            .count_event("traffic/invoices whose payer goes offline with the preimage");
+        self.world.sleep_between(0..=12).await;
+        (self.peers).control_connection(channel.peer_index, ConnectionAction::GoOffline);
+        Some(channel)
+    }
+
+    /// Has a peer pay an invoice, and sometimes pay it again.
     async fn pay_invoice(&self) {
+        let Some((channel, payment_hash)) = self.create_invoice().await else {
+            return;
+        };
+        self.send_invoice_payment(channel, payment_hash);
+        if self.world.draw_bool(0.4) {
+            self.world.sleep_between(0..=500).await;
+            self.world
+                .count_event("inputs/second payments of an invoice");
+            self.send_invoice_payment(channel, payment_hash);
+        }
+    }
+
+    async fn create_invoice(&self) -> Option<(OpenChannel, [u8; 32])> {
         let channel = self.choose_channel(|channel| channel.is_funded_by_peer);
         let amount_msat = self.draw_amount_msat();
         let request = Request::CreateInvoice { amount_msat };
-        let Ok(Invoice { payment_hash, .. }) = self.nodes.call(channel.peer_index, request).await
-        else {
-            return;
-        };
+        let Invoice { payment_hash, .. } =
+            self.nodes.call(channel.peer_index, request).await.ok()?;
         self.world.count_event("traffic/invoices");
         (self.account.borrow_mut().invoices_msat).insert(payment_hash, amount_msat);
-        let sent = self.add_payment(None);
+        Some((channel, payment_hash))
+    }
+
+    fn send_invoice_payment(&self, channel: OpenChannel, payment_hash: [u8; 32]) {
+        let (sent, mut account) = (self.add_payment(None), self.account.borrow_mut());
+        account.invoice_hashes.insert(sent.id, payment_hash);
         let payment = Payment {
             payment_id: sent.id,
             payment_hash: Some(payment_hash),
-            amount_msat,
+            amount_msat: account.invoices_msat[&payment_hash],
             cltv_expiry: sent.cltv_expiry,
             forward: None,
         };

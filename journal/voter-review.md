@@ -15,8 +15,10 @@ out ballots, the merged step and the resolver's fee bumping. Each fault below wa
 | Nothing bounded pending steps and states over all slots: up to 512 KiB and about 700 KiB on each of a million. | 197 steps of 506,000 bytes, and 499 full channels, all accepted | a memory budget |
 | A recovery plan named every channel that was never funded. 382,000 of them exceed a frame. | by arithmetic only | Above 131,072, a plan takes only funded channels. |
 
-The first fix for stored steps made the node retry for good a logged step of format 2 that too few voters had. It
-now drops such a step once they refuse it.
+Voters cannot simply accept the rules of format 2 for a pending step: a hostile node would then never record a peak.
+The first fix let only voters that had stored the step vote for it. The node then retried for good one that too few
+had, and three or four of seven blocked the channel. Now K votes show the others that an honest voter stored it, and
+with fewer the node drops it. A test covers every count from 0 to 7.
 
 **Why the checks missed them.** The first two trust a field of `Open`, which the node writes: every test of a bump
 or an anchor used a real channel. The third lies between two rules that were written at the same time, each with

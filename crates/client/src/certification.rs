@@ -58,6 +58,33 @@ impl VoteCollector {
 }
 
 impl Client {
+    /// Returns K votes on a `step` that only format 2 allowed, with which the voters that have not
+    /// stored it vote for it too.
+    pub(crate) async fn collect_stored_votes(
+        &self,
+        step: &Arc<SignedStep>,
+        statements: &Arc<Vec<Vote>>,
+    ) -> Option<Arc<Vec<Vote>>> {
+        let request = Request::Propose {
+            step: step.clone(),
+            outputs: None,
+            statements: statements.clone(),
+        };
+        let mut exchange = Exchange::start(self, self.list_voters(), request);
+        let digest = self.cluster().hash_statement(&step.step.header);
+        let mut votes = VoteCollector::new(digest, self.get_signer_count());
+        let deadline = self.compute_deadline();
+        for _ in self.list_voters().iter() {
+            if let (voter, Response::StepVote(response)) = exchange.receive(deadline).await? {
+                votes.add_vote(self.cluster(), voter, &response.vote);
+            }
+            if votes.has_quorum() {
+                return Some(Arc::new(votes.into_votes()));
+            }
+        }
+        None
+    }
+
     /// Proposes `step` until it is certified, then stores `state` and queues the certificate for
     /// all voters. It gives up only if the step can never be certified. Returns the exchange,
     /// on which later votes arrive, and what came with the quorum for `outputs`.

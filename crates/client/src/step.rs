@@ -308,16 +308,22 @@ impl Client {
             };
             let obtained = self.obtain_statements(entry, certified.as_deref(), &step.operations);
             // The step cannot be replaced, but a voter that has validated it needs no statements.
-            let (statements, sign_check) = match obtained.await {
+            let (mut statements, sign_check) = match obtained.await {
                 Err(error @ ClientError::SignCheck { .. }) => (Arc::default(), Some(error)),
                 result => (result?, None),
             };
             let signature = self.sign_request(&header);
+            let signed = Arc::new(SignedStep { step, signature });
+            if rules == RuleSet::Format2
+                && let Some(votes) = self.collect_stored_votes(&signed, &statements).await
+            {
+                statements = votes;
+            }
             let _permit = self.shared.step_permits.acquire().await;
             match self
                 .certify_step(
                     entry,
-                    Arc::new(SignedStep { step, signature }),
+                    signed,
                     &state,
                     statements,
                     BTreeMap::new(),
@@ -326,7 +332,7 @@ impl Client {
                 .await
             {
                 Ok(_) | Err(ClientError::Superseded) => has_changed = true,
-                // Only voters that have stored such a step vote for it, and too few have.
+                // Fewer than K voters have stored the step, so the others can certify another.
                 Err(ClientError::Refused(_)) if rules == RuleSet::Format2 => drop_step(),
                 Err(ClientError::Refused(_)) if let Some(error) = sign_check => {
                     return Err(ClientError::from_unavailable(error));

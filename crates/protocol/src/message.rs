@@ -57,7 +57,8 @@ pub enum Request {
         step: Arc<SignedStep>,
         /// Outputs for a device to return with its vote, locked until a quorum has voted.
         outputs: Option<OutputRequest>,
-        /// The signatures of K devices on [`crate::Effects::checked_offer`], if the step has one.
+        /// The signatures of K devices on [`crate::Effects::checked_offer`], if the step has one. For a
+        /// step that only [`crate::RuleSet::Format2`] allows, K votes on it.
         statements: Arc<Vec<Vote>>,
     },
     /// Certifies the voter's pending step. If it has another or none, it answers "not yet".

@@ -8,7 +8,10 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lnquorum_client::{ClientError, LogError, LogWrite, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
-use lnquorum_protocol::{Act, Operation, Response, Settings, SlotState, Step, Update};
+use lnquorum_protocol::{
+    Act, CoordinatorSignature, Operation, Response, Settings, SignedStep, SlotState, Step,
+    StoredRecord, Update, VoteRecord,
+};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -61,9 +64,15 @@ async fn logged_step_is_finished_after_a_crash_with_its_note() {
     }
 }
 
-/// Format 2 recorded no peak of the peer's fee, so no voter that lacks this step accepts it.
 #[tokio::test(start_paused = true)]
-async fn logged_step_of_format_2_is_dropped_if_the_voters_refuse_it() {
+async fn channel_continues_however_many_voters_have_a_pending_step_of_format_2() {
+    for voter_count in 0..=7 {
+        resume_after_step_of_format_2(voter_count).await;
+    }
+}
+
+/// Format 2 recorded no peak of the peer's fee, so the step has another digest than it would now.
+async fn resume_after_step_of_format_2(voter_count: u8) {
     let (cluster, log, channel) = start_with_channel(2).await;
     let updates = vec![Update::Fee {
         feerate_per_kw: 40_000,
@@ -83,9 +92,27 @@ async fn logged_step_of_format_2_is_dropped_if_the_voters_refuse_it() {
     assert_ne!(header, transition.header);
     channel.client.shut_down().await;
 
+    let step = Step { header, operations };
+    let signature = CoordinatorSignature {
+        key: cluster.node_key.public_identity(),
+        attestation: (cluster.node_key).attest(&cluster.cluster.hash_request(&header)),
+    };
+    let votes = VoteRecord {
+        pending: vec![Arc::new(SignedStep {
+            step: step.clone(),
+            signature,
+        })],
+        ..VoteRecord::default()
+    };
+    sleep(Duration::from_secs(1)).await;
+    for voter in 0..voter_count {
+        let record = StoredRecord::Votes(channel.slot, votes.clone());
+        cluster.lock_host(voter).disk.extend([record.encode()]);
+        cluster.crash_voter(voter, true);
+    }
     // The key of a step, and the variant `StepV2` with an empty note.
     let key = [&[1], &channel.slot.to_be_bytes()[..]].concat();
-    let record = (4u8, Step { header, operations }, Vec::<u8>::new());
+    let record = (4u8, step, Vec::<u8>::new());
     let write = (
         key.try_into().unwrap(),
         Some(borsh::to_vec(&record).unwrap()),
@@ -96,8 +123,14 @@ async fn logged_step_of_format_2_is_dropped_if_the_voters_refuse_it() {
         ..channel
     };
     let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
-    assert_eq!(resumed.state.sequence + 1, header.sequence);
-    channel.sign_remote(Vec::new()).await.unwrap();
+    if voter_count < 3 {
+        assert_eq!(resumed.state.sequence + 1, header.sequence);
+        channel.sign_remote(Vec::new()).await.unwrap();
+    } else {
+        assert_eq!(*resumed.state, state);
+    }
+    channel.store_secret_and_hold().await;
+    channel.revoke_local().await.unwrap();
 }
 
 /// Keeps a copy of the log after each commit.

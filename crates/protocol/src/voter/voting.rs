@@ -62,11 +62,9 @@ impl Voter {
         let transition = match validated {
             Some(transition) => transition,
             None => {
-                let transition = self.compute_transition(&signed.step, parent.as_deref())?;
+                let transition =
+                    self.apply_proposed_step(&signed.step, parent.as_deref(), statements)?;
                 transition.check_size()?;
-                if let Some(offer) = &transition.effects.checked_offer {
-                    offer.verify(&self.cluster, statements)?;
-                }
                 self.check_own_evidence(&transition)?;
                 self.check_links(&transition, context)?;
                 if is_above_budget {
@@ -88,6 +86,34 @@ impl Voter {
             outputs,
             required_writes: self.write_counter.get_next_number(),
         })
+    }
+
+    /// Applies `step`, and checks the offer `statements` that it needs. For a step that only format 2
+    /// allowed, they can instead be K votes on it: an honest voter has then stored and checked it.
+    fn apply_proposed_step(
+        &self,
+        step: &Step,
+        parent: Option<&CertifiedState>,
+        statements: &[Vote],
+    ) -> Result<Transition, Refusal> {
+        let has_votes = || {
+            let digest = self.cluster.hash_statement(&step.header);
+            let vote_count = self.cluster.threshold().k().into();
+            self.cluster
+                .verify_quorum(&digest, statements, vote_count)
+                .is_ok()
+        };
+        match self.compute_transition(step, parent) {
+            Ok(transition) if transition.rules == RuleSet::Format2 && has_votes() => Ok(transition),
+            Ok(transition) => {
+                if let Some(offer) = &transition.effects.checked_offer {
+                    offer.verify(&self.cluster, statements)?;
+                }
+                Ok(transition)
+            }
+            Err(_) if has_votes() => self.compute_transition_under(step, parent, RuleSet::STORED),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// Checks the peer's signatures and computes the shares. The reply depends on no write that

@@ -238,7 +238,9 @@ fn stored_step_from_before_the_fee_rules_replays() {
 
 #[test]
 fn step_without_its_peak_gets_votes_only_from_voters_that_stored_it() {
-    let (cluster, mut node, step) = prepare_step_of_format_2();
+    let (cluster, mut node, mut step) = prepare_step_of_format_2();
+    let colluder = cluster.keys.create_colluder(0).unwrap();
+    step.statements = Arc::new(vec![colluder.vote_on_step(step.signed.step.header).vote]);
     assert!(node.collect_votes(&step).votes.is_empty());
     let votes = VoteRecord {
         pending: vec![step.signed.clone()],

@@ -3,13 +3,14 @@
 //! The mempool says what spends each output and at what feerate, whichever process sent it, so a
 //! node and watchtowers can work on the same channel.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_chain::{FeeEstimate, RpcClient, error_code};
 use lnquorum_protocol::spend::{
-    Account, ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey, Purpose, SpendRequest,
-    WALLET_INPUT_WEIGHT,
+    Account, ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey, MAX_NODE_CLAIM_INPUT_COUNT,
+    Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
 };
 use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
 
@@ -24,8 +25,9 @@ use crate::outputs::{ClaimClass, Claimable};
 use crate::wallet::DUST_LIMIT_SAT;
 use crate::{Backend, ChannelRecord, OnChainError, Wallet};
 
-/// The most channel inputs of one transaction.
-const MAX_BATCH_SIZE: usize = 100;
+/// The most channel inputs of one transaction, which leaves the node room for four wallet inputs.
+/// A watchtower has the same batches, so that each process replaces the other's one for one.
+const MAX_BATCH_SIZE: usize = MAX_NODE_CLAIM_INPUT_COUNT - 4;
 /// An upper bound on the weight that one HTLC adds to an HTLC transaction.
 const HTLC_WEIGHT: u64 = 706;
 
@@ -72,9 +74,9 @@ pub(super) struct Broadcaster<'a> {
 
 impl Broadcaster<'_> {
     /// Groups `claimable` by class, by mempool spend and by whether the peer can spend it, so that a
-    /// transaction of the peer on one output cannot block or evict the claim of another. Forwards that
-    /// the fee reserve can pay for are kept apart, so that small HTLCs cannot lower the feerate that
-    /// their budget buys.
+    /// transaction of the peer on one output cannot block or evict the claim of another. Outputs of
+    /// different magnitudes are kept apart, and so are forwards that the fee reserve can pay for, so
+    /// that small HTLCs cannot lower the feerate that a cap buys. The largest outputs come first.
     pub async fn group_claims(&self, claimable: Vec<Claimable>) -> Vec<Batch> {
         let outpoints: Vec<_> = claimable
             .iter()
@@ -92,6 +94,7 @@ impl Broadcaster<'_> {
             };
             groups
                 .entry((
+                    Reverse(output.compute_magnitude()),
                     output.class,
                     incumbent,
                     is_backed,
@@ -100,15 +103,17 @@ impl Broadcaster<'_> {
                 .or_default()
                 .push(output);
         }
-        let batches = groups.iter().flat_map(|(&(class, incumbent, ..), group)| {
-            group.chunks(MAX_BATCH_SIZE).map(move |chunk| Batch {
-                class,
-                inputs: chunk.iter().map(|output| output.input.clone()).collect(),
-                deadline: chunk.iter().filter_map(|output| output.deadline).min(),
-                incumbent,
-                forward_sat: chunk.iter().map(|output| output.forward_sat).sum(),
-            })
-        });
+        let batches = groups
+            .iter()
+            .flat_map(|(&(_, class, incumbent, ..), group)| {
+                group.chunks(MAX_BATCH_SIZE).map(move |chunk| Batch {
+                    class,
+                    inputs: chunk.iter().map(|output| output.input.clone()).collect(),
+                    deadline: chunk.iter().filter_map(|output| output.deadline).min(),
+                    incumbent,
+                    forward_sat: chunk.iter().map(|output| output.forward_sat).sum(),
+                })
+            });
         batches.collect()
     }
 
@@ -118,15 +123,20 @@ impl Broadcaster<'_> {
             .await
     }
 
-    /// Returns what a transaction must pay, or `None` if `incumbent` pays enough. The mempool has
-    /// no claim of ours on `unclaimed`, so any bid for those outputs has been evicted.
+    /// Returns what a transaction must pay, or `None` if the mempool's `incumbent`, or without one
+    /// its `parent`, pays enough. If the mempool shows no incumbent, the last bid for `contested` counts.
     pub async fn compute_fee_target(
         &self,
         incumbent: Option<Txid>,
-        unclaimed: &[OutPoint],
+        parent: Option<Txid>,
+        contested: &[OutPoint],
         deadline: Option<u32>,
     ) -> Option<FeeTarget> {
-        let entry = find_entry(self.rpc, incumbent).await;
+        let entry = find_entry(self.rpc, incumbent.or(parent)).await;
+        let unclaimed = match incumbent.and(entry) {
+            Some(_) => &[],
+            None => contested,
+        };
         let estimate = self.estimate_feerate(deadline).await;
         let paid = entry.map(|entry| Bid {
             feerate: entry.compute_feerate(),
@@ -150,13 +160,8 @@ impl Broadcaster<'_> {
             forward_sat,
         } = batch;
         let contested = Vec::from_iter(inputs.iter().map(|input| input.outpoint));
-        let unclaimed = if incumbent.is_none() {
-            &contested[..]
-        } else {
-            &[]
-        };
         let Some(target) = self
-            .compute_fee_target(incumbent, unclaimed, deadline)
+            .compute_fee_target(incumbent, None, &contested, deadline)
             .await
         else {
             return Ok(0);
@@ -348,8 +353,9 @@ impl Broadcaster<'_> {
         let (mut lease, is_slow) = self
             .lease_fee_inputs(payment, account, terms, fee_sat)
             .await;
-        // A slow claim delays its descendants, and the peer can exhaust a commitment's limits.
-        let may_join_chain = !is_slow && payment.parent.is_none();
+        // A slow claim delays its descendants, the peer can exhaust a commitment's limits, and the
+        // wallet's inputs must be confirmed.
+        let may_join_chain = !is_slow && payment.parent.is_none() && account == Account::FeeReserve;
         let unconfirmed = match may_join_chain && payment.replaced.is_none() {
             true => Unconfirmed::WithBudget { fee_sat },
             false => Unconfirmed::Never,
@@ -385,12 +391,12 @@ impl Broadcaster<'_> {
         }
         let transaction = result?;
         self.record_bid(&payment.contested, terms, wallet_weight, fee_sat);
-        let budget_sat = compute_descendant_budget_sat(terms, wallet_weight, fee_sat);
-        lease.record_claim(
-            &transaction,
-            fee_sat,
-            if may_join_chain { budget_sat } else { 0 },
-        );
+        if may_join_chain {
+            let budget_sat = compute_descendant_budget_sat(terms, wallet_weight, fee_sat);
+            lease.record_claim(&transaction, fee_sat, budget_sat);
+        } else {
+            lease.record_spend();
+        }
         let class = payment.parent.map_or("SecondLevel", |_| "Anchor");
         self.log_broadcast(
             &transaction,

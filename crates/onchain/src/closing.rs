@@ -60,7 +60,7 @@ impl Closing {
                 output_kinds: Vec::new(),
             });
         };
-        if let Some(local) = record.state.get_local_commitment(number) {
+        for local in record.list_local_versions(number) {
             let commitment = context.build_commitment(&local.content)?;
             if commitment.txid == txid {
                 return Ok(Self {

@@ -376,11 +376,17 @@ impl Lease {
         self.offer_change(transaction, false, budget_sat);
     }
 
-    fn offer_change(mut self, transaction: &Transaction, is_stable: bool, budget_sat: u64) {
+    /// Ends the lease of the inputs of an accepted transaction whose change nothing may spend yet.
+    pub fn record_spend(&mut self) {
         let mut pool = self.coins.pool.lock();
         for input in self.inputs.drain(..) {
             pool.leased.remove(&input.outpoint);
         }
+    }
+
+    fn offer_change(mut self, transaction: &Transaction, is_stable: bool, budget_sat: u64) {
+        self.record_spend();
+        let mut pool = self.coins.pool.lock();
         if let (Some(input), Some(output)) = (transaction.input.first(), transaction.output.last())
         {
             let change = Change {

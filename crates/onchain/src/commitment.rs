@@ -110,9 +110,8 @@ impl Broadcaster<'_> {
         };
         // A bid is for the funding output, because the peer can switch to another commitment.
         let contested = vec![commitment.input[0].previous_output];
-        let evicted = if child.is_none() { &contested[..] } else { &[] };
         let Some(mut target) = self
-            .compute_fee_target(child.or(spender), evicted, deadline)
+            .compute_fee_target(child, spender, &contested, deadline)
             .await
         else {
             return Ok(());

@@ -38,6 +38,13 @@ pub(super) struct Claimable {
 }
 
 impl Claimable {
+    /// Returns a rank that only outputs within a factor of 4 share, or those of 65,536 sat or more,
+    /// whose cap buys at least 180 sat/vB. An output that only we can spend can wait, and has none.
+    pub fn compute_magnitude(&self) -> Option<u32> {
+        (self.class != ClaimClass::Uncontested)
+            .then(|| self.input.value_sat.clamp(1, 1 << 16).ilog(4))
+    }
+
     /// Tells whether a timelock keeps the peer from spending the output in the block after `height`.
     pub fn is_locked_for_peer(&self, height: u32) -> bool {
         let is_timeout = matches!(

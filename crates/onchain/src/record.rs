@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    Backing, Channel, ClosingVersion, Link, LiveHtlc, Operation, Outcome, RemoteSecret, SignedStep,
-    SlotState, Ticket, Update,
+    Backing, Channel, ClosingVersion, Link, LiveHtlc, LocalCommitment, Operation, Outcome,
+    RemoteSecret, SignedStep, SlotState, Ticket, Update,
 };
 
 /// The record of one slot.
@@ -64,6 +64,14 @@ impl ChannelRecord {
             .channel
             .iter()
             .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
+    }
+
+    /// Lists the versions of our commitment `number` that a close can sign.
+    pub(super) fn list_local_versions(&self, number: u64) -> impl Iterator<Item = LocalCommitment> {
+        let decided = (self.ballot_versions.iter())
+            .filter(move |version| version.get_number() == number)
+            .map(|version| version.commitment.clone());
+        decided.chain(self.state.get_local_commitment(number))
     }
 
     /// Lists a superset of the HTLCs in the unrevoked commitments.

@@ -9,7 +9,7 @@ use lnquorum_chain::{ConfirmedSpend, FinalView, LedgerView, SearchStage};
 use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
 use lnquorum_protocol::spend::CommitmentKey;
-use lnquorum_protocol::{Backing, CloseCertificate, Evidence, Limits, Slot, Ticket};
+use lnquorum_protocol::{Backing, Channel, CloseCertificate, Evidence, Limits, Slot, Ticket};
 
 use crate::broadcast::Broadcaster;
 use crate::closing::{Closing, ClosingKind};
@@ -152,10 +152,11 @@ impl<'a> Pass<'a> {
             (self.memo.signed_commitment.as_ref()).map(|signed| signed.transaction.compute_txid());
         if let Some(txid) = spender
             && (broadcaster
-                .compute_fee_target(spender, &[], deadline)
+                .compute_fee_target(spender, None, &[], deadline)
                 .await
                 .is_none()
                 || spender != own_txid
+                    && self.may_be_funded(broadcaster.record.state.get_channel()?)
                     && broadcaster.bump_remote_commitment(txid, deadline).await?)
         {
             return Ok(txid);
@@ -173,6 +174,17 @@ impl<'a> Pass<'a> {
             .broadcast_commitment(signed, spender, deadline)
             .await?;
         Ok(signed.transaction.compute_txid())
+    }
+
+    /// Tells whether the funding outpoint has the channel's script and amount, or its look-up failed.
+    /// A hostile node can name an output of its own, and give its spend any size and any anchor.
+    fn may_be_funded(&self, channel: &Channel) -> bool {
+        let (follower, context) = (&self.scheduler.follower, &channel.setup.context);
+        let outpoint = &channel.parameters().funding_outpoint;
+        match follower.get_unspent_output(outpoint) {
+            Some(unspent) => unspent.output == context.build_funding_output(),
+            None => follower.get_search_stage(outpoint) == Some(SearchStage::Failed),
+        }
     }
 
     async fn resolve_closing(
@@ -302,7 +314,14 @@ impl<'a> Pass<'a> {
         }
         // This also covers a commitment that was revoked after it confirmed.
         if closing.needs_secret(record) {
-            *closing = closing.fetch_secret(backend, record).await?;
+            match closing.fetch_secret(backend, record).await {
+                Ok(revoked) => *closing = revoked,
+                // It may be our own commitment, in a version that only a ballot has.
+                Err(error) => {
+                    (self.scheduler).update_record(backend.read_record(self.slot).await?);
+                    return Err(error);
+                }
+            }
         }
         if !is_settled(closing) {
             return Err(OnChainError::Unavailable(format!(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Sequence, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{
     Basepoint, Claim, KeyDerivation, Side, SpendPlan,
@@ -112,10 +112,14 @@ impl ChannelClaims {
                 "the commitment exactly for our anchors and our HTLC transactions",
                 format_args!("a mismatch at input {}", input.outpoint),
             )?;
-            let plan = input
+            let mut plan = input
                 .claim
                 .resolve(context, point)
                 .map_err(Refusal::from_invalid)?;
+            // A hostile node could otherwise pin a penalty with a large unconfirmed parent.
+            if !is_anchor(&input.claim) && !plan.sequence.is_relative_lock_time() {
+                plan.sequence = Sequence::from_height(1);
+            }
             let key = self.key.build_signing_key(&state.keys, &plan)?;
             if is_uncontested(&input.claim) {
                 // Each input has its own cap, so that small inputs cannot raise that of a large one.

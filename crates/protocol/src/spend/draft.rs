@@ -36,8 +36,8 @@ pub struct PreparedSpend {
     pub transaction: Transaction,
     /// The output that each input spends.
     pub prevouts: Vec<TxOut>,
-    /// The plans of the channel inputs, which come first.
-    plans: Vec<SpendPlan>,
+    /// The plan of each input; `None` for a wallet input.
+    plans: Vec<Option<SpendPlan>>,
 }
 
 impl PreparedSpend {
@@ -46,7 +46,7 @@ impl PreparedSpend {
         let mut transaction = self.transaction.clone();
         for (index, (input, signature)) in transaction.input.iter_mut().zip(signatures).enumerate()
         {
-            input.witness = match self.plans.get(index) {
+            input.witness = match &self.plans[index] {
                 Some(plan) => plan.build_witness(signature),
                 None => Witness::from_slice(&[signature]),
             };
@@ -60,7 +60,7 @@ pub(super) struct Draft {
     pub transaction: Transaction,
     prevouts: Vec<TxOut>,
     keys: Vec<SigningKey>,
-    plans: Vec<SpendPlan>,
+    plans: Vec<Option<SpendPlan>>,
 }
 
 impl Draft {
@@ -104,17 +104,25 @@ impl Draft {
             script_pubkey: plan.script_pubkey.clone(),
         });
         self.keys.push(key);
-        self.plans.push(plan);
+        self.plans.push(Some(plan));
     }
 
     /// Returns an upper bound on the weight with the channel inputs and the remainder.
     pub fn compute_channel_weight(&self) -> u64 {
-        let input_weight: u64 = self.plans.iter().map(SpendPlan::compute_input_weight).sum();
+        let input_weight: u64 = self
+            .plans
+            .iter()
+            .flatten()
+            .map(SpendPlan::compute_input_weight)
+            .sum();
         input_weight + compute_wallet_spend_weight(0, self.transaction.output.len() + 1)
     }
 
     /// Adds `wallet_inputs`, then pays what the outputs and `fee_sat` leave to `destination`, by
     /// default `account`. Returns that remainder; if it is zero, it gets no output.
+    ///
+    /// A hostile node must not pin a claim that the wallet pays for. So the claim's wallet inputs must
+    /// be confirmed, its change is output 0, and the wallet spends an output 0 only once it is confirmed.
     pub fn complete(
         &mut self,
         cluster: &Cluster,
@@ -124,8 +132,12 @@ impl Draft {
         destination: Option<&ScriptBuf>,
     ) -> Result<u64, Refusal> {
         let wallet_script = cluster.get_script(account);
+        let (is_wallet, is_claim) = (account == Account::Wallet, !self.plans.is_empty());
         for input in wallet_inputs {
-            let sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+            let sequence = match is_wallet && (is_claim || input.outpoint.vout == 0) {
+                true => Sequence::from_height(1),
+                false => Sequence::ENABLE_RBF_NO_LOCKTIME,
+            };
             self.transaction.input.push(TxIn {
                 previous_output: input.outpoint,
                 sequence,
@@ -136,6 +148,7 @@ impl Draft {
                 script_pubkey: wallet_script.clone(),
             });
             self.keys.push(cluster.get_account_key(account));
+            self.plans.push(None);
         }
         let sum_values = |outputs: &[TxOut]| {
             outputs
@@ -161,8 +174,20 @@ impl Draft {
                 value: Amount::from_sat(remainder_sat),
                 script_pubkey,
             });
+            if is_wallet && is_claim && self.transaction.output.len() > 1 {
+                self.move_change_to_front();
+            }
         }
         Ok(remainder_sat)
+    }
+
+    /// Moves the last input too, because `SIGHASH_SINGLE` pairs each HTLC with the output at its index.
+    fn move_change_to_front(&mut self) {
+        self.transaction.output.rotate_right(1);
+        self.transaction.input.rotate_right(1);
+        self.prevouts.rotate_right(1);
+        self.keys.rotate_right(1);
+        self.plans.rotate_right(1);
     }
 
     /// Computes the sighash of every input.
@@ -176,7 +201,7 @@ impl Draft {
         let mut cache = SighashCache::new(&transaction);
         let mut jobs = Vec::with_capacity(keys.len());
         for (index, key) in keys.into_iter().enumerate() {
-            let message = match plans.get(index) {
+            let message = match &plans[index] {
                 Some(plan) => plan
                     .compute_sighash_cached(&mut cache, index, &prevouts)
                     .map_err(Refusal::from_invalid)?,

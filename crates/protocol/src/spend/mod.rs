@@ -21,13 +21,16 @@ use crate::{Approval, Facts, Refusal, Rule, Slot, Violation, check_funding};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
+/// The most inputs of a claim of the node. A larger one could pay a fee that no watchtower may
+/// replace, at a feerate that no block takes.
+pub const MAX_NODE_CLAIM_INPUT_COUNT: usize = 16;
 
 /// A transaction that a coordinator asks the devices to sign.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SpendRequest {
-    /// Determines the channel inputs, and all outputs but the last, which takes the remainder.
+    /// Determines the channel inputs, and all outputs but the one that takes the remainder.
     pub purpose: Purpose,
-    /// The wallet outputs to spend, after the channel inputs.
+    /// The wallet outputs to spend.
     pub wallet_inputs: Vec<WalletInput>,
     /// The fee.
     pub fee_sat: u64,
@@ -110,9 +113,14 @@ impl SpendRequest {
     /// fee the wallet pays leaves half of the anchor reserve as change: the node could otherwise
     /// keep the watchtower from confirming any HTLC transaction. An anchor spend has a lower cap.
     pub fn check_node_claim(&self, facts: &Facts) -> Result<(), Refusal> {
-        let (Purpose::Claims(claims), [_, ..]) = (&self.purpose, &self.wallet_inputs[..]) else {
+        let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
+        let input_count = self.count_jobs();
+        Rule::ClaimFee.require_at_most("input count", input_count, MAX_NODE_CLAIM_INPUT_COUNT)?;
+        if self.wallet_inputs.is_empty() {
+            return Ok(());
+        }
         let limits = &facts.settings.limits;
         Rule::FeeReserve.require(
             self.account == Account::Wallet,

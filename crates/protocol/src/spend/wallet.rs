@@ -1,6 +1,6 @@
 //! The wallet's key, and the transactions that pay out of the wallet.
 
-use bitcoin::{Amount, OutPoint, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxOut};
 use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
@@ -57,6 +57,7 @@ pub(super) fn draft_funding(
             .saturating_mul(slots.len() as u64),
     )?;
     let (mut outputs, mut outpoints) = (Vec::new(), Vec::new());
+    let mut has_timelock = false;
     for &slot in slots {
         let state = facts.get_state(slot)?;
         let channel = state.get_channel()?;
@@ -73,10 +74,11 @@ pub(super) fn draft_funding(
         if let Some(expires_at_s) = channel.setup.push_expires_at_s {
             check_expiry(expires_at_s, facts.now_s)?;
         }
+        has_timelock |= channel.extension.has_funding_timelock;
         outputs.push(channel.setup.context.build_funding_output());
         outpoints.push(channel.parameters().funding_outpoint);
     }
-    let (draft, change_sat) = draft_payment(
+    let (mut draft, change_sat) = draft_payment(
         facts.cluster,
         request.account,
         outputs,
@@ -84,6 +86,11 @@ pub(super) fn draft_funding(
         request.fee_sat,
     )?;
     Rule::Funding.require_at_least("change_sat", change_sat, limits.anchor_reserve_sat)?;
+    if !has_timelock {
+        for input in &mut draft.transaction.input {
+            input.sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+        }
+    }
     let txid = draft.transaction.compute_txid();
     for (vout, certified_outpoint) in (0..).zip(outpoints) {
         Rule::Funding.require_equal(

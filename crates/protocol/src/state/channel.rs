@@ -80,6 +80,9 @@ pub struct ChannelExtension {
     pub peak_fee_exposure_sat: u64,
     /// Whether the node may have sent `shutdown`, which it must then repeat on each connection.
     pub has_sent_shutdown: bool,
+    /// Whether we fund it with a transaction that spends an output 0 only once that is confirmed.
+    /// Formats 1 and 2 certified funding txids without that timelock.
+    pub has_funding_timelock: bool,
 }
 
 /// How far a channel has come.

@@ -12,8 +12,8 @@ use lnquorum_crypto::{KeyKind, MusigContext, Point, SlotKeys};
 use super::fees::check_feerate;
 use super::{CryptographicCheck, Draft, Effects, RuleSet, get_channel, require_phase};
 use crate::{
-    Act, Channel, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase, Refusal,
-    RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
+    Act, Channel, ChannelExtension, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase,
+    Refusal, RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
 };
 
 /// The lowest dust limit that BOLT 2 allows.
@@ -147,7 +147,11 @@ impl Draft<'_> {
             replaced_htlcs: Vec::new(),
             tickets: Default::default(),
             revoked_after_signing: false,
-            extension: Default::default(),
+            extension: ChannelExtension {
+                has_funding_timelock: opening.funder == Side::Local
+                    && self.rules == RuleSet::Current,
+                ..Default::default()
+            },
         });
         Ok(())
     }

@@ -133,8 +133,12 @@ impl Ledger {
         if package.len() > 1 {
             return (self.submit_package(package)).map_err(PackageFailure::into_rejection);
         }
+        let carve_outs = match self.state.read().behavior.lacks_carve_out {
+            true => CarveOuts::Disallowed,
+            false => CarveOuts::Allowed,
+        };
         (self.verify_package(package)?.iter()).try_for_each(|candidate| {
-            (self.state.write()).accept_transaction(candidate, CarveOuts::Allowed)
+            (self.state.write()).accept_transaction(candidate, carve_outs)
         })
     }
 

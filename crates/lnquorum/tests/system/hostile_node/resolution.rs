@@ -15,6 +15,7 @@ use lnquorum_sim::ledger::TransactionReport;
 use lnquorum_sim::script::{Coordinator, build_preimage};
 
 use super::testbed::{HONEST_VOTERS, INCOMING_EXPIRY, Testbed, build_foreign_script};
+use crate::onchain::ledger_account::sum_gross_balance_sat;
 
 /// The attackers know the preimages of the payments below this id.
 pub const KNOWN_PAYMENT_COUNT: u64 = 100;
@@ -103,6 +104,22 @@ impl Testbed {
             outcome.unresolved_sat == 0 || outcome.find_loss().is_none()
         });
         self.measure_outcome()
+    }
+
+    /// Mines until the wallet and the reserve hold `expected_sat` before our fees. Every channel
+    /// has `funding_sat`, and the attackers claim nothing.
+    pub fn check_gross_balance(&mut self, funding_sat: u64, expected_sat: u64) {
+        let scripts = Account::ALL.map(|account| self.node.cluster.get_script(account).clone());
+        let (mut balance_sat, mut poll_count) = (0, 0);
+        self.wait_for_watchtower(|testbed| {
+            // Sweeps wait for the contest delay, and a watchtower needs time between blocks.
+            poll_count += 1;
+            testbed.mine(if poll_count % 20 == 0 { 50 } else { 0 });
+            let balance = sum_gross_balance_sat(&testbed.ledger, &scripts, funding_sat);
+            balance_sat = testbed.runtime.block_on(balance);
+            balance_sat == expected_sat
+        });
+        assert_eq!(balance_sat, expected_sat);
     }
 
     /// Closes `slot` with the watchtower's key and the honest voters alone, if that is possible.

@@ -2,8 +2,8 @@
 
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::TransactionReport;
-use lnquorum_sim::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior};
+use lnquorum_sim::ledger::{Behavior, TransactionReport};
+use lnquorum_sim::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior, OutputSpend};
 
 use super::testbed::*;
 use crate::node::fixture::{FUNDING_SAT, PUSH_SAT};
@@ -114,6 +114,44 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
     testbed.confirm_claim(&anchors, height + 1).await;
     testbed
         .check_final_balance(FAILED_BALANCE_SAT, 20_000)
+        .await;
+}
+
+/// The peer's child leaves less than 100 vB of the descendant size limit.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
+    let testbed = Testbed::start(2, false).await;
+    testbed.send_forward(200_000, 0).await;
+    for _ in 0..24 {
+        testbed.send_forward(2_000, 0).await;
+    }
+    testbed.fixture.wait_until_both_idle(25).await;
+    testbed
+        .set_behavior(Behavior {
+            mining_sat_per_vb: 20,
+            lacks_carve_out: true,
+            ..Behavior::default()
+        })
+        .await;
+    let pinned = testbed
+        .broadcast_as_peer(testbed.outgoing, CommitmentChoice::Latest)
+        .await;
+    let spend = OutputSpend {
+        value_sat: ANCHOR_SAT,
+        fee_sat: 101_000,
+        padding_count: (100_800 - pinned.transaction.vsize() as u32) / 43,
+    };
+    testbed
+        .spend_as_peer(testbed.outgoing, &pinned, spend)
+        .await;
+    let commitment = testbed.force_close(testbed.outgoing).await;
+    assert_ne!(commitment.txid, pinned.txid);
+    let deadline = testbed.mine(0).await + 1;
+    testbed
+        .confirm_claim(&list_outputs(&commitment, ANCHOR_SAT), deadline)
+        .await;
+    testbed
+        .check_final_balance(FAILED_BALANCE_SAT, 120_000)
         .await;
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_sim::cluster::Process;
 use lnquorum_sim::ledger::Behavior;
-use lnquorum_sim::peers::Misbehavior;
+use lnquorum_sim::peers::{CommitmentChoice, Misbehavior};
 
 use super::testbed::*;
 
@@ -65,6 +65,49 @@ async fn forward_is_claimed_despite_a_low_fee_estimate() {
     claim_incoming_htlc(behavior, Process::Watchtower).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_feerate_rises_while_mempool_reads_fail() {
+    for method in ["getmempoolentry", "gettxspendingprevout"] {
+        let behavior = Behavior {
+            mining_sat_per_vb: 60,
+            lacks_estimate: true,
+            ..Behavior::default()
+        };
+        let behavior = behavior.with_error(method, -32603, "Internal error");
+        claim_incoming_htlc(behavior, Process::Node).await;
+    }
+}
+
+/// In one transaction, the fee cap of all 29 HTLCs would buy 24 sat/vB.
+#[tokio::test(flavor = "multi_thread")]
+async fn small_htlcs_do_not_lower_the_feerate_of_a_large_one() {
+    let testbed = Testbed::start(2, true).await;
+    let mut forwards = vec![testbed.send_forward(99_000, 0).await];
+    for _ in 0..28 {
+        forwards.push(testbed.send_forward(400, 0).await);
+    }
+    testbed.fixture.wait_until_both_idle(29).await;
+    for misbehavior in [Misbehavior::SaveCommitment, Misbehavior::WithholdRevocation] {
+        testbed.misbehave(testbed.incoming, misbehavior).await;
+    }
+    testbed.fulfill_forwards(&forwards).await;
+    testbed.set_feerate(30).await;
+    let commitment = testbed
+        .broadcast_as_peer(testbed.incoming, CommitmentChoice::Saved)
+        .await;
+    let transactions = std::slice::from_ref(&commitment.transaction);
+    (testbed.fixture.ledger.mine_transactions(transactions))
+        .await
+        .unwrap();
+    let deadline = testbed.mine(0).await + 1;
+    testbed
+        .confirm_claim(&[find_output(&commitment, 100_000)], deadline)
+        .await;
+    testbed
+        .check_final_balance(FAILED_BALANCE_SAT + 29 * FORWARDING_FEE_SAT, 30_000)
+        .await;
+}
+
 /// Each timeout has a fee cap of about 1,200 sat, and all depend on the wallet's only output.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
@@ -94,7 +137,7 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
             .flatten()
             .find(|spend| spend.fee.to_sat() >= 4 * spend.transaction.vsize() as u64)?;
         assert!(testbed.mine(1).await <= expiry + 3);
-        htlcs.retain(|htlc| *htlc != spend.transaction.input[0].previous_output);
+        htlcs.retain(|htlc| *htlc != spend.transaction.input[1].previous_output);
         htlcs.is_empty().then_some(())
     })
     .await;

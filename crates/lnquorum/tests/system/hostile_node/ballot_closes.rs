@@ -1,0 +1,81 @@
+//! Closes with a version of our commitment that no certified state holds.
+
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use lnquorum_chain::{Follower, FollowerConfig};
+use lnquorum_client::Client;
+use lnquorum_onchain::{OnChain, OnChainConfig};
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Slot, Update};
+use lnquorum_setup::Name;
+use lnquorum_sim::cluster::Process;
+use lnquorum_sim::script::{ChannelTerms, build_add};
+
+use super::testbed::*;
+use crate::command::wait_until;
+use crate::onchain::ledger_account::find_output;
+
+/// Has two honest devices vote to hold the next commitment of `slot` and to revoke the current one.
+fn split_merged_step(testbed: &mut Testbed, slot: Slot) {
+    let (channel, node) = testbed.get_channel(slot);
+    let hold = channel.build_hold(node, Vec::new()).unwrap();
+    let operations = vec![hold, node.build_revocation(slot).unwrap()];
+    node.targets = vec![2, 3];
+    let step = node.prepare_step(slot, operations);
+    assert_eq!(node.collect_votes(&step).votes.len(), 4);
+    node.targets = HONEST_VOTERS.into();
+}
+
+#[test]
+fn the_watchtower_claims_a_commitment_that_only_a_ballot_has() {
+    let testbed = &mut Testbed::start();
+    testbed.start_forward().unwrap();
+    split_merged_step(testbed, 2);
+    testbed.wait_for_close(2, OUTGOING_EXPIRY + 4);
+    let commitment = testbed.get_spend(testbed.get_funding_outpoint(2)).unwrap();
+    let htlc = find_output(&commitment, AMOUNT_SAT);
+    testbed.wait_for_watchtower(|testbed| testbed.get_spend(htlc).is_some());
+    assert!(testbed.get_spend(htlc).is_some(), "no timeout of {htlc}");
+    testbed.close_as_operator(1);
+    testbed.check_gross_balance(ChannelTerms::default().funding_sat, testbed.operator_sat);
+}
+
+/// The number of our commitment is also that of a commitment which the peer has revoked.
+#[test]
+fn a_resolver_without_the_ballot_does_not_take_its_commitment_for_a_breach() {
+    let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.open_channels(1).unwrap();
+    let (channel, node) = testbed.get_channel(1);
+    let additions = (0..4).map(|id| build_add(id, AMOUNT_MSAT, INCOMING_EXPIRY, ()));
+    channel.receive_updates(node, additions.collect()).unwrap();
+    for htlc_id in 0..4 {
+        (channel.sign_remote(node, vec![Update::Fail { htlc_id }])).unwrap();
+        channel.store_remote_secret(node).unwrap();
+    }
+    channel.settle(node).unwrap();
+    let state = node.get_state(1).unwrap();
+    assert!(state.get_next_local_number() < state.get_channel().unwrap().history.count);
+    split_merged_step(testbed, 1);
+
+    let directory = testbed.cluster.load_coordinator(Name::Watchtower(0));
+    let client = (testbed.runtime).block_on(Client::connect(&directory.unwrap()));
+    let client = client.unwrap();
+    let mut is_mined = false;
+    wait_until("the force close", || {
+        if let Ok(close) = testbed.runtime.block_on(client.force_close(1)) {
+            is_mined = testbed.mine_transaction(&close.transaction);
+        }
+        is_mined
+    });
+    let funding_outpoint: OutPoint = testbed.get_funding_outpoint(1);
+    let onchain = testbed.runtime.block_on(async {
+        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let follower = Follower::start(testbed.ledger.get_rpc().clone(), config);
+        follower.watch_outpoint(funding_outpoint);
+        OnChain::start(Arc::new(client), follower, OnChainConfig::for_node()).0
+    });
+    onchain.update_state(state);
+    testbed.check_gross_balance(ChannelTerms::default().funding_sat, testbed.operator_sat);
+}

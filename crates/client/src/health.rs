@@ -15,8 +15,8 @@ use crate::error::{ClientError, Result};
 use crate::latency::{Candidate, Ranking};
 use crate::link::LinkState;
 
-/// A voter that answers nothing for this long does not count toward a quorum. Losing the quorum
-/// disconnects every peer, so the timeout must outlast a stalled disk.
+/// A voter that sends heartbeats, but answers nothing for this long, does not count toward a quorum.
+/// Losing the quorum disconnects every peer, so the timeout must outlast a stalled disk.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long after an invalid response a device signs only if no other can.
@@ -90,6 +90,7 @@ impl LinkState {
     fn get_voter_state(&self, now: Instant) -> VoterState {
         match &self.status {
             _ if !self.is_connected() => VoterState::Down,
+            _ if self.is_transport_silent => VoterState::Silent,
             _ if self.get_silence(now) >= SILENCE_TIMEOUT => VoterState::Silent,
             Some(status) if status.freeze.is_some() => VoterState::Frozen,
             _ if self.is_started() && self.epoch.is_claimed() => VoterState::Ready,
@@ -107,6 +108,46 @@ impl Client {
     /// Returns a receiver of [`Self::is_available`].
     pub fn subscribe_availability(&self) -> watch::Receiver<bool> {
         self.shared.availability.subscribe()
+    }
+
+    /// Returns the result of `call`, or the error of a refused request as soon as `call` would have
+    /// to wait while there is no quorum. A step that `call` has logged continues.
+    pub async fn run_while_available<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let wait_for_error = async {
+            let mut availability = self.subscribe_availability();
+            loop {
+                self.check_availability()?;
+                let changed = availability.changed().await;
+                changed.map_err(|_| ClientError::from_shutdown())?;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = call => result,
+            error = wait_for_error => error,
+        }
+    }
+
+    /// [`Self::run_while_available`] for a `call` that needs only a close quorum.
+    pub async fn run_while_reachable<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let wait_for_error = async {
+            let quorum = self.cluster().quorums().close;
+            loop {
+                tokio::time::sleep(MONITOR_INTERVAL).await;
+                let reachable_count = self
+                    .count_voters(|state| !matches!(state, VoterState::Down | VoterState::Silent));
+                if reachable_count < quorum {
+                    return ClientError::from_unavailable(format_args!(
+                        "{reachable_count} voters are reachable, but the close quorum is {quorum}"
+                    ));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = call => result,
+            error = wait_for_error => Err(error),
+        }
     }
 
     /// Returns the client's view of the cluster.
@@ -255,12 +296,16 @@ impl Client {
     }
 
     fn count_ready_voters(&self) -> usize {
+        self.count_voters(|state| state == VoterState::Ready)
+    }
+
+    fn count_voters(&self, is_counted: impl Fn(VoterState) -> bool) -> usize {
         let now = Instant::now();
         let states = self
             .shared
             .links
             .iter()
             .map(|link| link.lock().get_voter_state(now));
-        states.filter(|state| *state == VoterState::Ready).count()
+        states.filter(|state| is_counted(*state)).count()
     }
 }

@@ -76,6 +76,8 @@ pub(crate) struct LinkState {
     calls: BTreeMap<u64, Call>,
     /// Since when requests are outstanding without any response.
     silent_since: Option<Instant>,
+    /// Whether the transport receives nothing, not even heartbeats.
+    pub is_transport_silent: bool,
     pub latency: LatencyEstimator,
     pub status: Option<VoterStatus>,
     pub nonces: NoncePool,
@@ -109,6 +111,20 @@ impl ResponseSender {
                 link.handle_response(id, response, now);
             }
         }
+    }
+
+    /// Reports whether the voter's heartbeats have stopped. While they have, it counts toward no
+    /// quorum. Without this call, a voter is silent only after 5 s without a response.
+    pub fn set_silent(&self, is_silent: bool) {
+        let mut link = self.client.lock_link(self.voter);
+        if link.connection_id == self.connection_id {
+            link.is_transport_silent = is_silent;
+            if !is_silent {
+                link.restart_silence(Instant::now());
+            }
+        }
+        drop(link);
+        self.client.update_availability();
     }
 }
 
@@ -168,6 +184,7 @@ impl LinkState {
         self.status = None;
         self.epoch.answered = None;
         self.silent_since = None;
+        self.is_transport_silent = false;
         self.latency = LatencyEstimator::default();
         self.nonces.clear();
         for call in mem::take(&mut self.calls).into_values() {

@@ -81,11 +81,13 @@ impl Client {
     async fn dial_voter(self, endpoint: Endpoint, voter: VoterIndex, address: String) {
         let key = self.cluster().voters()[usize::from(voter)].signing_key;
         let mut retry_count = 0;
+        let dial = || endpoint.connect(address.as_str(), key);
         loop {
-            match endpoint.connect(address.as_str(), key).await {
+            match dial().await {
                 Ok(connection) => {
                     let connected_at = Instant::now();
-                    self.serve_connection(voter, connection).await;
+                    let serve = |connection| self.serve_connection(voter, connection);
+                    connection.serve_and_replace(serve, dial).await;
                     if connected_at.elapsed() >= STABLE_CONNECTION_AGE {
                         retry_count = 0;
                     }
@@ -186,15 +188,25 @@ async fn write_requests(client: Client, mut requests: RequestReceiver, sender: F
 
 /// Returns why the connection ended.
 async fn read_responses(mut receiver: FrameReceiver, responses: ResponseSender) -> String {
-    loop {
-        match receiver
-            .receive()
-            .await
-            .map(|frame| borsh::from_slice(&frame))
-        {
-            Ok(Ok(batch)) => responses.deliver_batch(batch),
-            Ok(Err(error)) => return format!("a frame does not decode: {error}"),
-            Err(error) => return error.to_string(),
+    let mut silence = receiver.subscribe_silence();
+    let report_silence = async {
+        while silence.changed().await.is_ok() {
+            responses.set_silent(*silence.borrow_and_update());
         }
+        std::future::pending().await
+    };
+    let deliver_frames = async {
+        loop {
+            match (receiver.receive().await).map(|frame| borsh::from_slice(&frame)) {
+                Ok(Ok(batch)) => responses.deliver_batch(batch),
+                Ok(Err(error)) => return format!("a frame does not decode: {error}"),
+                Err(error) => return error.to_string(),
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reason = report_silence => reason,
+        reason = deliver_frames => reason,
     }
 }

@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
-use tokio::sync::Notify;
-use tokio_rustls::TlsStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::frame::{decode_frame, encode_frame};
@@ -18,7 +17,10 @@ use crate::{Limits, MAX_FRAME_BYTES, PeerKey, ReceiveError, SendError};
 /// A buffer that a large frame grew beyond this size is freed once it is empty.
 const RETAINED_BUFFER_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 16 << 10;
-const HEARTBEATS_PER_IDLE_TIMEOUT: u32 = 5;
+/// The other side is silent after [`SILENT_PERIOD_COUNT`] such periods without a byte. Each starts
+/// when the last has ended, so a stall of this process counts as one at most.
+const SILENCE_PERIOD: Duration = Duration::from_millis(250);
+const SILENT_PERIOD_COUNT: u32 = 3;
 
 /// An authenticated connection.
 pub struct Connection {
@@ -36,10 +38,11 @@ pub struct FrameSender(Arc<SendQueue>);
 
 /// Reads frames in the order in which they were queued.
 pub struct FrameReceiver {
-    stream: ReadHalf<TlsStream<TcpStream>>,
+    stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
     buffer: BytesMut,
     idle_timeout: Duration,
-    idle_deadline: tokio::time::Instant,
+    idle_deadline: Instant,
+    silence: watch::Sender<bool>,
     closed: CancellationToken,
     _close_on_drop: DropGuard,
 }
@@ -54,7 +57,7 @@ struct SendQueue {
 
 impl Connection {
     pub(crate) fn start(
-        stream: TlsStream<TcpStream>,
+        stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static,
         peer_key: PeerKey,
         closed: CancellationToken,
         limits: Limits,
@@ -67,13 +70,17 @@ impl Connection {
             drained: Notify::new(),
             closed: closed.clone(),
         });
-        let heartbeat_interval = limits.idle_timeout / HEARTBEATS_PER_IDLE_TIMEOUT;
-        tokio::spawn(queue.clone().run_writer(write_half, heartbeat_interval));
+        tokio::spawn(
+            queue
+                .clone()
+                .run_writer(write_half, limits.heartbeat_interval),
+        );
         let receiver = FrameReceiver {
-            stream: read_half,
+            stream: Box::new(read_half),
             buffer: BytesMut::new(),
             idle_timeout: limits.idle_timeout,
-            idle_deadline: tokio::time::Instant::now() + limits.idle_timeout,
+            idle_deadline: Instant::now() + limits.idle_timeout,
+            silence: watch::Sender::new(false),
             _close_on_drop: closed.clone().drop_guard(),
             closed,
         };
@@ -136,6 +143,12 @@ impl FrameReceiver {
         result
     }
 
+    /// Returns a receiver of whether [`Self::receive`] has waited 750 ms without any byte. Heartbeats
+    /// and parts of a large frame count, so a slow link or a busy process is not silent.
+    pub fn subscribe_silence(&self) -> watch::Receiver<bool> {
+        self.silence.subscribe()
+    }
+
     async fn read_frame(&mut self) -> Result<Bytes, ReceiveError> {
         while !self.closed.is_cancelled() {
             match decode_frame(&mut self.buffer)? {
@@ -154,17 +167,28 @@ impl FrameReceiver {
 
     async fn fill_buffer(&mut self) -> Result<(), ReceiveError> {
         self.buffer.reserve(READ_BYTES);
-        let byte_count = tokio::select! {
-            // Data first: a caller that did not read for a while has not found a dead peer.
-            biased;
-            result = self.stream.read_buf(&mut self.buffer) => result?,
-            () = self.closed.cancelled() => 0,
-            () = tokio::time::sleep_until(self.idle_deadline) => return Err(ReceiveError::Timeout),
+        let mut period_count = 0;
+        let byte_count = loop {
+            let period_end = self.idle_deadline.min(Instant::now() + SILENCE_PERIOD);
+            tokio::select! {
+                // Data first: a caller that did not read for a while has not found a dead peer.
+                biased;
+                result = self.stream.read_buf(&mut self.buffer) => break result?,
+                () = self.closed.cancelled() => break 0,
+                () = sleep_until(period_end) => period_count += 1,
+            }
+            if period_end == self.idle_deadline {
+                return Err(ReceiveError::Timeout);
+            }
+            if period_count == SILENT_PERIOD_COUNT {
+                self.silence.send_replace(true);
+            }
         };
         if byte_count == 0 {
             return Err(ReceiveError::Closed);
         }
-        self.idle_deadline = tokio::time::Instant::now() + self.idle_timeout;
+        self.silence.send_if_modified(std::mem::take);
+        self.idle_deadline = Instant::now() + self.idle_timeout;
         Ok(())
     }
 }
@@ -172,7 +196,7 @@ impl FrameReceiver {
 impl SendQueue {
     async fn run_writer(
         self: Arc<Self>,
-        stream: WriteHalf<TlsStream<TcpStream>>,
+        stream: impl AsyncWrite + Unpin,
         heartbeat_interval: Duration,
     ) {
         let writing = self.write_frames(stream, heartbeat_interval);
@@ -184,7 +208,7 @@ impl SendQueue {
 
     async fn write_frames(
         &self,
-        mut stream: WriteHalf<TlsStream<TcpStream>>,
+        mut stream: impl AsyncWrite + Unpin,
         heartbeat_interval: Duration,
     ) -> io::Result<()> {
         let mut heartbeat = tokio::time::interval(heartbeat_interval);

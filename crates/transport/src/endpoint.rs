@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::net::{TcpStream, ToSocketAddrs};
+use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::sync::CancellationToken;
 
+use crate::redial::race_attempts;
 use crate::tls::{TlsIdentity, parse_public_key};
 use crate::{ConnectError, Connection, Listener, PeerKey};
 
@@ -23,9 +24,11 @@ pub struct Limits {
     /// Unauthenticated connections per listener. One more evicts the oldest connection of the
     /// source address that has the most.
     pub max_pending_handshake_count: usize,
-    /// A connection on which nothing arrives for this long is closed. An idle sender sends a
-    /// heartbeat five times in this period, which also keeps NAT mappings alive.
+    /// A connection on which nothing arrives for this long is closed.
     pub idle_timeout: Duration,
+    /// The time between two heartbeats, by which the other side tells a partition from a busy
+    /// process. They also keep NAT mappings alive.
+    pub heartbeat_interval: Duration,
     /// A send queue that holds this many bytes accepts no further frame.
     pub max_queued_bytes: usize,
 }
@@ -36,6 +39,7 @@ impl Default for Limits {
             handshake_timeout: Duration::from_secs(5),
             max_pending_handshake_count: 128,
             idle_timeout: Duration::from_secs(15),
+            heartbeat_interval: Duration::from_millis(100),
             max_queued_bytes: 16 << 20,
         }
     }
@@ -109,7 +113,12 @@ impl Endpoint {
     ) -> Result<Connection, ConnectError> {
         let connector = TlsConnector::from(self.identity.build_client_config(is_expected));
         let handshake = async {
-            let socket = TcpStream::connect(address).await?;
+            let addresses: Arc<[SocketAddr]> = lookup_host(address).await?.collect();
+            let socket = race_attempts(|| {
+                let addresses = addresses.clone();
+                async move { TcpStream::connect(&addresses[..]).await }
+            });
+            let socket = socket.await?;
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
             connector.connect(name, socket).await

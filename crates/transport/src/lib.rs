@@ -11,6 +11,9 @@ mod endpoint;
 mod error;
 mod frame;
 mod listener;
+mod redial;
+#[cfg(test)]
+mod silence_tests;
 mod tls;
 
 pub use admission::{Admission, ConnectionPool, serve_connections};

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lnquorum_transport::{Connection, FrameSender, Listener, PeerKey};
+use lnquorum_transport::{ConnectError, Connection, FrameSender, Listener, PeerKey};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -60,16 +60,13 @@ impl Network {
     /// Keeps one connection to the coordinator at `address`, with exponential backoff.
     pub(crate) async fn dial_repeatedly(self: Arc<Self>, address: String) {
         let mut delay = MIN_DIAL_DELAY;
+        let dial = || self.service.endpoint.connect_to_any_key(address.as_str());
         loop {
-            match self
-                .service
-                .endpoint
-                .connect_to_any_key(address.as_str())
-                .await
-            {
+            match dial().await {
                 Ok(connection) => {
                     let start = Instant::now();
-                    self.clone().serve_connection(connection).await;
+                    let serve = |connection| self.clone().serve_connection(connection);
+                    connection.serve_and_replace(serve, dial).await;
                     if start.elapsed() > MAX_DIAL_DELAY {
                         delay = MIN_DIAL_DELAY;
                     }
@@ -77,6 +74,8 @@ impl Network {
                 Err(error) if delay == MIN_DIAL_DELAY => {
                     tracing::warn!(address, %error, "cannot connect; retrying")
                 }
+                // The attempt has waited longer than any delay, and the partition can heal at any time.
+                Err(ConnectError::Timeout) => continue,
                 Err(error) => tracing::debug!(address, %error, "cannot connect; retrying"),
             }
             tokio::time::sleep(delay).await;

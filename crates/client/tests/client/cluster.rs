@@ -1,12 +1,12 @@
 //! Real voters behind links with a configurable delay and a hook on their responses.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
 use bitcoin::{OutPoint, TxOut};
-use lnquorum_client::{Client, ClientOptions, MemoryLog, VoterLink};
+use lnquorum_client::{Client, ClientOptions, MemoryLog, ResponseSender, VoterLink};
 use lnquorum_crypto::{
     GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
     generate_local_group_keys,
@@ -49,6 +49,8 @@ pub struct Host {
     now_s: u64,
     pub disk: BTreeMap<Vec<u8>, Vec<u8>>,
     connections: Vec<AbortHandle>,
+    /// Of the last connection.
+    pub responses: Weak<ResponseSender>,
     pub round_trip: Duration,
     pub hook: Option<Hook>,
     pub drops_requests: bool,
@@ -168,6 +170,7 @@ impl TestCluster {
                 now_s: NOW_S,
                 disk: BTreeMap::new(),
                 connections: Vec::new(),
+                responses: Weak::new(),
                 round_trip: Duration::from_millis(10 + 5 * u64::from(voter)),
                 hook: None,
                 drops_requests: false,
@@ -333,6 +336,8 @@ impl TestCluster {
             responses,
         } = client.connect_voter(voter);
         let (host, ledger) = (self.hosts[usize::from(voter)].clone(), self.ledger.clone());
+        let responses = Arc::new(responses);
+        host.lock().responses = Arc::downgrade(&responses);
         let (delayed_sender, mut delayed) = mpsc::unbounded_channel();
         let serve = async move {
             let epoch = ConnectionEpoch::default();

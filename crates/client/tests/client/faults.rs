@@ -149,3 +149,34 @@ async fn run_with_faults_is_deterministic() {
     };
     assert_eq!(run().await, run().await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn missing_heartbeats_end_the_quorum_at_once_but_slow_syncs_do_not() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let client = &channel.client;
+    let availability = client.subscribe_availability();
+    (0..3).for_each(|voter| cluster.lock_host(voter).round_trip = Duration::from_secs(3));
+    channel.run_update().await;
+    assert!(!availability.has_changed().unwrap());
+
+    let set_silent = |is_silent| {
+        for voter in 0..3 {
+            let responses = cluster.lock_host(voter).responses.upgrade().unwrap();
+            responses.set_silent(is_silent);
+        }
+    };
+    let logged = client.run_while_available(channel.submit(vec![Operation::BeginShutdown], None));
+    let partition = async {
+        sleep(Duration::from_secs(1)).await;
+        set_silent(true);
+    };
+    let ((result, ()), duration) = measure(futures::future::join(logged, partition)).await;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))));
+    assert_eq!(duration, Duration::from_secs(1));
+    assert_eq!(client.get_health().voters[0].state, VoterState::Silent);
+
+    set_silent(false);
+    assert!(client.is_available());
+    let state = client.finish_steps(channel.slot).await.unwrap().state;
+    assert!(state.get_channel().unwrap().extension.has_sent_shutdown);
+}

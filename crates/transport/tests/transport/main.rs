@@ -208,9 +208,8 @@ async fn peer_without_heartbeats_times_out() {
         idle_timeout,
         ..Limits::default()
     });
-    let idle_timeout = Duration::from_secs(3600);
     fixture.client = fixture.client.with_limits(Limits {
-        idle_timeout,
+        heartbeat_interval: Duration::from_secs(3600),
         ..Limits::default()
     });
     let (_dialed, mut accepted) = fixture.connect_pair().await;

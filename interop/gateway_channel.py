@@ -96,6 +96,33 @@ class GatewayChannel:
         self.call_slot("ValidateCounterpartyRevocation", **request)
         return request
 
+    def build_answer(self, *updates: Fields) -> Fields:
+        """Returns the parts of UpdateChannel for the revocation and the commitment that the node owes."""
+        node, answer = self.peer.parties[NODE], dict[str, Any]()
+        node.updates += updates
+        revoked_count = node.revoked_count
+        if revoked_count < len(node.commitments) - 1:
+            answer["holder_revocation"] = {"commitment_number": revoked_count}
+            # The revocation precedes the commitment, which therefore has the updates that it acknowledges.
+            node.revoked_count += 1
+        if self.peer.is_commitment_due(PEER):
+            number, nonce = self.peer.append_commitment(PEER), self.peer.nonce.encode_public()
+            signing = {"commitment_number": number, "updates": updates, "counterparty_nonce": nonce}
+            answer["counterparty_commitment"] = signing
+        node.revoked_count = revoked_count
+        return answer
+
+    def send_answer(self, request: Fields) -> Any:
+        """Calls UpdateChannel, and has the peer verify its outputs."""
+        reply = self.call_slot("UpdateChannel", **request)
+        if "holder_revocation" in request:
+            ours = reply.holder_revocation
+            self.peer.verify_revocation(ours.per_commitment_secret, ours.next.per_commitment_point, ours.next.nonce)
+        if "counterparty_commitment" in request:
+            number, signed = request["counterparty_commitment"]["commitment_number"], reply.counterparty_commitment
+            self.peer.verify_commitment(number, signed.partial_signature, signed.nonce, list(signed.htlc_signatures))
+        return reply
+
     def finish_exchange(self) -> None:
         """Sends every revocation and commitment that either party owes."""
         node, peer = self.peer.parties

@@ -33,6 +33,12 @@ CONFIG = api.PartyConfig(
 )
 
 
+def read_signatures(message: bolt.Reader) -> object:
+    """Returns the `partial_signature_with_nonce` record of `message` as `CommitmentSignatures`."""
+    record = message.read_records()[2]
+    return api.CommitmentSignatures(partial_signature=record[:32], nonce=record[32:])
+
+
 class Node:
     """The funder of one channel."""
 
@@ -118,7 +124,7 @@ class Node:
         self.peer.send_message(bolt.FUNDING_CREATED, created, bytes(64), self.sign_commitment(0, []))
         signed = self.peer.receive_message(bolt.FUNDING_SIGNED)
         self.channel_id = signed.read_bytes(96)[:32]
-        self.validate_commitment(0, signed)
+        self.call("ValidateHolderCommitment", slot=self.slot, commitment_number=0, signatures=read_signatures(signed))
 
         self.sandbox.call_ledger(
             "sendrawtransaction", self.call("SignFunding", slot=self.slot, **spend).transaction.hex()
@@ -143,11 +149,6 @@ class Node:
         )
         return bolt.encode_record(2, signatures.partial_signature + signatures.nonce)
 
-    def validate_commitment(self, number: int, message: bolt.Reader) -> None:
-        record = message.read_records()[2]
-        signatures = api.CommitmentSignatures(partial_signature=record[:32], nonce=record[32:])
-        self.call("ValidateHolderCommitment", slot=self.slot, commitment_number=number, signatures=signatures)
-
     def update_fee(self, number: int) -> None:
         """Runs one full exchange, which produces commitment `number` on both sides."""
         feerate_per_kw = FEERATE_PER_KW + number
@@ -156,20 +157,23 @@ class Node:
         self.peer.send_message(bolt.COMMITMENT_SIGNED, self.channel_id, bytes(64 + 2), signature)
 
         revocation = self.peer.receive_message(bolt.REVOKE_AND_ACK)
-        secret = revocation.read_bytes(64)[32:]
-        self.call(
-            "ValidateCounterpartyRevocation",
-            slot=self.slot,
-            commitment_number=number - 1,
-            per_commitment_secret=secret,
-            next_per_commitment_point=revocation.read_bytes(33),
-        )
+        secret, next_point = revocation.read_bytes(64)[32:], revocation.read_bytes(33)
         self.peer_nonce = revocation.read_records()[22][32:]
-
         commitment = self.peer.receive_message(bolt.COMMITMENT_SIGNED)
         commitment.read_bytes(32 + 64 + 2)
-        self.validate_commitment(number, commitment)
-        ours = self.call("RevokeHolderCommitment", slot=self.slot, commitment_number=number - 1)
+
+        # Both messages of the peer and our revocation take one round of the voters.
+        ours = self.call(
+            "UpdateChannel",
+            slot=self.slot,
+            counterparty_revocation={
+                "commitment_number": number - 1,
+                "per_commitment_secret": secret,
+                "next_per_commitment_point": next_point,
+            },
+            holder_commitment={"commitment_number": number, "signatures": read_signatures(commitment)},
+            holder_revocation={"commitment_number": number - 1},
+        ).holder_revocation
         self.peer.send_message(
             bolt.REVOKE_AND_ACK,
             self.channel_id + ours.per_commitment_secret + ours.next.per_commitment_point,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_protocol::{
     CertifiedState, Charge, Closing, Facts, LiveHtlc, Operation, Phase, Refusal, Request, Response,
-    Slot, SlotState, StateSource, run_sign_checks,
+    Slot, SlotState, StateSource, Transition, run_sign_checks,
 };
 
 use crate::Client;
@@ -48,6 +48,21 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Returns what `operations` would do in the step after `parent`, the result of a
+    /// [`Self::dry_run`]. The rules that span slots see only certified states.
+    pub fn dry_run_after(
+        &self,
+        parent: &Transition,
+        operations: &[Operation],
+    ) -> Result<Transition> {
+        let (settings, header) = (self.get_settings(), parent.header);
+        let parent = Some((&*parent.state, header.state));
+        let transition =
+            Transition::compute(self.cluster(), &settings, header.slot, parent, operations)?;
+        self.with_facts(&settings, |facts| transition.check_links(facts))?;
+        Ok(transition)
     }
 
     /// Checks `closing` as the devices would, after [`Operation::Shutdown`] if that is still due.

@@ -8,6 +8,7 @@ mod opening;
 mod replay;
 mod routes;
 mod slot;
+mod update;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -51,15 +52,25 @@ impl Service {
         }
     }
 
+    /// Every call can be repeated, so it ends with `UNAVAILABLE` instead of waiting out a partition.
+    async fn respond<T>(
+        &self,
+        call: impl Future<Output = CallResult<T>>,
+    ) -> Result<Response<T>, Status> {
+        let call = async { Ok(self.run_call(call).await) };
+        let result = self.client.run_while_reachable(call).await;
+        build_response(result.unwrap_or_else(|error| Err(error.into())))
+    }
+
     /// A replaced gateway judges from a stale state, so it must not refuse for good.
-    async fn build_response<T>(&self, result: CallResult<T>) -> Result<Response<T>, Status> {
+    async fn run_call<T>(&self, call: impl Future<Output = CallResult<T>>) -> CallResult<T> {
+        let result = call.await;
         if let Err(CallError(status)) = &result
             && matches!(status.code(), Code::FailedPrecondition | Code::Aborted)
         {
-            let confirmation = self.client.confirm_epoch().await;
-            confirmation.map_err(|error| CallError::from(error).0)?;
+            self.client.confirm_epoch().await?;
         }
-        result.map(Response::new).map_err(|error| error.0)
+        result
     }
 
     async fn get_info(&self, _: proto::GetInfoRequest) -> CallResult<proto::Info> {
@@ -88,13 +99,22 @@ impl Service {
     }
 }
 
+fn build_response<T>(result: CallResult<T>) -> Result<Response<T>, Status> {
+    result.map(Response::new).map_err(|error| error.0)
+}
+
 macro_rules! implement_signer {
     ($($call:ident($request:ident) -> $response:ident,)*) => {
         #[tonic::async_trait]
         impl Signer for Service {
             $(async fn $call(&self, request: Request<proto::$request>) -> Result<Response<proto::$response>, Status> {
-                self.build_response(Service::$call(self, request.into_inner()).await).await
+                self.respond(Service::$call(self, request.into_inner())).await
             })*
+
+            // With a stored close certificate it needs only K devices, so it is never cut short.
+            async fn force_close(&self, request: Request<proto::ChannelRequest>) -> Result<Response<proto::SignedTransaction>, Status> {
+                build_response(self.run_call(Service::force_close(self, request.into_inner())).await)
+            }
         }
     };
 }
@@ -106,6 +126,7 @@ implement_signer! {
     setup_channel(SetupChannelRequest) -> Channel,
     sign_funding(SignFundingRequest) -> FundingTransaction,
     activate_channel(ActivateChannelRequest) -> Channel,
+    update_channel(UpdateChannelRequest) -> UpdateChannelResponse,
     sign_counterparty_commitment(SignCounterpartyCommitmentRequest) -> CommitmentSignatures,
     validate_counterparty_revocation(ValidateCounterpartyRevocationRequest) -> Channel,
     validate_holder_commitment(ValidateHolderCommitmentRequest) -> Channel,
@@ -117,7 +138,6 @@ implement_signer! {
     check_holder_secret(CheckHolderSecretRequest) -> CheckHolderSecretResponse,
     create_closing_nonce(ChannelRequest) -> ClosingNonce,
     sign_mutual_close(SignMutualCloseRequest) -> ClosingSignature,
-    force_close(ChannelRequest) -> SignedTransaction,
     record_preimage(RecordPreimageRequest) -> RecordPreimageResponse,
     request_allowance(RequestAllowanceRequest) -> RequestAllowanceResponse,
 }

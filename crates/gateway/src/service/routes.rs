@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use lnquorum_channel::Side;
 use lnquorum_client::Origin;
-use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT, Route, Rule, Ticket};
+use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT, Rule, Ticket};
 
 use super::Service;
-use super::slot::{LockedSlot, require_channel};
+use super::slot::require_channel;
+use super::update::UpdateParts;
 use crate::error::{CallError, CallResult};
 use crate::format::format_route;
 use crate::parse::*;
@@ -35,12 +36,23 @@ impl Service {
         &self,
         request: proto::UpdateRoutesRequest,
     ) -> CallResult<proto::Channel> {
-        let mut slot = self.lock_slot(request.slot).await?;
-        let channel = slot.get_channel()?;
-        let changes = (request.changes.iter()).map(|change| plan_route_change(channel, change));
+        let parts = UpdateParts {
+            route_changes: request.changes,
+            ..UpdateParts::default()
+        };
+        self.apply_and_describe(request.slot, parts).await
+    }
+
+    /// Returns the operations for those of `changes` that `channel` still lacks.
+    pub(super) fn plan_route_changes(
+        &self,
+        channel: &Channel,
+        changes: &[proto::RouteChange],
+    ) -> CallResult<Vec<Operation>> {
+        let changes = (changes.iter()).map(|change| plan_route_change(channel, change));
         let operations = select_operations(changes.collect::<CallResult<_>>()?);
-        self.submit_routing(&mut slot, operations).await?;
-        slot.describe_channel().await
+        (operations.iter()).try_for_each(|operation| self.check_ticket(operation))?;
+        Ok(operations)
     }
 
     pub(super) async fn update_payment(
@@ -88,8 +100,10 @@ impl Service {
             Operation::RemovePayment { .. } => !is_removal || entry.is_none(),
             _ => entry.map(|entry| (entry.payment, entry.expires_at_s)) == payment,
         };
-        let operations = Vec::from_iter((!is_applied).then_some(operation));
-        self.submit_routing(&mut slot, operations).await?;
+        if !is_applied {
+            self.check_ticket(&operation)?;
+            (slot.submit_step(vec![operation], None, Origin::OwnUpdate)).await?;
+        }
         let parts = slot
             .state
             .payments
@@ -119,28 +133,14 @@ impl Service {
         Ok(proto::RequestAllowanceResponse {})
     }
 
-    async fn submit_routing(
-        &self,
-        slot: &mut LockedSlot<'_>,
-        operations: Vec<Operation>,
-    ) -> CallResult<()> {
-        for operation in &operations {
-            if let Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. } =
-                operation
-            {
-                self.check_ticket(route)?;
-            }
-        }
-        if !operations.is_empty() {
-            slot.submit_step(operations, None, Origin::OwnUpdate)
-                .await?;
-        }
-        Ok(())
-    }
-
     /// A used ticket can never be offered, and its release may be forgotten. A replay that routed
     /// to it again could leave an HTLC that can never be failed.
-    fn check_ticket(&self, route: &Route) -> CallResult<()> {
+    fn check_ticket(&self, operation: &Operation) -> CallResult<()> {
+        let (Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. }) =
+            operation
+        else {
+            return Ok(());
+        };
         let state = self.client.get_state(route.slot);
         let channel = state.as_ref().and_then(|state| state.channel.as_ref());
         Ok(Rule::ForwardOnce.require(

@@ -49,8 +49,8 @@ impl Service {
             calls: CallLog::default(),
             has_changed: false,
         };
-        let resumed =
-            locked.check_result(self.client.finish_steps(slot).await, Origin::OwnUpdate)?;
+        let resumed = (self.client).run_while_available(self.client.finish_steps(slot));
+        let resumed = locked.check_result(resumed.await, Origin::OwnUpdate)?;
         locked.state = resumed.state;
         locked.calls = CallLog::from_note(resumed.note);
         Ok(locked)
@@ -116,13 +116,23 @@ impl LockedSlot<'_> {
         peer_nonce: Option<PublicNonce>,
         origin: Origin,
     ) -> CallResult<CertifiedStep> {
-        let request = StepRequest {
+        let result = self.submit(operations, peer_nonce).await;
+        self.check_result(result, origin)
+    }
+
+    /// Returns at the loss of the quorum. The step then continues, and a replay finds it.
+    pub async fn submit(
+        &mut self,
+        operations: Vec<Operation>,
+        peer_nonce: Option<PublicNonce>,
+    ) -> Result<CertifiedStep, ClientError> {
+        let submission = self.client.submit(StepRequest {
             slot: self.state.slot,
             operations,
             note: self.calls.encode(),
             peer_nonce,
-        };
-        let step = self.check_result(self.client.submit(request).await, origin)?;
+        });
+        let step = self.client.run_while_available(submission).await?;
         self.state = step.state.clone();
         self.mark_changed();
         Ok(step)

@@ -29,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use recovery::BurstRecovery;
 pub use report::{Latency, ProcessReport, Report};
+pub use resources::ResourceUsage;
 pub use target::TargetOptions;
 
 use crate::checker::{RecordError, RecordReader, check_history};

@@ -206,12 +206,22 @@ impl Fixture {
         encoded: Vec<update::Kind>,
     ) -> proto::ValidateHolderCommitmentRequest {
         let state = self.read_state().await;
+        self.build_validation_on(&state, updates, encoded)
+    }
+
+    /// Has the peer sign the commitment of ours that follows `state`.
+    pub fn build_validation_on(
+        &mut self,
+        state: &SlotState,
+        updates: Vec<RemoteUpdate>,
+        encoded: Vec<update::Kind>,
+    ) -> proto::ValidateHolderCommitmentRequest {
         let hold = self
             .peer
             .build_hold(
                 self.observer.cluster(),
                 &self.observer.get_settings(),
-                &state,
+                state,
                 updates,
             )
             .unwrap();
@@ -289,13 +299,14 @@ impl Fixture {
         }
     }
 
-    /// Signs the peer's next commitment, and validates its revocation of the one before it.
-    pub async fn sign_commitment(&mut self, updates: Vec<update::Kind>) -> Result<(), Status> {
-        let request = self.build_signing(updates).await;
-        let number = request.commitment_number;
+    /// Has the peer verify `signed`, the response to `request`.
+    pub async fn verify_signatures(
+        &mut self,
+        request: &proto::SignCounterpartyCommitmentRequest,
+        signed: proto::CommitmentSignatures,
+    ) {
         let peer_nonce = request.counterparty_nonce[..].try_into().unwrap();
         let peer_nonce = PublicNonce::from_bytes(peer_nonce).unwrap();
-        let signed = call_twice!(self, sign_counterparty_commitment, request)?;
         let signatures = CommitmentSignatures {
             proof: build_proof(signed.partial_signature, signed.nonce, peer_nonce),
             htlc_signatures: signed
@@ -307,7 +318,14 @@ impl Fixture {
         self.peer
             .receive_commitment(&*self.read_state().await, signatures)
             .unwrap();
-        if let Some(revoked_number) = number.checked_sub(1) {
+    }
+
+    /// Signs the peer's next commitment, and validates its revocation of the one before it.
+    pub async fn sign_commitment(&mut self, updates: Vec<update::Kind>) -> Result<(), Status> {
+        let request = self.build_signing(updates).await;
+        let signed = call_twice!(self, sign_counterparty_commitment, request.clone())?;
+        self.verify_signatures(&request, signed).await;
+        if let Some(revoked_number) = request.commitment_number.checked_sub(1) {
             let wrong = self
                 .validate_revocation(revoked_number, [1; 32])
                 .await
@@ -327,7 +345,16 @@ impl Fixture {
         commitment_number: u64,
         secret: [u8; 32],
     ) -> Result<proto::Channel, Status> {
-        let request = proto::ValidateCounterpartyRevocationRequest {
+        let request = self.build_revocation(commitment_number, secret);
+        call_twice!(self, validate_counterparty_revocation, request)
+    }
+
+    pub fn build_revocation(
+        &self,
+        commitment_number: u64,
+        secret: [u8; 32],
+    ) -> proto::ValidateCounterpartyRevocationRequest {
+        proto::ValidateCounterpartyRevocationRequest {
             slot: self.slot,
             commitment_number,
             per_commitment_secret: secret.into(),
@@ -336,8 +363,7 @@ impl Fixture {
                 .derive_point(commitment_number + 2)
                 .to_compressed()
                 .into(),
-        };
-        call_twice!(self, validate_counterparty_revocation, request)
+        }
     }
 
     pub async fn receive_update(&mut self, update: RemoteUpdate, encoded: update::Kind) {

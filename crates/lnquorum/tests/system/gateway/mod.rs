@@ -54,6 +54,8 @@ macro_rules! call_twice {
 mod connections;
 mod contract;
 mod fixture;
+mod one_call;
+mod partitions;
 mod replays;
 mod resuming;
 

@@ -1,0 +1,343 @@
+//! Turns the parts of an update into as few steps as the cluster allows.
+
+use lnquorum_channel::Side;
+use lnquorum_client::{ClientError, CommitmentSignatures, Origin, PendingOutput, RevocationSecret};
+use lnquorum_crypto::PublicNonce;
+use lnquorum_protocol::{
+    Channel, LiveHtlc, Operation, Refusal, Rule, Slot, SlotState, Ticket, Transition, Update,
+};
+
+use super::Service;
+use super::commitments::{HolderCommitment, PeerCommitment, PeerRevocation};
+use super::replay::Call;
+use super::slot::LockedSlot;
+use crate::error::{CallError, CallResult};
+use crate::format::format_commitment_point;
+use crate::proto;
+
+/// The parts of an update. Each is a replay, or becomes operations.
+#[derive(Default)]
+pub(super) struct UpdateParts {
+    pub peer_revocation: Option<PeerRevocation>,
+    pub holder_commitment: Option<HolderCommitment>,
+    /// Whether `holder_commitment` precedes `peer_revocation`.
+    pub is_commitment_first: bool,
+    /// The number of the commitment of ours to revoke.
+    pub revoked_number: Option<u64>,
+    pub route_changes: Vec<proto::RouteChange>,
+    pub peer_commitment: Option<PeerCommitment>,
+}
+
+/// What `revoked_number` and `peer_commitment` of [`UpdateParts`] yield.
+pub(super) struct UpdateOutputs {
+    pub revocation: Option<proto::Revocation>,
+    pub signatures: Option<proto::CommitmentSignatures>,
+}
+
+/// Operations, with the calls that their step logs. Those include replays, because the step can
+/// remove their arguments from the state.
+#[derive(Default)]
+pub(super) struct PlannedStep {
+    pub operations: Vec<Operation>,
+    pub calls: Vec<Call>,
+}
+
+#[derive(Default)]
+struct PendingOutputs {
+    secret: Option<PendingOutput<RevocationSecret>>,
+    signatures: Option<PendingOutput<CommitmentSignatures>>,
+}
+
+impl Service {
+    pub(super) async fn update_channel(
+        &self,
+        request: proto::UpdateChannelRequest,
+    ) -> CallResult<proto::UpdateChannelResponse> {
+        let slot = request.slot;
+        let parts = parse_parts(request)?;
+        let mut slot = self.lock_slot(slot).await?;
+        let outputs = self.apply_parts(&mut slot, parts).await?;
+        Ok(proto::UpdateChannelResponse {
+            channel: Some(slot.describe_channel().await?),
+            holder_revocation: outputs.revocation,
+            counterparty_commitment: outputs.signatures,
+        })
+    }
+
+    /// Serves a call that has no output but the channel.
+    pub(super) async fn apply_and_describe(
+        &self,
+        slot: Slot,
+        parts: UpdateParts,
+    ) -> CallResult<proto::Channel> {
+        let mut slot = self.lock_slot(slot).await?;
+        self.apply_parts(&mut slot, parts).await?;
+        slot.describe_channel().await
+    }
+
+    /// Checks all `parts` before it submits any of them.
+    pub(super) async fn apply_parts(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        parts: UpdateParts,
+    ) -> CallResult<UpdateOutputs> {
+        slot.get_channel()?;
+        let peer_nonce = (parts.peer_commitment.as_ref()).map(|commitment| commitment.peer_nonce);
+        let (mut received, mut own) = (PlannedStep::default(), PlannedStep::default());
+        if let Some(revocation) = parts.peer_revocation {
+            revocation.plan(slot, &mut received)?;
+        }
+        let stores_secret = !received.operations.is_empty();
+        if let Some(commitment) = parts.holder_commitment {
+            commitment.plan(slot, &mut received)?;
+        }
+        if parts.is_commitment_first {
+            received.operations.reverse();
+        }
+        if let Some(number) = parts.revoked_number {
+            self.plan_revocation(slot, number, &mut own).await?;
+        }
+        if !parts.route_changes.is_empty() {
+            // The earlier parts can release tickets and reveal preimages.
+            let transition = self.dry_run_steps(slot, &received, &own)?;
+            let state = transition.map_or(slot.state.clone(), |transition| transition.state);
+            let operations = self.plan_route_changes(state.get_channel()?, &parts.route_changes)?;
+            own.operations.extend(operations);
+        }
+        if let Some(commitment) = parts.peer_commitment {
+            (self.plan_signing(slot, commitment, stores_secret, &mut own)).await?;
+        }
+        if own.has_new_offer() || self.needs_two_steps(&received, &own) {
+            let transition = self.dry_run_steps(slot, &received, &own)?;
+            if let Some(transition) = transition.filter(|_| own.has_new_offer()) {
+                self.check_offers(&transition.state).await?;
+            }
+        }
+        let pending = self.submit_steps(slot, received, own, peer_nonce).await?;
+        let revocation = match parts.revoked_number {
+            Some(number) => Some(
+                self.collect_revocation(slot, number, pending.secret)
+                    .await?,
+            ),
+            None => None,
+        };
+        let signatures = match peer_nonce {
+            Some(nonce) => Some((self.collect_signatures(slot, nonce, pending.signatures)).await?),
+            None => None,
+        };
+        Ok(UpdateOutputs {
+            revocation,
+            signatures,
+        })
+    }
+
+    /// Without merged steps, a hold must be certified before the revocation that it allows.
+    fn needs_two_steps(&self, received: &PlannedStep, own: &PlannedStep) -> bool {
+        let is_hold = |operation: &Operation| matches!(operation, Operation::HoldLocal { .. });
+        !self.client.cluster().quorums().allows_merged_steps
+            && received.operations.iter().any(is_hold)
+            && matches!(own.operations.first(), Some(Operation::RevokeLocal { .. }))
+    }
+
+    /// Returns the transition of the last step, or `None` if there is no operation.
+    fn dry_run_steps(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        received: &PlannedStep,
+        own: &PlannedStep,
+    ) -> CallResult<Option<Transition>> {
+        let index = slot.state.slot;
+        let result = if self.needs_two_steps(received, own) {
+            (self.client.dry_run(index, &received.operations))
+                .and_then(|first| self.client.dry_run_after(&first, &own.operations))
+        } else if received.operations.is_empty() && own.operations.is_empty() {
+            return Ok(None);
+        } else {
+            let operations = [&received.operations[..], &own.operations].concat();
+            self.client.dry_run(index, &operations)
+        };
+        (self.check_step_result(slot, result, &received.operations, own.get_origin())).map(Some)
+    }
+
+    async fn submit_steps(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        mut received: PlannedStep,
+        own: PlannedStep,
+        peer_nonce: Option<PublicNonce>,
+    ) -> CallResult<PendingOutputs> {
+        let needs_two_steps = self.needs_two_steps(&received, &own);
+        received.calls.iter().for_each(|call| slot.add_call(*call));
+        if needs_two_steps {
+            let operations = std::mem::take(&mut received.operations);
+            (slot.submit_step(operations, None, Origin::PeerMessage)).await?;
+        }
+        let operations = [&received.operations[..], &own.operations].concat();
+        let is_signing = match operations.last() {
+            Some(operation) => matches!(operation, Operation::SignRemote { .. }),
+            None => return Ok(PendingOutputs::default()),
+        };
+        own.calls.iter().for_each(|call| slot.add_call(*call));
+        let result = (slot.submit(operations, peer_nonce.filter(|_| is_signing))).await;
+        let step = self.check_step_result(slot, result, &received.operations, own.get_origin())?;
+        Ok(PendingOutputs {
+            secret: step.secret,
+            signatures: step.signatures,
+        })
+    }
+
+    /// Attributes an error of a step that starts with the peer's operations `received`. Only a
+    /// violation by those is the peer's fault; another one has `own_origin`.
+    fn check_step_result<T>(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        result: Result<T, ClientError>,
+        received: &[Operation],
+        own_origin: Origin,
+    ) -> CallResult<T> {
+        let origin = match &result {
+            _ if received.is_empty() => own_origin,
+            Err(ClientError::Rejected(Refusal::Policy(violation)))
+                if violation.rule != Rule::PeerSignature =>
+            {
+                let transition = self.client.dry_run(slot.state.slot, received);
+                slot.check_result(transition, Origin::PeerMessage)?;
+                own_origin
+            }
+            _ => Origin::PeerMessage,
+        };
+        slot.check_result(result, origin)
+    }
+
+    /// Makes the devices' sign checks on `state`, before its commitment is recorded.
+    async fn check_offers(&self, state: &SlotState) -> CallResult<()> {
+        if self.client.check_offers(state).is_ok() {
+            return Ok(());
+        }
+        // Only a current view may refuse. Without one, the devices decide.
+        self.client.refresh_settings().await?;
+        if !self.wait_for_ledger().await {
+            return Ok(());
+        }
+        let result = self.client.check_offers(state);
+        let ticket = find_refused_ticket(state.get_channel()?, result.as_ref().err());
+        match result {
+            Err(ClientError::SignCheck { violation, .. }) => {
+                Err(CallError::from(violation).with_ticket(ticket))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// `pending` is `None` in a replay.
+    async fn collect_revocation(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        number: u64,
+        pending: Option<PendingOutput<RevocationSecret>>,
+    ) -> CallResult<proto::Revocation> {
+        let result = (self.client).run_while_available(async {
+            match pending {
+                Some(output) => output.await,
+                None => self.client.fetch_last_secret(slot.state.slot).await,
+            }
+        });
+        let result = result.await;
+        let revocation = slot.check_result(result, Origin::OwnUpdate)?;
+        Ok(proto::Revocation {
+            per_commitment_secret: revocation.secret.into(),
+            next: format_commitment_point(&slot.state, number + 2)?,
+        })
+    }
+
+    /// `pending` is `None` in a replay.
+    async fn collect_signatures(
+        &self,
+        slot: &mut LockedSlot<'_>,
+        peer_nonce: PublicNonce,
+        pending: Option<PendingOutput<CommitmentSignatures>>,
+    ) -> CallResult<proto::CommitmentSignatures> {
+        let index = slot.state.slot;
+        let result = (self.client).run_while_available(async {
+            match pending {
+                Some(output) => output.await,
+                None => self.client.sign_remote_commitment(index, peer_nonce).await,
+            }
+        });
+        let result = result.await;
+        let ticket = find_refused_ticket(slot.get_channel()?, result.as_ref().err());
+        let signatures = (slot.check_result(result, Origin::OwnUpdate))
+            .map_err(|error| error.with_ticket(ticket))?;
+        Ok(proto::CommitmentSignatures {
+            partial_signature: signatures.partial_signature.0.into(),
+            nonce: signatures.nonce.to_bytes().into(),
+            htlc_signatures: (signatures.htlc_signatures.iter())
+                .map(|signature| signature.0.into())
+                .collect(),
+        })
+    }
+}
+
+impl PlannedStep {
+    /// Tells whether the step signs a first version of a commitment that offers an HTLC.
+    fn has_new_offer(&self) -> bool {
+        matches!(
+            self.operations.last(),
+            Some(Operation::SignRemote { updates, dropped_htlc_ids, .. })
+                if dropped_htlc_ids.is_empty()
+                    && updates.iter().any(|update| matches!(update, Update::Add { .. }))
+        )
+    }
+
+    /// Returns the origin of a step with our own operations.
+    fn get_origin(&self) -> Origin {
+        match self.operations.last() {
+            Some(Operation::SignRemote {
+                updates,
+                dropped_htlc_ids,
+                ..
+            }) if updates.is_empty() && dropped_htlc_ids.is_empty() => Origin::Acknowledgment,
+            _ => Origin::OwnUpdate,
+        }
+    }
+}
+
+fn parse_parts(request: proto::UpdateChannelRequest) -> CallResult<UpdateParts> {
+    let check_slot = |name: &str, slot: Slot| match slot == 0 || slot == request.slot {
+        true => Ok(()),
+        false => Err(CallError::from_argument(format!(
+            "{name}.slot: expected 0 or {}, got {slot}",
+            request.slot
+        ))),
+    };
+    let mut parts = UpdateParts {
+        is_commitment_first: request.is_commitment_first,
+        route_changes: request.route_changes,
+        ..UpdateParts::default()
+    };
+    if let Some(part) = &request.counterparty_revocation {
+        check_slot("counterparty_revocation", part.slot)?;
+        parts.peer_revocation = Some(PeerRevocation::parse(part)?);
+    }
+    if let Some(part) = &request.holder_commitment {
+        check_slot("holder_commitment", part.slot)?;
+        parts.holder_commitment = Some(HolderCommitment::parse(part)?);
+    }
+    if let Some(part) = &request.holder_revocation {
+        check_slot("holder_revocation", part.slot)?;
+        parts.revoked_number = Some(part.commitment_number);
+    }
+    if let Some(part) = &request.counterparty_commitment {
+        check_slot("counterparty_commitment", part.slot)?;
+        parts.peer_commitment = Some(PeerCommitment::parse(part)?);
+    }
+    Ok(parts)
+}
+
+fn find_refused_ticket(channel: &Channel, error: Option<&ClientError>) -> Option<Ticket> {
+    let ClientError::SignCheck { htlc_id, .. } = error? else {
+        return None;
+    };
+    let backing = (channel.find_htlc(Side::Local, *htlc_id)).and_then(LiveHtlc::get_backing);
+    backing.map(|(ticket, _)| ticket)
+}

@@ -32,7 +32,8 @@ pub struct ClientOptions {
     /// the fallback is used. See `journal/vote-locked-outputs.md`.
     pub vote_locked_outputs: bool,
     /// The step rate from which only one quorum validates each step, which saves device CPU time
-    /// and costs a timeout when a voter stalls. See `journal/standby-devices.md`.
+    /// and costs a timeout when a voter stalls. A backlog of steps has the same effect at any rate.
+    /// See `journal/standby-devices.md`.
     pub standby_steps_per_s: f64,
     /// How long a request to a voter, and a call that logs nothing, may take.
     pub request_timeout: Duration,
@@ -55,7 +56,7 @@ impl ClientOptions {
             start_time: unix_time,
             offload_computation: true,
             vote_locked_outputs: true,
-            standby_steps_per_s: 1600.0,
+            standby_steps_per_s: 1100.0,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: NodeLimits::default().slot_pool_size,
             nonce_pool_size: 2304,

@@ -20,7 +20,7 @@ use lnquorum_client::{Client, ClientError, SlotRecord};
 use lnquorum_crypto::{DeviceSet, PublicIdentity};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
-    CertifiedState, Cluster, Request, Response, Slot, VoterIndex, VoterStatus,
+    CertifiedState, Cluster, Request, Response, Slot, SlotState, VoterIndex, VoterStatus,
 };
 use lnquorum_setup::{CoordinatorDirectory, Name};
 use tokio::time::Instant;
@@ -102,11 +102,14 @@ impl Recovery {
             };
             let mut result = source.read_later_states(voter, get_step_count).await;
             if let Ok(states) = &mut result {
-                // With a later state, a device would refuse the version that another is bound to.
+                // With a sibling of the hold that one device is bound to, the others would refuse that
+                // hold. A state beyond the sibling shows that all K disks are old, and is needed.
                 states.retain(|certified| {
-                    let index = (self.records)
-                        .binary_search_by_key(&certified.state.slot, |record| record.slot);
-                    !index.is_ok_and(|index| self.records[index].candidates.has_recovery_choice())
+                    let SlotState { slot, sequence, .. } = *certified.state;
+                    let index = (self.records).binary_search_by_key(&slot, |record| record.slot);
+                    sequence > get_step_count(slot)
+                        || !index
+                            .is_ok_and(|index| self.records[index].candidates.has_recovery_choice())
                 });
                 for device in self.devices.iter() {
                     self.send_states(device, states.clone()).await?;

@@ -337,7 +337,7 @@ fn terms_of_a_merged_step_forbid_a_signature_once_the_revocation_is_certified() 
 fn shares_of_two_devices_on_different_versions_are_reported() {
     let fixture = Fixture::new(false);
     let mut other = fixture.held.get_local_commitment(0).unwrap();
-    other.content.feerate_per_kw += 1;
+    other.content.feerate_per_kw += 100;
     let (_, session) = other.build_session(&fixture.held).unwrap();
     let share = fixture.keys.group_keys[1].sign_commitment_share(&session);
     let outputs = [fixture.sign(0), (1, Output::Signed { number: 0, share })];

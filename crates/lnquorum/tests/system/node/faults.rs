@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::Client;
-use lnquorum_node::control::{ControlError, Event, Request};
+use lnquorum_node::control::{ControlError, Request};
 use lnquorum_protocol::{Act, Operation, Settings, Slot, Update};
 use lnquorum_setup::{KEY_FILE, KeyFile, Name, approve_locally};
 use lnquorum_sim::cluster::Process;
@@ -129,7 +129,6 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
     };
     let fixture = Fixture::start_with(|_| {}, extend_merge_timeout).await;
     let watchtower = fixture.connect_watchtower().await;
-    let mut events = fixture.control.subscribe_events().await.unwrap();
     let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
 
     // The second forward waits behind the first, and so shares a step with the revocation of 0.
@@ -141,21 +140,8 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
     let revocation = interception.await;
     let payment_id = fixture.send_forward(Resolution::Hold).await;
     fixture.wait_until_idle(fixture.incoming, 2).await;
-    fixture.set_voter_links(
-        0..5,
-        LinkConditions {
-            round_trip: Duration::from_secs(1),
-            ..Default::default()
-        },
-    );
-    revocation.deliver();
-    while events.recv().await.unwrap()
-        != (Event::RemoteRevocationStored {
-            channel_id: fixture.outgoing,
-            commitment_number: 0,
-        })
-    {}
     fixture.set_voter_links(0..5, PARTITIONED);
+    revocation.deliver();
     let operations = wait_for_pending_revocation(&watchtower, 6, slot).await;
     assert!(operations.iter().any(|operation| matches!(operation, Operation::SignRemote { updates, .. } if matches!(updates[..], [Update::Add { .. }]))), "{operations:?}");
     watchtower.certify_close(slot, 0).await.unwrap();

@@ -13,7 +13,7 @@ use lnquorum_channel::{FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side}
 use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Limits, Opening, OpeningTerms, Operation, SlotState, get_party_keys};
+use lnquorum_protocol::{Limits, Opening, OpeningParameters, Operation, SlotState, get_party_keys};
 use tokio::time::timeout;
 
 use crate::channel::{
@@ -82,7 +82,7 @@ async fn accept_channel(
         request.funding_sat,
         request.config.dust_limit_sat,
     );
-    OpeningTerms {
+    OpeningParameters {
         funder: Side::Remote,
         funding_sat: request.funding_sat,
         push_msat: request.push_msat,
@@ -189,7 +189,7 @@ pub(crate) async fn open_channel(
     let feerate_per_kw = target_feerate_per_kw
         .min(compute_affordable_feerate(spare_sat, 0))
         .max(limits.min_feerate_per_kw);
-    let terms = OpeningTerms {
+    let terms = OpeningParameters {
         funder: Side::Local,
         funding_sat: request.funding_sat,
         push_msat,
@@ -220,7 +220,7 @@ pub(crate) async fn open_channel(
             return Err(ControlError::Refused("expected accept_channel".into()));
         };
         let peer_nonce = check_channel_type(&accepted.channel_type, &accepted.next_local_nonce)?;
-        OpeningTerms {
+        OpeningParameters {
             remote_config: accepted.config,
             ..terms
         }

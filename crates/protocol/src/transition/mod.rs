@@ -29,7 +29,7 @@ use crate::{
 };
 
 pub(crate) use self::links::require_evidence;
-pub use self::opening::{OpeningTerms, get_party_keys};
+pub use self::opening::{OpeningParameters, get_party_keys};
 pub use self::replay::RuleSet;
 pub(crate) use self::updates::check_dust_exposure;
 

@@ -104,7 +104,7 @@ impl Draft<'_> {
             funding_outpoint: opening.funding_outpoint,
             funding_sat: opening.funding_sat,
         };
-        OpeningTerms {
+        OpeningParameters {
             funder: opening.funder,
             funding_sat: opening.funding_sat,
             push_msat: opening.push_msat,
@@ -192,7 +192,7 @@ pub(super) fn require_initial_commitments(channel: &Channel) -> Result<(), Viola
 
 /// The amounts and limits of `open_channel` and `accept_channel`.
 #[derive(Clone, Copy, Debug)]
-pub struct OpeningTerms {
+pub struct OpeningParameters {
     /// Who funds the channel.
     pub funder: Side,
     /// The capacity.
@@ -207,7 +207,7 @@ pub struct OpeningTerms {
     pub remote_config: PartyConfig,
 }
 
-impl OpeningTerms {
+impl OpeningParameters {
     /// Checks the terms against `limits` and BOLT 2.
     pub fn check(&self, limits: &Limits) -> Result<(), Violation> {
         self.check_under(limits, RuleSet::Current)

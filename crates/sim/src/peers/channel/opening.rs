@@ -34,11 +34,11 @@ pub struct Negotiation {
     funding_sat: u64,
     push_msat: u64,
     feerate_per_kw: u32,
-    remote: Option<RemoteTerms>,
+    remote: Option<RemoteParameters>,
 }
 
 /// What the node sent in `open_channel` or `accept_channel`.
-struct RemoteTerms {
+struct RemoteParameters {
     config: PartyConfig,
     keys: PartyKeys,
     first_point: Point,
@@ -114,7 +114,7 @@ impl Negotiation {
             funding_sat: open.funding_sat,
             push_msat: open.push_msat,
             feerate_per_kw: open.feerate_per_kw,
-            remote: Some(RemoteTerms {
+            remote: Some(RemoteParameters {
                 config: open.config,
                 keys: open.keys,
                 first_point: open.first_per_commitment_point,
@@ -132,7 +132,7 @@ impl Negotiation {
     /// Records the node's terms, and returns the output to fund.
     pub fn handle_accept(&mut self, accept: &AcceptChannel) -> Result<TxOut, Violation> {
         ensure(self.remote.is_none(), "unexpected accept_channel")?;
-        self.remote = Some(RemoteTerms {
+        self.remote = Some(RemoteParameters {
             config: accept.config,
             keys: accept.keys,
             first_point: accept.first_per_commitment_point,

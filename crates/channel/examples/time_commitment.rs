@@ -10,14 +10,7 @@ use lnquorum_crypto::{CryptoError, Point};
 const SAMPLE_COUNT: usize = 201;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let config = PartyConfig {
-        dust_limit_sat: 354,
-        to_self_delay: 144,
-        channel_reserve_sat: 0,
-        max_accepted_htlcs: 483,
-        max_htlc_value_in_flight_msat: u64::MAX,
-        htlc_minimum_msat: 1,
-    };
+    let config = PartyConfig::with_reserve(0);
     let context = ChannelContext::new(ChannelParameters {
         local_keys: derive_keys(10)?,
         remote_keys: derive_keys(20)?,

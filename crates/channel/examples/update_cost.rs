@@ -172,14 +172,7 @@ impl Fixture {
             htlc_basepoint: generate_point()?,
         };
         let musig = MusigContext::new(keys.funding_key, remote_keys.funding_key)?;
-        let config = PartyConfig {
-            dust_limit_sat: 354,
-            to_self_delay: 144,
-            channel_reserve_sat: 0,
-            max_accepted_htlcs: 483,
-            max_htlc_value_in_flight_msat: u64::MAX,
-            htlc_minimum_msat: 1,
-        };
+        let config = PartyConfig::with_reserve(0);
         let context = ChannelContext::new(ChannelParameters {
             local_keys: PartyKeys {
                 funding_key: keys.funding_key,

@@ -57,6 +57,20 @@ pub struct PartyConfig {
     pub htlc_minimum_msat: u64,
 }
 
+impl PartyConfig {
+    /// Returns a delay of one day, and the loosest limits on dust and HTLCs that BOLT 2 allows.
+    pub const fn with_reserve(channel_reserve_sat: u64) -> Self {
+        Self {
+            dust_limit_sat: 354,
+            to_self_delay: 144,
+            channel_reserve_sat,
+            max_accepted_htlcs: 483,
+            max_htlc_value_in_flight_msat: u64::MAX,
+            htlc_minimum_msat: 1,
+        }
+    }
+}
+
 /// Everything that is fixed when a channel opens.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ChannelParameters {

@@ -71,14 +71,7 @@ impl TestChannel {
             slot,
         };
         let key = Point::from_secret(&PEER_SECRET).unwrap();
-        let config = PartyConfig {
-            dust_limit_sat: 354,
-            to_self_delay: 144,
-            channel_reserve_sat: 1000,
-            max_accepted_htlcs: 483,
-            max_htlc_value_in_flight_msat: u64::MAX,
-            htlc_minimum_msat: 1,
-        };
+        let config = PartyConfig::with_reserve(1000);
         let funding_outpoint = OutPoint {
             txid: Txid::all_zeros(),
             vout: slot,

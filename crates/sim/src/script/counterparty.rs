@@ -46,14 +46,7 @@ impl Default for ChannelTerms {
             funding_sat: 10_000_000,
             push_msat: 5_000_000_000,
             feerate_per_kw: 500,
-            config: PartyConfig {
-                dust_limit_sat: 354,
-                to_self_delay: 144,
-                channel_reserve_sat: 1_000,
-                max_accepted_htlcs: 483,
-                max_htlc_value_in_flight_msat: u64::MAX,
-                htlc_minimum_msat: 1,
-            },
+            config: PartyConfig::with_reserve(1_000),
         }
     }
 }

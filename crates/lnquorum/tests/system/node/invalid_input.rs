@@ -25,14 +25,7 @@ fn build_open_channel(temporary_id: u8) -> OpenChannel {
         funding_sat: FUNDING_SAT,
         push_msat: 0,
         feerate_per_kw: 500,
-        config: PartyConfig {
-            dust_limit_sat: 354,
-            to_self_delay: 144,
-            channel_reserve_sat: 10_000,
-            max_accepted_htlcs: 483,
-            max_htlc_value_in_flight_msat: u64::MAX,
-            htlc_minimum_msat: 1,
-        },
+        config: PartyConfig::with_reserve(10_000),
         keys: PartyKeys {
             funding_key: first,
             revocation_basepoint: second,

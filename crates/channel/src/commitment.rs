@@ -183,12 +183,7 @@ impl ChannelContext {
     ) -> Result<Commitment, ChannelError> {
         self.check_content(content)?;
         let (parameters, owner) = (self.parameters(), content.owner);
-        let dust_limit_sat = parameters.get_config(owner).dust_limit_sat;
-        let untrimmed: Vec<&Htlc> = content
-            .htlcs
-            .iter()
-            .filter(|htlc| !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat))
-            .collect();
+        let untrimmed = self.list_untrimmed_htlcs(content);
         let point = &content.per_commitment_point;
         let (keys, htlc_keys) = if untrimmed.is_empty() {
             (CommitmentKeys::derive(parameters, owner, point)?, None)
@@ -236,6 +231,14 @@ impl ChannelContext {
             keys,
             htlc_keys,
         })
+    }
+
+    /// Lists the HTLCs of `content` that get an output.
+    pub fn list_untrimmed_htlcs<'a>(&self, content: &'a CommitmentContent) -> Vec<&'a Htlc> {
+        let dust_limit_sat = self.parameters().get_config(content.owner).dust_limit_sat;
+        (content.htlcs.iter())
+            .filter(|htlc| !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat))
+            .collect()
     }
 
     /// Returns the commitment number of `transaction`, or `None` if it is not a commitment of this

@@ -265,7 +265,14 @@ pub(crate) fn list_schnorr_signatures(
     signatures.into_iter().filter_map(select).collect()
 }
 
-pub(crate) fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> {
+/// Counts the jobs of the peer's newest commitment in `state`, without building it.
+pub(crate) fn count_commitment_jobs(state: &SlotState) -> Result<usize> {
+    let content = get_newest_remote_commitment(state)?;
+    let context = &state.get_channel()?.setup.context;
+    Ok(1 + context.list_untrimmed_htlcs(&content).len())
+}
+
+fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> {
     let content = state.channel.as_ref().and_then(|channel| {
         channel.get_remote_commitment(channel.next_remote_number.checked_sub(1)?)
     });

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::nonces::LARGE_JOB_COUNT;
-use crate::outputs::get_newest_remote_commitment;
+use crate::outputs::count_commitment_jobs;
 use crate::slots::SlotEntry;
 use crate::standby::Standby;
 use crate::vote_lock::PlannedSession;
@@ -188,9 +188,9 @@ impl Client {
         });
         let (step, transition) = transition.await?;
         tracing::trace!(slot, "logging a step");
-        if is_signing {
-            get_newest_remote_commitment(&transition.state)?;
-        }
+        let job_count = is_signing
+            .then(|| count_commitment_jobs(&transition.state))
+            .transpose()?;
         self.check_availability()?;
         let is_locking = self.shared.options.vote_locked_outputs;
         let prepare = async {
@@ -199,34 +199,34 @@ impl Client {
             });
             let transition = checked.await?;
             let has_allowances = self.prepare_allowances(&transition.state);
-            let Some(peer_nonce) = peer_nonce else {
-                return Ok((transition, None));
-            };
-            // If the jobs cannot be built, the step still goes on.
-            let state = transition.state.clone();
-            let jobs = self.build_commitment_jobs(state, peer_nonce).await;
-            let planned = match &jobs {
-                Ok(jobs) if is_locking && has_allowances => self.plan_session(jobs).await,
+            let planned = match job_count {
+                Some(job_count) if is_locking && has_allowances => {
+                    self.plan_session(job_count).await
+                }
                 _ => None,
             };
-            Ok((transition, Some((jobs, planned))))
+            Ok((transition, planned))
         };
-        let (step, (Transition { state, effects, .. }, mut signing)) =
+        let (step, (Transition { state, effects, .. }, mut planned)) =
             self.log_step(step, note, prepare).await?;
         let outputs = self.build_output_requests(
             is_locking && effects.revoked_number.is_some(),
-            signing
-                .as_ref()
-                .and_then(|(jobs, planned)| jobs.as_ref().ok().zip(planned.as_ref())),
+            peer_nonce.zip(planned.as_ref()),
         );
-        let planned = signing.as_ref().and_then(|(_, planned)| planned.as_ref());
-        let standby = self.plan_step_standby(&step.step, planned);
+        let standby = self.plan_step_standby(&step.step, planned.as_ref());
         tracing::trace!(slot, "proposing a step");
         let certification = self.certify_step(entry, step, &state, statements, outputs, standby);
-        let (certified, ()) = join(certification, async {
-            if let Some((Ok(jobs), Some(planned))) = &mut signing {
+        // The devices build the jobs themselves, so ours are needed only once they have voted.
+        // If the jobs cannot be built, the step still goes on.
+        let (certified, jobs) = join(certification, async {
+            let peer_nonce = peer_nonce?;
+            // The links' writers were woken on this thread.
+            tokio::task::yield_now().await;
+            let jobs = self.build_commitment_jobs(state.clone(), peer_nonce).await;
+            if let (Ok(jobs), Some(planned)) = (&jobs, &mut planned) {
                 self.prepare_combination(jobs, planned).await;
             }
+            Some(jobs)
         })
         .await;
         let (proposal, locked) = certified?;
@@ -239,7 +239,7 @@ impl Client {
                 None => client.collect_secret(&state).await,
             })
         });
-        let signatures = signing.map(|(jobs, planned)| {
+        let signatures = jobs.map(|jobs| {
             self.spawn_output(async move |client| {
                 let jobs = jobs?;
                 let first = planned

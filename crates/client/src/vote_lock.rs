@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lnquorum_crypto::{CryptoError, DeviceSet, Digest, LockedOutput, PreparedSession, VoteMasks};
+use lnquorum_crypto::{
+    CryptoError, DeviceSet, Digest, LockedOutput, PreparedSession, PublicNonce, VoteMasks,
+};
 use lnquorum_protocol::{
     OutputRequest, Response, SlotState, StepOutputs, StepVote, Vote, VoterIndex,
 };
@@ -61,9 +63,8 @@ impl LockedOutputs {
 }
 
 impl Client {
-    /// Chooses the signers of `jobs`, and takes their nonces if all of them are pooled.
-    pub(crate) async fn plan_session(&self, jobs: &CommitmentJobs) -> Option<PlannedSession> {
-        let job_count = jobs.jobs.len();
+    /// Chooses the signers of `job_count` jobs, and takes their nonces if all of them are pooled.
+    pub(crate) async fn plan_session(&self, job_count: usize) -> Option<PlannedSession> {
         let (signers, hedge_timeout) = self.select_signers(DeviceSet::EMPTY, job_count)?;
         let nonces = signers
             .iter()
@@ -84,8 +85,6 @@ impl Client {
         jobs: &CommitmentJobs,
         planned: &mut PlannedSession,
     ) {
-        // The links' writers were woken on this thread.
-        tokio::task::yield_now().await;
         let (jobs, session) = (jobs.jobs.clone(), &mut planned.session);
         let (signers, nonces) = (session.signers, session.aggregate_nonces.clone());
         let prepared = self.compute(jobs.len(), move |_| {
@@ -102,7 +101,7 @@ impl Client {
     pub(crate) fn build_output_requests(
         &self,
         terms: bool,
-        signing: Option<(&CommitmentJobs, &PlannedSession)>,
+        signing: Option<(PublicNonce, &PlannedSession)>,
     ) -> BTreeMap<VoterIndex, OutputRequest> {
         let devices = self.list_devices().iter().filter(|_| terms);
         let mut requests: BTreeMap<_, _> = devices
@@ -116,13 +115,13 @@ impl Client {
                 )
             })
             .collect();
-        if let Some((jobs, planned)) = signing {
+        if let Some((peer_nonce, planned)) = signing {
             for (device, plan) in planned.session.iter_plans() {
                 requests.insert(
                     device,
                     OutputRequest {
                         terms,
-                        signing: Some((jobs.peer_nonce, plan)),
+                        signing: Some((peer_nonce, plan)),
                     },
                 );
             }

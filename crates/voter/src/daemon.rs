@@ -24,7 +24,7 @@ use crate::network::Network;
 use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter};
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
-use crate::service::Service;
+use crate::service::{Job, Service};
 use crate::worker::{is_short_job, run_worker};
 use crate::{Interceptor, VoterError};
 
@@ -110,9 +110,12 @@ fn load_service(
         interceptor,
         clock: Clock::new(),
         metrics: Metrics::new(),
-        update_jobs: Scheduler::new(move |job| is_short_job(job, is_device)),
-        bulk_jobs: Scheduler::new(|_| false),
-        history_jobs: Scheduler::new(|_| false),
+        update_jobs: Scheduler::new(
+            move |job| is_short_job(job, is_device),
+            Job::has_same_sender,
+        ),
+        bulk_jobs: Scheduler::new(|_| false, Job::has_same_sender),
+        history_jobs: Scheduler::new(|_| false, Job::has_same_sender),
         replies: ReplyQueue::new(),
         recent_history_count,
     })

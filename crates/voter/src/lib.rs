@@ -1,7 +1,7 @@
 //! The voter daemon: the sockets, threads, clock and disk around [`lnquorum_protocol::Voter`].
 //!
 //! A request passes three threads. The network thread decodes it (`session`). A worker serves it,
-//! in order with the other requests of its slot (`scheduler`, `worker`). The commit thread syncs
+//! in order with its sender's other requests on its slot (`scheduler`, `worker`). The commit thread syncs
 //! the writes of all finished requests at once, and only then signs and sends their responses
 //! (`reply_schedule`, `committer`).
 
@@ -10,6 +10,7 @@ mod committer;
 mod daemon;
 mod error;
 mod exporter;
+mod fair_queue;
 mod history;
 mod interceptor;
 mod metrics;

@@ -1,26 +1,29 @@
-//! The work queue: jobs of one slot run in arrival order, jobs of different slots in parallel.
+//! The work queue: jobs of one slot run in arrival order, jobs of different slots in parallel, and
+//! senders take turns.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
 use std::thread::{self, Thread, ThreadId};
 
-use lnquorum_protocol::Slot;
 use parking_lot::{Mutex, MutexGuard};
+
+use crate::fair_queue::FairQueue;
 
 /// Ready jobs that are left to one consumer of short jobs, because a wakeup costs more than one.
 const JOBS_PER_AVAILABLE_CONSUMER: usize = 32;
 
-/// A multi-consumer queue that hands out at most one job per slot at a time. A job without a slot
+/// A multi-consumer queue that hands out at most one job per slot `S` at a time. A job without a slot
 /// is unordered. The caller bounds the number of jobs. Idle consumers sleep and never spin.
-pub(crate) struct Scheduler<J> {
-    state: Mutex<State<J>>,
+pub(crate) struct Scheduler<S, J> {
+    state: Mutex<State<S, J>>,
     is_short: Box<dyn Fn(&J) -> bool + Send + Sync>,
 }
 
-struct State<J> {
-    ready: VecDeque<(Option<Slot>, J)>,
+struct State<S, J> {
+    ready: FairQueue<(Option<S>, J)>,
     /// A slot is present while one of its jobs is ready, running or deferred.
-    active_slots: HashMap<Slot, SlotQueue<J>>,
+    active_slots: HashMap<S, SlotQueue<S, J>>,
     /// The sleeping consumers. The last one is woken first, because its caches are warm.
     idle_consumers: Vec<Thread>,
     /// The consumers that will soon take a job: they were woken, or run a short one.
@@ -28,18 +31,24 @@ struct State<J> {
     is_closed: bool,
 }
 
-struct SlotQueue<J> {
+struct SlotQueue<S, J> {
     /// Each entry has the slot of its job, which differs from this slot for a deferred job.
-    waiting: VecDeque<(Option<Slot>, J)>,
+    waiting: VecDeque<(Option<S>, J)>,
     /// The slot in whose queue this slot's current job waits.
-    blocked_on: Option<Slot>,
+    blocked_on: Option<S>,
 }
 
-impl<J> Scheduler<J> {
+impl<S: Copy + Eq + Hash, J> Scheduler<S, J> {
     /// Other jobs may wait for a job that `is_short`, although a consumer is idle.
-    pub(crate) fn new(is_short: impl Fn(&J) -> bool + Send + Sync + 'static) -> Self {
+    pub(crate) fn new(
+        is_short: impl Fn(&J) -> bool + Send + Sync + 'static,
+        has_same_sender: fn(&J, &J) -> bool,
+    ) -> Self
+    where
+        J: 'static,
+    {
         let state = State {
-            ready: VecDeque::new(),
+            ready: FairQueue::new(move |(_, left), (_, right)| has_same_sender(left, right)),
             active_slots: HashMap::new(),
             idle_consumers: Vec::new(),
             available_consumers: Vec::new(),
@@ -52,7 +61,7 @@ impl<J> Scheduler<J> {
     }
 
     /// Queues `jobs`. It wakes at most one consumer, which wakes the next only if work remains.
-    pub(crate) fn push_jobs(&self, jobs: impl IntoIterator<Item = (Option<Slot>, J)>) {
+    pub(crate) fn push_jobs(&self, jobs: impl IntoIterator<Item = (Option<S>, J)>) {
         let mut state = self.state.lock();
         for (slot, job) in jobs {
             match slot.map(|slot| state.active_slots.entry(slot)) {
@@ -72,7 +81,7 @@ impl<J> Scheduler<J> {
 
     /// Ends the caller's job on `finished_slot`, if any, and waits for the next job.
     /// Returns `None` once the scheduler is closed.
-    pub(crate) fn take_job(&self, finished_slot: Option<Slot>) -> Option<(Option<Slot>, J)> {
+    pub(crate) fn take_job(&self, finished_slot: Option<S>) -> Option<(Option<S>, J)> {
         let consumer = thread::current();
         let mut state = self.state.lock();
         if let Some(slot) = finished_slot {
@@ -100,9 +109,9 @@ impl<J> Scheduler<J> {
     /// Makes the caller's running job on `slot` run again after the jobs now queued on
     /// `dependency`. Later jobs of `slot` keep waiting, so the caller must not end the job.
     /// If `dependency` is idle, or itself waits for `slot`, the job is ready again at once.
-    pub(crate) fn defer_job(&self, slot: Option<Slot>, job: J, dependency: Slot) {
+    pub(crate) fn defer_job(&self, slot: Option<S>, job: J, dependency: S) {
         let mut state = self.state.lock();
-        let get_blocker = |blocked: &Slot| state.active_slots.get(blocked)?.blocked_on;
+        let get_blocker = |blocked: &S| state.active_slots.get(blocked)?.blocked_on;
         let is_cycle =
             std::iter::successors(Some(dependency), get_blocker).any(|s| Some(s) == slot);
         match state.active_slots.get_mut(&dependency) {
@@ -123,7 +132,7 @@ impl<J> Scheduler<J> {
 }
 
 /// Wakes a consumer if the available ones do not suffice for the ready jobs.
-fn wake_consumer<J>(mut state: MutexGuard<State<J>>) {
+fn wake_consumer<S, J>(mut state: MutexGuard<State<S, J>>) {
     if state.ready.len() > state.available_consumers.len() * JOBS_PER_AVAILABLE_CONSUMER
         && let Some(consumer) = state.idle_consumers.pop()
     {
@@ -133,9 +142,9 @@ fn wake_consumer<J>(mut state: MutexGuard<State<J>>) {
     }
 }
 
-impl<J> State<J> {
+impl<S: Copy + Eq + Hash, J> State<S, J> {
     /// Makes the next job of `slot` ready, and every deferred job that was queued before it.
-    fn advance_slot(&mut self, slot: Slot) {
+    fn advance_slot(&mut self, slot: S) {
         while let Some((job_slot, job)) = self
             .active_slots
             .get_mut(&slot)
@@ -150,7 +159,7 @@ impl<J> State<J> {
         self.active_slots.remove(&slot);
     }
 
-    fn set_blocked_on(&mut self, slot: Option<Slot>, dependency: Option<Slot>) {
+    fn set_blocked_on(&mut self, slot: Option<S>, dependency: Option<S>) {
         if let Some(queue) = slot.and_then(|slot| self.active_slots.get_mut(&slot)) {
             queue.blocked_on = dependency;
         }
@@ -159,15 +168,20 @@ impl<J> State<J> {
 
 #[cfg(test)]
 mod tests {
+    use lnquorum_protocol::Slot;
+
     use super::*;
 
-    fn build_scheduler(jobs: &[(Slot, &'static str)]) -> Scheduler<&'static str> {
-        let scheduler = Scheduler::new(|_| false);
+    fn build_scheduler(jobs: &[(Slot, &'static str)]) -> Scheduler<Slot, &'static str> {
+        let scheduler = Scheduler::new(|_| false, |_, _| true);
         scheduler.push_jobs(jobs.iter().map(|&(slot, name)| (Some(slot), name)));
         scheduler
     }
 
-    fn take_name(scheduler: &Scheduler<&'static str>, finished_slot: Option<Slot>) -> &'static str {
+    fn take_name(
+        scheduler: &Scheduler<Slot, &'static str>,
+        finished_slot: Option<Slot>,
+    ) -> &'static str {
         scheduler.take_job(finished_slot).unwrap().1
     }
 
@@ -208,7 +222,8 @@ mod tests {
     fn concurrent_consumers_keep_each_slot_in_order_under_deferrals() {
         const SLOT_COUNT: u32 = 5;
         const JOB_COUNT: u32 = 5000;
-        let scheduler = Scheduler::<(u32, bool)>::new(|(index, _)| index % 2 == 0);
+        let scheduler =
+            Scheduler::<Slot, (u32, bool)>::new(|(index, _)| index % 2 == 0, |_, _| true);
         let completed = Mutex::new(Vec::new());
         let consume_jobs = || {
             let mut finished_slot = None;

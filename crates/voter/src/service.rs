@@ -15,6 +15,12 @@ use crate::metrics::Metrics;
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
 
+/// What orders jobs. It includes the sender, so that a hostile node's requests on a slot cannot keep
+/// a watchtower's waiting.
+pub(crate) type SenderSlot = (PublicIdentity, Slot);
+
+pub(crate) type JobScheduler = Scheduler<SenderSlot, Job>;
+
 pub(crate) struct Service {
     pub voter: Voter,
     pub store: Store,
@@ -24,11 +30,11 @@ pub(crate) struct Service {
     pub clock: Clock,
     pub metrics: Metrics,
     /// The requests on the path of an update.
-    pub update_jobs: Scheduler<Job>,
+    pub update_jobs: JobScheduler,
     /// Long requests, which have their own workers so that they cannot occupy all others.
-    pub bulk_jobs: Scheduler<Job>,
+    pub bulk_jobs: JobScheduler,
     /// The requests that wait for the history's disk.
-    pub history_jobs: Scheduler<Job>,
+    pub history_jobs: JobScheduler,
     pub replies: ReplyQueue<(Job, Reply)>,
     pub recent_history_count: Option<u64>,
 }
@@ -49,6 +55,12 @@ pub(crate) struct Origin {
     pub identity: PublicIdentity,
     pub sender: FrameSender,
     pub epoch: ConnectionEpoch,
+}
+
+impl Job {
+    pub(crate) fn has_same_sender(&self, other: &Self) -> bool {
+        self.origin.identity == other.origin.identity
+    }
 }
 
 impl Service {

@@ -5,12 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Refusal, Request, Response, Slot};
+use lnquorum_protocol::{Refusal, Request, Response};
 use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveError, SendError};
 use tokio::sync::Semaphore;
 
-use crate::scheduler::Scheduler;
-use crate::service::{Job, Origin, Service};
+use crate::service::{Job, JobScheduler, Origin, SenderSlot, Service};
 use crate::worker::is_bulk_request;
 
 /// The encoded size of the unanswered requests of one key. At the limit, its connections are not
@@ -56,7 +55,8 @@ pub(crate) async fn read_requests(
                     permit.map_err(|_| ReceiveError::Closed)?
                 }
             };
-            let (slot, origin) = (request.slot(), origin.clone());
+            let slot = request.slot().map(|slot| (origin.identity, slot));
+            let origin = origin.clone();
             jobs.push((
                 slot,
                 Job {
@@ -77,8 +77,8 @@ pub(crate) async fn read_requests(
     }
 }
 
-fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<Slot>, Job)>) {
-    let mut divert_jobs = |scheduler: &Scheduler<Job>, is_diverted: fn(&Request) -> bool| {
+fn queue_jobs(service: &Service, jobs: &mut Vec<(Option<SenderSlot>, Job)>) {
+    let mut divert_jobs = |scheduler: &JobScheduler, is_diverted: fn(&Request) -> bool| {
         if jobs.iter().any(|(_, job)| is_diverted(&job.request)) {
             scheduler.push_jobs(jobs.extract_if(.., |(_, job)| is_diverted(&job.request)));
         }

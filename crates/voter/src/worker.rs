@@ -8,8 +8,7 @@ use crate::VoterError;
 use crate::committer::send_responses;
 use crate::history::serve_history;
 use crate::reply_schedule::{ReplySchedule, Urgency};
-use crate::scheduler::Scheduler;
-use crate::service::{Job, Service};
+use crate::service::{Job, JobScheduler, Service};
 
 /// A request is served again once for each other slot that it lacks, up to this many.
 const MAX_AWAITED_SLOT_COUNT: usize = 8;
@@ -39,7 +38,7 @@ pub(crate) fn is_short_job(job: &Job, is_device: bool) -> bool {
 }
 
 /// Serves `jobs` until they are closed, and passes each reply to the commit thread.
-pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(), VoterError> {
+pub(crate) fn run_worker(service: &Service, jobs: &JobScheduler) -> Result<(), VoterError> {
     let mut finished_slot = None;
     while let Some((slot, mut job)) = jobs.take_job(finished_slot.take()) {
         let reply = match start_job(service, &job)? {
@@ -53,12 +52,13 @@ pub(crate) fn run_worker(service: &Service, jobs: &Scheduler<Job>) -> Result<(),
         // A request can overtake the certificate of another slot that was sent before it.
         let dependency = reply
             .get_missing_slot()
-            .filter(|missing| Some(*missing) != slot);
+            .filter(|missing| Some(*missing) != job.request.slot());
         if let Some(dependency) = dependency
             && job.awaited_slots.len() < MAX_AWAITED_SLOT_COUNT
             && !job.awaited_slots.contains(&dependency)
         {
             job.awaited_slots.push(dependency);
+            let dependency = (job.origin.identity, dependency);
             jobs.defer_job(slot, job, dependency);
             continue;
         }

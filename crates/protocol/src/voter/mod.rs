@@ -1,7 +1,7 @@
 //! The voter's state machine.
 //!
-//! A driver calls [`Voter::handle_request`] from any number of threads, with the requests of one
-//! slot in order. No response exists until its writes are durable: the driver collects [`Reply`]
+//! A driver calls [`Voter::handle_request`] from any number of threads, with one sender's requests
+//! on one slot in order. No response exists until its writes are durable: the driver collects [`Reply`]
 //! values, then calls [`Voter::take_writes`], and [`Writes::persist`] gives it the proof
 //! that [`Voter::release_replies`] takes.
 

@@ -433,7 +433,14 @@ impl Client {
                     .with_facts(&self.get_settings(), |facts| certificate.verify(facts))
                     .is_ok()
         });
-        Some(report)
+        // A liar could otherwise fill the memory with reports of slots that do not exist.
+        Some(SlotReport {
+            slot,
+            locks: (report.list_valid_locks(cluster)).filter(|locks| !locks.is_empty()),
+            pending: report.pending,
+            close_certificates: report.close_certificates,
+            ..SlotReport::default()
+        })
     }
 
     fn build_record(&self, slot: Slot, mut items: ReportedItems) -> SlotRecord {

@@ -90,6 +90,16 @@ impl VoteRecord {
     }
 }
 
+impl Records {
+    /// Tells whether the state of `slot` is in memory and has a commitment to close with. A ballot on
+    /// another slot would only stop its steps.
+    pub(super) fn holds_commitment(&self, slot: Slot) -> bool {
+        (self.slots.get(&slot))
+            .and_then(|record| record.certified.as_ref())
+            .is_some_and(|certified| certified.state.get_next_local_number() > 0)
+    }
+}
+
 impl Voter {
     /// Enters the ballot that `entries` and the voter's own timer allow, and states its entry.
     ///
@@ -208,7 +218,7 @@ impl Voter {
             ));
         }
         let records = self.lock_for_update()?;
-        if records.count_steps(slot) == 0 {
+        if !records.holds_commitment(slot) {
             return Err(Missing::State(slot).into());
         }
         Ok(records)

@@ -43,10 +43,18 @@ impl Voter {
                 && (self.verify_coordinator_signature(&request.signature, &request.commitment))
                     .is_ok()
         });
-        let locks = report.list_valid_locks(&self.cluster);
+        // What no signature or channel backs is not kept, or a liar could fill the memory with it.
+        let locks = (report.list_valid_locks(&self.cluster))
+            .filter(|locks| !locks.is_empty() || self.records.lock().holds_commitment(report.slot));
+        let needs_statements = steps.iter().any(|(_, transition)| {
+            transition.effects.is_merged && transition.effects.checked_offer.is_some()
+        });
         (!steps.is_empty() || close_request.is_some() || locks.is_some()).then(|| SlotVotes {
             steps,
-            offer_statements: report.offer_statements.clone(),
+            offer_statements: match needs_statements {
+                true => report.offer_statements.clone(),
+                false => Vec::new(),
+            },
             close_request,
             locks,
         })

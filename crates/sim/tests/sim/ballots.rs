@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, BallotProposal, CloseAuthority, CloseCertificate, Evidence, Freeze, Operation,
-    RecoveryPlan, Refusal, Request, Response, Rule, Update, VoterIndex,
+    Act, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId, Evidence,
+    Freeze, Operation, RecoveryPlan, Refusal, Request, Response, Rule, SlotReport, Update,
+    VoterIndex,
 };
 use lnquorum_sim::build_test_limits;
 use lnquorum_sim::ledger::verify_scripts;
@@ -377,4 +378,53 @@ fn recovery_signs_one_pending_version_despite_a_hidden_certificate() {
         commitment,
         authority: CloseAuthority::Recovery,
     }));
+}
+
+/// A stolen watchtower key could otherwise stop all payments and allowances for good.
+#[test]
+fn slot_without_a_commitment_has_no_ballots() {
+    let mut fixture = Fixture::start();
+    let (node, slot) = (&mut fixture.node, 7);
+    node.reserve_slot(slot).unwrap();
+    let state = node.get_state(SLOT).unwrap();
+    let commitment = CommitmentId {
+        slot,
+        ..state.get_newest_local_commitment().unwrap().compute_id()
+    };
+    let request = Arc::new(CloseRequest {
+        commitment,
+        signature: node.sign_request(&commitment),
+    });
+    let enter_ballot = Request::EnterBallot {
+        request: request.clone(),
+        entries: Vec::new(),
+    };
+    let response = node.call(0, enter_ballot).unwrap();
+    assert!(matches!(response, Response::Refused(_)), "{response:?}");
+
+    fixture.cluster.hosts[0].lock().reboot();
+    let Some(Response::ReportRequest(Some(report_request))) =
+        node.call(0, Request::GetReportRequest(3))
+    else {
+        panic!("voter 0 is not starting");
+    };
+    let mut report = node.colluders[0]
+        .build_empty_report(report_request)
+        .statement;
+    report.slots.push(SlotReport {
+        slot,
+        close_request: Some(request),
+        locks: Some(Vec::new()),
+        ..SlotReport::default()
+    });
+    let report = Arc::new(node.colluders[0].attest(report));
+    assert_eq!(
+        node.call(0, Request::DeliverReport(report)),
+        Some(Response::Recorded)
+    );
+    node.relay_reports();
+    let Some(Response::Record(record)) = node.call(0, Request::GetRecord(slot)) else {
+        panic!("voter 0 has no record");
+    };
+    assert_eq!(record.locks, None);
 }

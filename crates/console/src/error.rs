@@ -24,6 +24,9 @@ pub enum AdminError {
         /// The voters that must.
         required_count: usize,
     },
+    /// A console was asked to review a plan while its device can still vote.
+    #[error("this device is not frozen for the devices of the plan; submit the freeze first")]
+    NotFrozen,
     /// No voter has an act, so it takes no effect.
     #[error("no voter recorded the act")]
     NotRecorded,

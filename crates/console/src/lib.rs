@@ -23,6 +23,6 @@ pub use error::AdminError;
 pub use link::{VoterLink, build_response_error};
 pub use operator::{Operator, Submission};
 pub use own_records::OwnRecordReader;
-pub use review::{PlanReview, review_plan};
+pub use review::{PlanReview, has_unspent_output, review_plan};
 pub use wallet::follow_wallet;
 pub use withdrawal::{WithdrawalOrder, WithdrawalPlanError, plan_withdrawal};

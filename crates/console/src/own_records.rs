@@ -173,7 +173,9 @@ pub(crate) fn get_local_address(directory: &VoterDirectory) -> Option<String> {
     Some(address.to_string())
 }
 
-async fn connect_own_daemon(directory: &VoterDirectory) -> Result<VoterLink, AdminError> {
+pub(crate) async fn connect_own_daemon(
+    directory: &VoterDirectory,
+) -> Result<VoterLink, AdminError> {
     let address = get_local_address(directory).ok_or_else(|| {
         AdminError::Unavailable(
             "its configuration has no `listen` address; add one on loopback".into(),

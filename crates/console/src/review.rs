@@ -2,12 +2,19 @@
 
 use std::fmt;
 
-use lnquorum_protocol::{OWN_RECORD_SLOT_COUNT, OwnRecord, RecoveryPlan, Slot};
+use bitcoin::OutPoint;
+use lnquorum_chain::RpcClient;
+use lnquorum_protocol::{
+    Channel, LocalCommitment, OWN_RECORD_SLOT_COUNT, OwnRecord, RecoveryPlan, Request, Response,
+    Slot,
+};
 use lnquorum_setup::VoterDirectory;
 
-use crate::{AdminError, OwnRecordReader};
+use crate::own_records::connect_own_daemon;
+use crate::{AdminError, OwnRecordReader, build_response_error};
 
-/// How a plan relates to one device's records. The device holds every commitment in it, unrevoked.
+/// How a plan relates to one device's records. The device holds every commitment in it, and each is
+/// unrevoked or has confirmed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlanReview {
     /// The channels that the plan names.
@@ -22,11 +29,20 @@ pub struct PlanReview {
     pub omitted_slots: Vec<Slot>,
 }
 
-/// Fails unless the device of `directory` holds every commitment of `plan`, and has revoked none.
+/// Fails unless the device of `directory` is frozen, holds every commitment of `plan`, and has revoked
+/// none that is not on the ledger. One other device's share and K-1 stolen keys sign a planned
+/// commitment, so this device's refusal to sign it would come too late.
 pub async fn review_plan(
     directory: &VoterDirectory,
     plan: &RecoveryPlan,
 ) -> Result<PlanReview, AdminError> {
+    let mut link = connect_own_daemon(directory).await?;
+    let Response::Status(status) = link.send_request(Request::GetStatus).await? else {
+        return Err(build_response_error("Status"));
+    };
+    if (status.freeze).is_none_or(|freeze| freeze.devices != plan.devices) {
+        return Err(AdminError::NotFrozen);
+    }
     let mut reader = OwnRecordReader::open(directory).await?;
     let mut review = PlanReview::default();
     while let Some(first_slot) = reader.get_next_slot() {
@@ -34,7 +50,7 @@ pub async fn review_plan(
             .take_records(first_slot.saturating_add(OWN_RECORD_SLOT_COUNT - 1))
             .await?
         {
-            review.add_record(plan, &record)?;
+            review.add_record(directory, plan, &record).await?;
         }
     }
     if review.planned_count != plan.commitments.len() {
@@ -47,13 +63,32 @@ pub async fn review_plan(
     Ok(review)
 }
 
+/// Tells whether `local` has confirmed and has an unspent output. It needs no transaction index.
+pub async fn has_unspent_output(
+    rpc: &RpcClient,
+    channel: &Channel,
+    local: &LocalCommitment,
+) -> Result<bool, AdminError> {
+    let commitment = (channel.setup.context.build_commitment(&local.content))
+        .map_err(|error| AdminError::Refused(error.to_string()))?;
+    let vouts = 0..commitment.transaction.output.len() as u32;
+    let outpoints = Vec::from_iter(vouts.map(|vout| OutPoint::new(commitment.txid, vout)));
+    Ok(rpc
+        .get_unspent_outputs(&outpoints)
+        .await?
+        .iter()
+        .any(Option::is_some))
+}
+
 impl PlanReview {
-    fn add_record(&mut self, plan: &RecoveryPlan, record: &OwnRecord) -> Result<(), AdminError> {
-        let Some(state) = record
-            .certified
-            .as_ref()
-            .map(|certified| &certified.state)
-            .filter(|state| state.channel.is_some())
+    async fn add_record(
+        &mut self,
+        directory: &VoterDirectory,
+        plan: &RecoveryPlan,
+        record: &OwnRecord,
+    ) -> Result<(), AdminError> {
+        let Some((state, channel)) = (record.certified.as_ref())
+            .and_then(|certified| Some((&certified.state, certified.state.channel.as_ref()?)))
         else {
             return Ok(());
         };
@@ -65,22 +100,26 @@ impl PlanReview {
             return Ok(());
         };
         let id = plan.commitments[index];
-        let held = (record.votes.find_recovery_commitment(state, id.number))
-            .filter(|held| held.compute_id() == id && id.number >= record.votes.revoked_count);
+        let revoked_count = record.votes.count_revoked().max(state.revoked_count);
+        let mut held = (record.votes.find_recovery_commitment(state, id.number))
+            .filter(|held| held.compute_id() == id);
+        // After a split vote a quorum can have closed with it, and its HTLC transactions need the plan.
+        if let Some(local) = held.as_ref().filter(|_| id.number < revoked_count)
+            && !has_unspent_output(&RpcClient::new(&directory.config.ledger)?, channel, local)
+                .await?
+        {
+            held = None;
+        }
         let held = held.ok_or_else(|| {
             AdminError::Refused(format!(
-                "slot {}: this device has revoked commitment {} or does not hold that version; its oldest unrevoked commitment is {}",
-                id.slot, id.number, record.votes.revoked_count.max(state.revoked_count)
+                "slot {}: this device has revoked commitment {} or does not hold that version; its oldest unrevoked commitment is {revoked_count}",
+                id.slot, id.number
             ))
         })?;
         self.planned_count += 1;
         self.balance_sat += held.content.local_balance_msat / 1000;
         self.htlc_count += held.content.htlcs.len();
-        let mut pending_holds =
-            (record.votes.pending.iter()).filter_map(|signed| signed.step.find_merged_hold());
-        if id.number + 1 < state.get_next_local_number()
-            || pending_holds.any(|(_, revoked_number)| id.number <= revoked_number)
-        {
+        if id.number + 1 < state.get_next_local_number() || id.number < revoked_count {
             self.superseded_slots.push(id.slot);
         }
         Ok(())

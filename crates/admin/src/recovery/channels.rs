@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_chain::{LedgerView, RpcError, SearchStage};
 use lnquorum_client::SlotRecord;
+use lnquorum_console::has_unspent_output;
 use lnquorum_protocol::{
     BallotProposal, Channel, LocalCommitment, RecoveryPlan, Request, Slot, SlotState,
 };
@@ -84,9 +85,12 @@ impl Recovery {
         let candidates = self.records.iter().filter_map(|record| {
             let channel = record.certified.as_ref()?.state.channel.as_ref()?;
             let status = self.get_funding_status(record.slot, channel);
-            Some((status, self.select_commitment(record)?))
+            Some((status, (status, channel, self.select_commitment(record)?)))
         });
-        for (commitment, proposal) in limit_channels(candidates.collect()) {
+        for (status, channel, (commitment, proposal)) in limit_channels(candidates.collect()) {
+            if status == FundingStatus::Spent && self.is_settled(channel, &commitment).await {
+                continue;
+            }
             commitments.push(commitment.compute_id());
             choices
                 .extend(proposal.map(|proposal| Request::AdoptRecoveryVersion(Arc::new(proposal))));
@@ -161,6 +165,20 @@ impl Recovery {
             self.follower.unwatch_outpoint(outpoint);
         }
         slots
+    }
+
+    /// Tells whether the channel's close is final, and `local` has no unspent output. It then needs no
+    /// plan, and the console of a device that has voted to revoke it would refuse one.
+    async fn is_settled(&self, channel: &Channel, local: &LocalCommitment) -> bool {
+        let spend = self
+            .follower
+            .get_spend(&channel.parameters().funding_outpoint);
+        let final_depth = self.client.get_settings().limits.confirmation_depth;
+        spend.is_some_and(|spend| spend.depth >= final_depth)
+            && matches!(
+                has_unspent_output(self.follower.get_rpc(), channel, local).await,
+                Ok(false)
+            )
     }
 
     /// Returns our commitment that has confirmed, whose HTLC transactions the plan must authorize,

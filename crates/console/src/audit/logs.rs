@@ -155,12 +155,8 @@ fn audit_records(
                 .iter()
                 .map(|certificate| certificate.commitment.clone()),
         );
-        let pending_holds =
-            (votes.pending.iter()).filter_map(|signed| signed.step.find_merged_hold());
         let watermarks = Watermarks {
-            revoked_count: pending_holds.fold(votes.revoked_count, |count, (_, number)| {
-                count.max(number + 1)
-            }),
+            revoked_count: votes.count_revoked(),
             sign_watermark: votes.sign_watermark,
         };
         evidence.voters.push(VoterOutputs {

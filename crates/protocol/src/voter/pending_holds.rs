@@ -7,7 +7,7 @@
 
 use super::Voter;
 use super::records::Records;
-use crate::{Operation, Slot, StepHeader, compute_rank};
+use crate::{Operation, SignedStep, Slot, StepHeader, compute_rank};
 
 /// The pending merged steps of a slot that are known to bind the voter to nothing.
 pub(super) struct PendingHolds {
@@ -16,6 +16,11 @@ pub(super) struct PendingHolds {
 }
 
 impl PendingHolds {
+    /// Tells whether `signed` is a merged step that binds the voter to nothing.
+    pub fn is_void(&self, signed: &SignedStep) -> bool {
+        self.invalid_headers.contains(&signed.step.header)
+    }
+
     /// Lists the hold and the revoked number of every other pending merged step. One that became
     /// pending after the validation counts as valid.
     pub fn list_binding<'a>(
@@ -27,7 +32,7 @@ impl PendingHolds {
             .get(&self.slot)
             .map(|record| &record.votes.pending);
         (pending.into_iter().flatten())
-            .filter(|signed| !self.invalid_headers.contains(&signed.step.header))
+            .filter(|signed| !self.is_void(signed))
             .filter_map(|signed| signed.step.find_merged_hold())
     }
 

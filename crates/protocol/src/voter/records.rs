@@ -452,6 +452,11 @@ impl Voter {
         let mut size_bytes = 0;
         let is_past_size = |record: &mut OwnRecord| {
             let is_full = size_bytes > PAGE_BYTES;
+            // A console takes each merged step that remains as a revocation.
+            if !is_full && !record.votes.pending.is_empty() {
+                let holds = self.validate_pending_holds(record.slot);
+                record.votes.pending.retain(|signed| !holds.is_void(signed));
+            }
             abridge_steps(&mut record.votes.pending);
             size_bytes += count_encoded_bytes(record);
             is_full

@@ -144,6 +144,14 @@ impl VoteRecord {
         self.merged.as_ref()?.ballots.as_ref()
     }
 
+    /// Returns `revoked_count`, raised by the pending merged steps.
+    pub fn count_revoked(&self) -> u64 {
+        let holds = (self.pending.iter()).filter_map(|signed| signed.step.find_merged_hold());
+        holds.fold(self.revoked_count, |count, (_, number)| {
+            count.max(number + 1)
+        })
+    }
+
     pub(super) fn modify_ballots(&mut self) -> &mut BallotRecord {
         (self.merged.get_or_insert_default().ballots).get_or_insert_default()
     }

@@ -19,7 +19,7 @@ use lnquorum_admin::audit::AuditReport;
 use crate::command::{build_command, run_successfully};
 
 /// Returns an address outside the cluster's wallet.
-fn build_external_address(network: Network) -> Address {
+pub fn build_external_address(network: Network) -> Address {
     let script = ScriptBuf::new_p2wsh(&WScriptHash::hash(b"cold storage"));
     Address::from_script(&script, network).unwrap()
 }
@@ -53,7 +53,7 @@ fn run_with_input(directory: &Path, arguments: &str, input: &str) -> Output {
 
 /// Approves `file` on the consoles of `devices`, and returns what the last one printed.
 #[track_caller]
-fn approve_file(directory: &Path, file: &str, devices: &[u8]) -> String {
+pub fn approve_file(directory: &Path, file: &str, devices: &[u8]) -> String {
     let mut output = String::new();
     for device in devices {
         output = run_command(
@@ -83,7 +83,7 @@ pub fn amend_settings(directory: &Path, file: &str, act: &str) {
 
 /// Audits with every set of colluders, and requires that it passes.
 #[track_caller]
-fn run_audit(directory: &Path) -> AuditReport {
+pub fn run_audit(directory: &Path) -> AuditReport {
     serde_json::from_str(&run_command(
         directory,
         "audit --dir . --colluders all --json",

@@ -1,0 +1,148 @@
+//! Recovery with three devices that have voted differently.
+
+use bitcoin::Network;
+use lnquorum_admin::AdminError;
+use lnquorum_admin::recovery::{PlanReview, review_plan};
+use lnquorum_protocol::{Operation, RecoveryPlan, VoterIndex};
+use lnquorum_setup::VoterDirectory;
+use lnquorum_sim::cluster::Process;
+
+use super::split_close::{confirm_split_close, start_forwards};
+use super::{ALL_VOTERS, Testbed, wait_until};
+use crate::admin::{approve_file, build_external_address, run_audit, run_command};
+
+const DEVICES: [VoterIndex; 3] = [2, 3, 4];
+
+impl Testbed {
+    /// Stops every other voter, and freezes `DEVICES`.
+    fn freeze_devices(&mut self) {
+        (ALL_VOTERS
+            .into_iter()
+            .filter(|voter| !DEVICES.contains(voter)))
+        .for_each(|voter| self.cluster.kill(Process::Voter(voter)));
+        let (directory, url) = (
+            self.cluster.directory(),
+            self.cluster.get_ledger_config().url,
+        );
+        run_command(
+            directory,
+            &format!(
+                "recover start --dir recovery --manifest device2/manifest.bin --devices 2,3,4 --ledger-url {url} --output freeze"
+            ),
+        );
+        approve_file(directory, "freeze", &DEVICES);
+        run_command(directory, "approval submit --dir device2 freeze");
+    }
+
+    /// Plans and sweeps, and requires all funds at the destination.
+    fn recover_funds(&mut self) {
+        let mut scripts = self.list_account_scripts();
+        let deposit_sat = self.sum_balances_sat(&scripts);
+        let address = build_external_address(Network::Regtest);
+        let directory = self.cluster.directory().to_owned();
+        run_command(
+            &directory,
+            &format!("recover plan --dir recovery --destination {address} --yes --output plan"),
+        );
+        approve_file(&directory, "plan", &DEVICES);
+        let path = directory.display();
+        let arguments = format!("recover sweep --dir={path}/recovery --plan={path}/plan");
+        self.cluster.spawn("sweep", arguments.split(' ')).unwrap();
+        let status = wait_until("the end of the sweep", || {
+            self.mine(4);
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            let sweep = self.cluster.get_child(Process::Other("sweep")).unwrap();
+            sweep.poll_exit().unwrap()
+        });
+        assert!(status.success());
+        assert_eq!(self.sum_balances_sat(&scripts), 0);
+        scripts.push(address.script_pubkey());
+        self.check_final_balance(&scripts, deposit_sat);
+        run_audit(&directory);
+    }
+
+    /// Has the console of `device` review a plan with our newest certified commitment of slot 1.
+    fn review_certified_commitment(&self, device: VoterIndex) -> Result<PlanReview, AdminError> {
+        let state = self.node.get_state(1).unwrap();
+        let plan = RecoveryPlan {
+            devices: DEVICES.into_iter().collect(),
+            destination: build_external_address(Network::Regtest).script_pubkey(),
+            commitments: vec![state.get_newest_local_commitment().unwrap().compute_id()],
+        };
+        let path = self.cluster.get_directory(Process::Voter(device));
+        let directory = VoterDirectory::load(&path).unwrap();
+        self.runtime.block_on(review_plan(&directory, &plan))
+    }
+
+    /// Leaves device 2 with a merged step whose certificate the node hides, device 3 with a sibling,
+    /// and device 4 with neither. Only those steps have the preimage of payment 1.
+    fn hide_merged_step(&mut self) {
+        let [mut channel, _] = start_forwards(self);
+        self.corrupt_devices();
+        let [hidden, sibling] = [2, 3].map(|count| self.prepare_merged_step(&mut channel, count));
+        self.node.targets = vec![2, 5, 6];
+        assert_eq!(self.node.collect_votes(&hidden).votes.len(), 5);
+        self.node.targets = vec![3];
+        assert_eq!(self.node.collect_votes(&sibling).votes.len(), 3);
+    }
+}
+
+#[test]
+fn three_devices_recover_all_funds_while_a_merged_step_is_pending() {
+    let mut testbed = Testbed::start();
+    testbed.hide_merged_step();
+    testbed.freeze_devices();
+    testbed.recover_funds();
+}
+
+/// Under an approved plan, the share of device 4 and the colluders' keys would sign a commitment
+/// whose secret the peer has.
+#[test]
+fn console_refuses_a_commitment_that_a_pending_merged_step_revokes() {
+    let mut testbed = Testbed::start();
+    testbed.hide_merged_step();
+    testbed.freeze_devices();
+    let error = testbed.review_certified_commitment(2).unwrap_err();
+    assert!(
+        error.to_string().contains("has revoked commitment"),
+        "{error}"
+    );
+    testbed.review_certified_commitment(4).unwrap();
+}
+
+/// The device could vote to revoke the commitment between the review and the freeze.
+#[test]
+fn console_refuses_a_plan_before_its_device_is_frozen() {
+    let mut testbed = Testbed::start();
+    testbed.open_channel();
+    let error = testbed.review_certified_commitment(2).unwrap_err();
+    assert!(error.to_string().contains("is not frozen"), "{error}");
+}
+
+#[test]
+fn merged_step_with_an_invalid_signature_blocks_no_recovery() {
+    let mut testbed = Testbed::start();
+    let [mut channel, _] = start_forwards(&mut testbed);
+    let step = channel.build_merged_step(&mut testbed.node, false, Vec::new());
+    let mut operations = step.unwrap();
+    if let Operation::HoldLocal { signatures, .. } = &mut operations[0] {
+        std::sync::Arc::make_mut(signatures).partial_signature.0[31] ^= 1;
+    }
+    let step = testbed.node.prepare_step(channel.slot, operations);
+    assert_eq!(testbed.node.collect_votes(&step).votes.len(), 2);
+    testbed.freeze_devices();
+    testbed.recover_funds();
+}
+
+/// The plan must name that commitment, whose HTLC transactions it authorizes.
+#[test]
+fn confirmed_commitment_that_a_device_has_revoked_blocks_no_recovery() {
+    let mut testbed = Testbed::start();
+    confirm_split_close(&mut testbed, &[2, 3], |node, commitment| {
+        node.targets = vec![0, 1, 4, 5, 6];
+        let certificate = node.certify_close(commitment).unwrap();
+        node.sign_close(&certificate).unwrap()
+    });
+    testbed.freeze_devices();
+    testbed.recover_funds();
+}

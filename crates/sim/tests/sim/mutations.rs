@@ -2,8 +2,10 @@
 //!
 //! These tests build that copy, so they are ignored by default.
 
-use lnquorum_protocol::Rule;
 use lnquorum_sim::mutation::{Mutant, TestOutcome};
+use lnquorum_sim::simulation::run_seed;
+
+use crate::simulation::FAILED_SEED_PREFIX;
 
 fn run_mutant(test_name: &str, mutations: &str, expected_message: &str) -> TestOutcome {
     let mutant = Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -11,7 +13,7 @@ fn run_mutant(test_name: &str, mutations: &str, expected_message: &str) -> TestO
         .unwrap_or_else(|error| panic!("{error}"))
 }
 
-fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) {
+fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) -> String {
     let outcome = run_mutant(test_name, mutations, expected_message);
     println!("{}", outcome.output);
     assert!(
@@ -22,9 +24,11 @@ fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) {
         outcome.output.contains(expected_message),
         "expected {expected_message:?} in the output"
     );
+    outcome.output
 }
 
-const SEARCH_TEST: &str = "simulation::hostile_seeds_keep_every_promise";
+const HOSTILE_SEEDS: &str = "simulation::hostile_seeds_keep_every_promise";
+const SYSTEM_SEEDS: &str = "simulation::system_seeds_keep_every_promise";
 const THEFT_TEST: &str = "theft::one_liar_cannot_get_a_commitment_revoked_and_signed";
 
 #[test]
@@ -38,36 +42,67 @@ fn quorum_of_k_lets_the_peer_steal() {
     );
 }
 
-#[test]
-#[ignore = "builds a patched copy of the source"]
-fn simulation_catches_each_broken_quorum_rule() {
-    for (mutation, expected_message) in [
-        ("quorum_of_k", "violation of P1"),
-        ("vote_before_sync", "before its sync"),
-        ("no_ballots", "violation of P2: the watchtower cannot close"),
-        ("no_watermark", "violation of P1"),
-        ("peer_secret", "violation of P5"),
-        ("commitment_point", "violation of P2: a forged point"),
-    ] {
-        assert_caught(SEARCH_TEST, mutation, expected_message);
-    }
+/// Requires that a random seed finds `mutation`, and that this seed passes without it.
+fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
+    let output = assert_caught(search_test, mutation, expected_message);
+    let (_, report) = output.split_once(FAILED_SEED_PREFIX).unwrap();
+    let seed = report.split_once(':').unwrap().0.parse().unwrap();
+    assert_eq!(
+        run_seed(seed).violation,
+        None,
+        "seed {seed} without {mutation}"
+    );
 }
 
-#[test]
-#[ignore = "builds a patched copy of the source"]
-fn simulation_catches_the_loss_from_each_skipped_policy_rule() {
-    for rule in [
-        Rule::ForwardBacking,
-        Rule::ForwardAmount,
-        Rule::ForwardExpiryGap,
-        Rule::ForwardOnce,
-        Rule::FailBack,
-        Rule::HtlcPreimage,
-        Rule::PreimageRetention,
-        Rule::FundingConfirmed,
-        Rule::PaymentApproval,
-        Rule::DailyLimit,
-    ] {
-        assert_caught(SEARCH_TEST, rule.name(), "violation of Balance");
-    }
+/// Each row is a mutation, the seeds that are searched, and the violation that they must report.
+macro_rules! define_searches {
+    ($($mutation:ident: $search_test:ident, $expected_message:literal;)*) => {
+        $(#[test]
+        #[ignore = "builds a patched copy of the source"]
+        fn $mutation() {
+            assert_found($search_test, stringify!($mutation), $expected_message);
+        })*
+    };
+}
+
+// The rules on quorums, watermarks and ballots.
+define_searches! {
+    quorum_of_k: HOSTILE_SEEDS, "violation of P1";
+    vote_before_sync: HOSTILE_SEEDS, "before its sync";
+    no_watermark: HOSTILE_SEEDS, "violation of P1";
+    peer_secret: HOSTILE_SEEDS, "violation of P5";
+    commitment_point: HOSTILE_SEEDS, "violation of P2: a forged point";
+    no_ballots: HOSTILE_SEEDS, "violation of P2: the watchtower cannot close";
+    ignored_locks: HOSTILE_SEEDS, "violation of";
+    unbound_merged_step: HOSTILE_SEEDS, "violation of";
+    steps_in_ballot: HOSTILE_SEEDS, "violation of";
+}
+
+// The policy rules.
+define_searches! {
+    forward_backing: HOSTILE_SEEDS, "violation of Balance";
+    forward_amount: HOSTILE_SEEDS, "violation of Balance";
+    forward_expiry_gap: HOSTILE_SEEDS, "violation of Balance";
+    forward_once: HOSTILE_SEEDS, "violation of Balance";
+    fail_back: HOSTILE_SEEDS, "violation of Balance";
+    htlc_preimage: HOSTILE_SEEDS, "violation of Balance";
+    preimage_retention: HOSTILE_SEEDS, "violation of Balance";
+    funding_confirmed: HOSTILE_SEEDS, "violation of Balance";
+    payment_approval: HOSTILE_SEEDS, "violation of Balance";
+    daily_limit: HOSTILE_SEEDS, "violation of Balance";
+}
+
+// Faults of an earlier release, in the node, the resolver, the ledger view and recovery.
+define_searches! {
+    no_fencing: SYSTEM_SEEDS, "violation of P4";
+    peer_feerate_limit: SYSTEM_SEEDS, "violation of P4";
+    no_payment_history: SYSTEM_SEEDS, "violation of Balance: we hold";
+    no_invoice_receipts: SYSTEM_SEEDS, "settled a paid invoice";
+    no_step_size_limit: SYSTEM_SEEDS, "does not pass as a frame";
+    no_approval_order: SYSTEM_SEEDS, "violation of";
+    lookup_error_stales_view: SYSTEM_SEEDS, "violation of";
+    no_mempool_preimages: SYSTEM_SEEDS, "violation of Balance";
+    reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance";
+    no_fee_escalation: SYSTEM_SEEDS, "violation of Balance";
+    no_remote_anchor: SYSTEM_SEEDS, "violation of Balance";
 }

@@ -1,7 +1,13 @@
 //! The quick seeds of the deterministic simulation.
 
+use std::collections::BTreeMap;
+
 use lnquorum_sim::mutation::EXPECTED_VIOLATION_VARIABLE;
 use lnquorum_sim::simulation::{Mode, get_mode, run_seed, run_seeds};
+use parking_lot::Mutex;
+
+pub const FAILED_SEED_PREFIX: &str = "failed seed ";
+const SEARCHED_SEED_COUNT: u64 = 5000;
 
 fn count_threads() -> usize {
     std::thread::available_parallelism().unwrap().get()
@@ -23,6 +29,15 @@ fn quick_seeds_keep_every_promise() {
         "faults/failing ledger calls",
         "faults/reorganizations",
         "closes/confirmed breaches",
+        "closes/defended by recovery",
+        "closes/with steps in flight",
+        "closes/pins that confirmed",
+        "seeds/with an empty wallet",
+        "inputs/channels on a false outpoint",
+        "inputs/oversized steps",
+        "inputs/replayed requests",
+        "inputs/replaced recovery plans",
+        "traffic/invoices whose payer goes offline with the preimage",
         "faults/voter crashes between a write and its sync",
         "faults/voter disks rolled back",
         "faults/voter disks wiped",
@@ -58,20 +73,43 @@ fn seed_replays_a_run_exactly() {
     }
 }
 
-/// Stops at the first violation. The tests in `mutations` run it with a defect, and expect one
-/// of a given property: a defect can break several, and the seeds decide which comes first.
+/// Searches the seeds of the real node. See [`search_seeds`].
+#[test]
+#[ignore = "takes minutes unless a mutation makes it fail"]
+fn system_seeds_keep_every_promise() {
+    search_seeds(&[Mode::Minority, Mode::Chaos]);
+}
+
+/// Searches the seeds of the hostile node. See [`search_seeds`].
 #[test]
 #[ignore = "takes minutes unless a mutation makes it fail"]
 fn hostile_seeds_keep_every_promise() {
+    search_seeds(&[Mode::Hostile]);
+}
+
+/// Runs the seeds of `modes` from 0 on, and fails at the first violation. The tests in `mutations`
+/// run it with a defect, and expect a given violation: a defect can break several properties, and
+/// the seeds decide which comes first.
+fn search_seeds(modes: &[Mode]) {
     let expected = std::env::var(EXPECTED_VIOLATION_VARIABLE).unwrap_or_default();
-    let seeds: Vec<_> = (0..5000)
-        .filter(|&seed| get_mode(seed) == Mode::Hostile)
-        .collect();
-    for chunk in seeds.chunks(16) {
-        let report = run_seeds(chunk.iter().copied(), count_threads());
-        for (seed, violation) in &report.violations {
-            let is_expected = violation.to_string().contains(&expected);
-            assert!(!is_expected, "seed {seed}: {violation}");
+    let seeds =
+        Mutex::new((0..SEARCHED_SEED_COUNT).filter(|&seed| modes.contains(&get_mode(seed))));
+    let found = Mutex::new(BTreeMap::new());
+    let take_seed = || seeds.lock().next().filter(|_| found.lock().is_empty());
+    std::thread::scope(|scope| {
+        for _ in 0..count_threads() {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let violation = (run_seed(seed).violation)
+                        .filter(|violation| violation.to_string().contains(&expected));
+                    found
+                        .lock()
+                        .extend(violation.map(|violation| (seed, violation)));
+                }
+            });
         }
+    });
+    if let Some((seed, violation)) = found.lock().first_key_value() {
+        panic!("{FAILED_SEED_PREFIX}{seed}: {violation}");
     }
 }

@@ -4,10 +4,14 @@
 //! such switches to the copy. One build serves all mutations, because [`MUTATION_VARIABLE`] selects
 //! them at run time, and it reuses the compiled dependencies of the calling test.
 
+mod patches;
+
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+
+use self::patches::PATCHES;
 
 /// A comma-separated list of mutations. The name of a policy rule is the mutation that skips it.
 pub const MUTATION_VARIABLE: &str = "LNQUORUM_MUTATION";
@@ -17,99 +21,6 @@ pub const EXPECTED_VIOLATION_VARIABLE: &str = "LNQUORUM_EXPECTED_VIOLATION";
 
 /// The files and directories of the workspace that a build needs.
 const SOURCE_ENTRIES: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "deploy"];
-
-/// Each patch is a file, a pattern that occurs exactly once in it, and its replacement.
-const PATCHES: &[(&str, &str, &str)] = &[
-    // Another version keeps the copy's artifacts apart from the original's in the build directory.
-    (
-        "Cargo.toml",
-        concat!(
-            "[workspace.package]\nversion = \"",
-            env!("CARGO_PKG_VERSION")
-        ),
-        concat!(
-            "[workspace.package]\nversion = \"",
-            env!("CARGO_PKG_VERSION"),
-            "+mutant"
-        ),
-    ),
-    (
-        "crates/protocol/src/lib.rs",
-        "mod approval;",
-        r#"mod approval;
-        /// Tells whether mutation `name` is selected.
-        pub fn is_mutated(name: &str) -> bool {
-            static NAMES: std::sync::LazyLock<String> =
-                std::sync::LazyLock::new(|| std::env::var("LNQUORUM_MUTATION").unwrap_or_default());
-            NAMES.split(',').any(|selected| selected == name)
-        }"#,
-    ),
-    (
-        "crates/protocol/src/rule.rs",
-        "if is_satisfied {",
-        "if is_satisfied || crate::is_mutated(self.name()) {",
-    ),
-    // Any K voters form a quorum.
-    (
-        "crates/protocol/src/quorum.rs",
-        "let honest_majority =",
-        r#"if crate::is_mutated("quorum_of_k") {
-            return Ok(Self { update: signer_count, close: signer_count, close_votes: signer_count, allows_merged_steps: false });
-        }
-        let honest_majority ="#,
-    ),
-    // A vote reaches the disk only with the next stored state.
-    (
-        "crates/protocol/src/voter/records.rs",
-        "let dirty_keys = mem::take(&mut records.dirty_keys);",
-        r#"let is_deferred = crate::is_mutated("vote_before_sync")
-            && records.dirty_keys.iter().all(|key| matches!(key, RecordKey::Votes(_)));
-        let dirty_keys = if is_deferred { BTreeSet::new() } else { mem::take(&mut records.dirty_keys) };"#,
-    ),
-    // A close never falls back to ballots.
-    (
-        "crates/client/src/force_close.rs",
-        "!self.cluster().quorums().allows_merged_steps",
-        r#"!self.cluster().quorums().allows_merged_steps || lnquorum_protocol::is_mutated("no_ballots")"#,
-    ),
-    // The resolver takes no deadline from a step whose certificate may be hidden.
-    (
-        "crates/onchain/src/scheduler.rs",
-        "!record.pending_steps.is_empty()",
-        r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
-    ),
-    // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
-    (
-        "crates/onchain/src/deadlines.rs",
-        "is_claimable(&live.htlc)",
-        r#"is_claimable(&live.htlc)
-            && !(live.removal.is_some() && lnquorum_protocol::is_mutated("settled_before_revocation"))"#,
-    ),
-    // The resolver drops a preimage on the ledger whose HTLC has left the record.
-    (
-        "crates/onchain/src/resolver.rs",
-        "!outputs.revealed_preimages.is_empty()",
-        r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
-    ),
-    // Voters delete the history of a channel whose confirmed commitment can still be revoked.
-    (
-        "crates/voter/src/history/resolution.rs",
-        "is_beyond_penalty(view, channel, &closing, number)",
-        r#"is_beyond_penalty(view, channel, &closing, number)
-            || lnquorum_protocol::is_mutated("early_history_deletion")"#,
-    ),
-    // Voters ignore both watermarks.
-    (
-        "crates/protocol/src/voter/slot_record.rs",
-        "if sign_watermark <= number",
-        r#"if sign_watermark <= number && !crate::is_mutated("no_watermark")"#,
-    ),
-    (
-        "crates/protocol/src/voter/slot_record.rs",
-        "number >= self.revoked_count",
-        r#"number >= self.revoked_count || crate::is_mutated("no_watermark")"#,
-    ),
-];
 
 /// Why a patched test did not run.
 #[derive(Debug, thiserror::Error)]

@@ -1,0 +1,179 @@
+//! The switches that the copy gets. Each puts one defect back.
+
+/// Each patch is a file, a pattern that occurs exactly once in it, and its replacement.
+pub(super) const PATCHES: &[(&str, &str, &str)] = &[
+    // Another version keeps the copy's artifacts apart from the original's in the build directory.
+    (
+        "Cargo.toml",
+        concat!(
+            "[workspace.package]\nversion = \"",
+            env!("CARGO_PKG_VERSION")
+        ),
+        concat!(
+            "[workspace.package]\nversion = \"",
+            env!("CARGO_PKG_VERSION"),
+            "+mutant"
+        ),
+    ),
+    (
+        "crates/protocol/src/lib.rs",
+        "mod approval;",
+        r#"mod approval;
+        /// Tells whether mutation `name` is selected.
+        pub fn is_mutated(name: &str) -> bool {
+            static NAMES: std::sync::LazyLock<String> =
+                std::sync::LazyLock::new(|| std::env::var("LNQUORUM_MUTATION").unwrap_or_default());
+            NAMES.split(',').any(|selected| selected == name)
+        }"#,
+    ),
+    (
+        "crates/protocol/src/rule.rs",
+        "if is_satisfied {",
+        "if is_satisfied || crate::is_mutated(self.name()) {",
+    ),
+    // Any K voters form a quorum.
+    (
+        "crates/protocol/src/quorum.rs",
+        "let honest_majority =",
+        r#"if crate::is_mutated("quorum_of_k") {
+            return Ok(Self { update: signer_count, close: signer_count, close_votes: signer_count, allows_merged_steps: false });
+        }
+        let honest_majority ="#,
+    ),
+    // A vote reaches the disk only with the next stored state.
+    (
+        "crates/protocol/src/voter/records.rs",
+        "let dirty_keys = mem::take(&mut records.dirty_keys);",
+        r#"let is_deferred = crate::is_mutated("vote_before_sync")
+            && records.dirty_keys.iter().all(|key| matches!(key, RecordKey::Votes(_)));
+        let dirty_keys = if is_deferred { BTreeSet::new() } else { mem::take(&mut records.dirty_keys) };"#,
+    ),
+    // A close never falls back to ballots.
+    (
+        "crates/client/src/force_close.rs",
+        "!self.cluster().quorums().allows_merged_steps",
+        r#"!self.cluster().quorums().allows_merged_steps || lnquorum_protocol::is_mutated("no_ballots")"#,
+    ),
+    // The resolver takes no deadline from a step whose certificate may be hidden.
+    (
+        "crates/onchain/src/scheduler.rs",
+        "!record.pending_steps.is_empty()",
+        r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
+    ),
+    // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
+    (
+        "crates/onchain/src/deadlines.rs",
+        "is_claimable(&live.htlc)",
+        r#"is_claimable(&live.htlc)
+            && !(live.removal.is_some() && lnquorum_protocol::is_mutated("settled_before_revocation"))"#,
+    ),
+    // The resolver drops a preimage on the ledger whose HTLC has left the record.
+    (
+        "crates/onchain/src/resolver.rs",
+        "!outputs.revealed_preimages.is_empty()",
+        r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
+    ),
+    // Voters delete the history of a channel whose confirmed commitment can still be revoked.
+    (
+        "crates/voter/src/history/resolution.rs",
+        "is_beyond_penalty(view, channel, &closing, number)",
+        r#"is_beyond_penalty(view, channel, &closing, number)
+            || lnquorum_protocol::is_mutated("early_history_deletion")"#,
+    ),
+    // Voters ignore both watermarks.
+    (
+        "crates/protocol/src/voter/slot_record.rs",
+        "if sign_watermark <= number",
+        r#"if sign_watermark <= number && !crate::is_mutated("no_watermark")"#,
+    ),
+    (
+        "crates/protocol/src/voter/slot_record.rs",
+        "number >= self.revoked_count",
+        r#"number >= self.revoked_count || crate::is_mutated("no_watermark")"#,
+    ),
+    // A ballot's proposal needs no regard for the locks in its entries.
+    (
+        "crates/protocol/src/ballot.rs",
+        "|lock| lock.number == prepare.number",
+        r#"|lock| lock.number == prepare.number && !crate::is_mutated("ignored_locks")"#,
+    ),
+    // A voter signs a commitment that its pending merged step revokes.
+    (
+        "crates/protocol/src/voter/closing.rs",
+        "number <= revoked",
+        r#"number <= revoked && !crate::is_mutated("unbound_merged_step")"#,
+    ),
+    // A voter in a ballot still votes on steps.
+    (
+        "crates/protocol/src/voter/slot_record.rs",
+        "self.get_ballot() > 0",
+        r#"self.get_ballot() > 0 && !crate::is_mutated("steps_in_ballot")"#,
+    ),
+    // Voters accept every claim of an epoch, and fence no node process.
+    (
+        "crates/protocol/src/voter/fencing.rs",
+        "self.adopt_epoch(&claim)?;",
+        r#"if crate::is_mutated("no_fencing") { return Ok(Response::Epoch(claim)); } self.adopt_epoch(&claim)?;"#,
+    ),
+    // The limit on our own feerate applies to the peer's too.
+    (
+        "crates/protocol/src/transition/fees.rs",
+        "    match funder {",
+        r#"match if crate::is_mutated("peer_feerate_limit") { Side::Local } else { funder } {"#,
+    ),
+    // The node pays a hash whatever it has paid before.
+    (
+        "crates/node/src/payment_history.rs",
+        "if let Some((_, part)) = find_part(PartStatus::Fulfilled) {",
+        r#"if lnquorum_protocol::is_mutated("no_payment_history") { Ok(guard) } else if let Some((_, part)) = find_part(PartStatus::Fulfilled) {"#,
+    ),
+    // A paid invoice settles any further HTLC.
+    (
+        "crates/node/src/invoices.rs",
+        "if sources.contains(&source)",
+        r#"if sources.contains(&source) || lnquorum_protocol::is_mutated("no_invoice_receipts")"#,
+    ),
+    // A step of any size is accepted and reported.
+    (
+        "crates/protocol/src/size.rs",
+        r#"check_size("step", self, MAX_STEP_BYTES)"#,
+        r#"if crate::is_mutated("no_step_size_limit") { return Ok(()); } check_size("step", self, MAX_STEP_BYTES)"#,
+    ),
+    // A replaced freeze or recovery plan is accepted again.
+    (
+        "crates/protocol/src/voter/approval_order.rs",
+        "            self.is_later(proposal),",
+        r#"self.is_later(proposal) || crate::is_mutated("no_approval_order"),"#,
+    ),
+    // One failed look-up makes the whole ledger view stale.
+    (
+        "crates/chain/src/state.rs",
+        "age <= self.config.max_staleness",
+        r#"age <= self.config.max_staleness && !(state.lookup_error.is_some() && lnquorum_protocol::is_mutated("lookup_error_stales_view"))"#,
+    ),
+    // Preimages come only from blocks.
+    (
+        "crates/onchain/src/resolver.rs",
+        "outputs.revealed_preimages.extend(&scan.preimages);",
+        r#"if !lnquorum_protocol::is_mutated("no_mempool_preimages") { outputs.revealed_preimages.extend(&scan.preimages); }"#,
+    ),
+    // The fee reserve pays for no claim of a received payment.
+    (
+        "crates/onchain/src/record.rs",
+        "    match live.link {",
+        r#"if live.link == Link::Incoming(None) && lnquorum_protocol::is_mutated("reserve_only_for_forwards") { return 0; }
+    match live.link {"#,
+    ),
+    // A claim pays the estimate, or the mempool minimum without one, however many blocks it misses.
+    (
+        "crates/onchain/src/escalation.rs",
+        "let is_urgent = is_urgent(height, deadline);",
+        r#"if lnquorum_protocol::is_mutated("no_fee_escalation") { return None; } let is_urgent = is_urgent(height, deadline);"#,
+    ),
+    // We never spend our anchor on the peer's commitment.
+    (
+        "crates/onchain/src/commitment.rs",
+        "let script = context.build_counterparty_anchor_script(Side::Remote);",
+        r#"if lnquorum_protocol::is_mutated("no_remote_anchor") { return Ok(false); } let script = context.build_counterparty_anchor_script(Side::Remote);"#,
+    ),
+];

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, TxOut};
 use futures::FutureExt;
 use lnquorum_chain::Follower;
-use lnquorum_protocol::{Limits, Request, Response, VoterIndex, Writes};
+use lnquorum_protocol::{Limits, Request, Response, Slot, VoterIndex, Writes};
 use lnquorum_voter::ReplySchedule;
 use parking_lot::Mutex;
 use rand::distr::uniform::{SampleRange, SampleUniform};
@@ -74,6 +74,8 @@ pub(super) struct World {
     pub stopped: CancellationToken,
     /// Whether any coordinator has been told to close a channel.
     pub is_close_allowed: Cell<bool>,
+    /// The outpoint that a peer has falsely named as its funding output. Its channel may be closed.
+    pub false_funding_outpoint: Cell<Option<OutPoint>>,
     /// The messages in flight, by arrival time.
     pub arrivals: RefCell<BTreeMap<Instant, Vec<Delivery>>>,
     machines: Vec<RefCell<Machine>>,
@@ -113,6 +115,7 @@ impl World {
             rng: RefCell::new(StdRng::seed_from_u64(!plan.seed)),
             started_at: Instant::now(),
             skipped_s: Cell::new(0),
+            false_funding_outpoint: Cell::default(),
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),
             trace: RefCell::default(),
@@ -226,7 +229,7 @@ impl World {
             );
         }
         let is_unexpected_close =
-            matches!(request, Request::VoteClose(_)) && !self.is_close_allowed.get();
+            matches!(request, Request::VoteClose(close) if !self.may_close(close.commitment.slot));
         self.record_result(Property::P4.require(
             !is_unexpected_close,
             format_args!("the node started a force close"),
@@ -237,6 +240,16 @@ impl World {
                 .borrow_mut()
                 .check_response(voter, request, response, disk),
         );
+    }
+
+    fn may_close(&self, slot: Slot) -> bool {
+        let get_funding_outpoint = || {
+            let state = self.checker.borrow().get_state(slot).ok()?;
+            Some(state.channel.as_ref()?.parameters().funding_outpoint)
+        };
+        self.is_close_allowed.get()
+            || (self.false_funding_outpoint.get())
+                .is_some_and(|outpoint| get_funding_outpoint() == Some(outpoint))
     }
 
     /// Kills a voter. The writes of a sync in progress are durable or lost, and its replies are lost.

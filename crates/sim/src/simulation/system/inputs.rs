@@ -42,6 +42,7 @@ impl System {
             deposit,
             faucet_input,
         ]);
+        world.false_funding_outpoint.set(Some(outpoint));
         let process = world.stopped.child_token();
         let stranger = PeerDriver::start_with(
             world,

@@ -172,7 +172,7 @@ impl Broadcaster<'_> {
             key,
             inputs,
         };
-        let terms = claims.compute_terms(&self.record.state, self.limits)?;
+        let terms = self.compute_terms(&claims)?;
         let min_feerate = self.estimate_feerate(deadline).await.get_lower_bound();
         if incumbent.is_none()
             && compute_fee_sat(min_feerate, terms.weight) + DUST_LIMIT_SAT > value_sat
@@ -223,6 +223,16 @@ impl Broadcaster<'_> {
         }
     }
 
+    /// Returns the terms of `claims` for this process's key.
+    fn compute_terms(&self, claims: &ChannelClaims) -> Result<ClaimTerms, OnChainError> {
+        let mut terms = claims.compute_terms(&self.record.state, self.limits)?;
+        if self.has_node_key {
+            let max_fee_sat = claims.compute_node_max_fee_sat(&self.record.state, self.limits)?;
+            terms.max_fee_sat = terms.max_fee_sat.min(max_fee_sat);
+        }
+        Ok(terms)
+    }
+
     async fn broadcast_sweep(
         &self,
         claims: ChannelClaims,
@@ -268,12 +278,7 @@ impl Broadcaster<'_> {
     /// Broadcasts `payment` with inputs of the wallet, or else of the fee reserve. Near the deadline
     /// the reserve comes first, because a hostile node can double-spend the wallet's outputs.
     pub async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
-        let (claims, state) = (&payment.claims, &self.record.state);
-        let mut terms = claims.compute_terms(state, self.limits)?;
-        if self.has_node_key {
-            let max_fee_sat = claims.compute_node_max_fee_sat(state, self.limits)?;
-            terms.max_fee_sat = terms.max_fee_sat.min(max_fee_sat);
-        }
+        let terms = self.compute_terms(&payment.claims)?;
         let budget_sat = self.compute_reserve_budget_sat(payment.forward_sat);
         let reserve_terms = ClaimTerms {
             max_fee_sat: terms.max_fee_sat.min(budget_sat),

@@ -212,9 +212,7 @@ impl OnChain {
     /// Records what the voters have just reported on all channels, finishes the closes that the
     /// records show, and checks the deadlines.
     pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
-        for record in records {
-            self.scheduler.update_record(record);
-        }
+        self.scheduler.update_records(records);
         self.scheduler.check_deadlines();
     }
 

@@ -49,6 +49,8 @@ struct Table {
     /// The slots that wait for a pass, each with the deadline of its HTLC claims.
     queue: BTreeSet<(Priority, Slot, Option<u32>)>,
     timers: BTreeSet<(Instant, Slot)>,
+    /// The running calls of [`Scheduler::update_records`].
+    load_count: usize,
 }
 
 /// The order of passes; the lowest is first.
@@ -114,6 +116,17 @@ impl Scheduler {
             table: Mutex::default(),
             wakeup: Notify::new(),
         }
+    }
+
+    /// Starts no pass until all `records` are in the table. The last pass on a channel can find a
+    /// preimage that only a later record needs.
+    pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
+        self.table.lock().load_count += 1;
+        for record in records {
+            self.update_record(record);
+        }
+        self.table.lock().load_count -= 1;
+        self.wakeup.notify_one();
     }
 
     pub fn update_record(&self, record: ChannelRecord) {
@@ -412,6 +425,7 @@ impl Scheduler {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
         while let Some(&(priority, slot, deadline)) = table.queue.first()
+            && table.load_count == 0
             && passes.len() < priority.get_max_pass_count()
         {
             table.queue.pop_first();

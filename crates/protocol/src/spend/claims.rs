@@ -82,14 +82,22 @@ impl ChannelClaims {
 
     /// Returns the fee cap that applies to the node's key in addition. A hostile node and peer could
     /// otherwise burn the wallet on an anchor spend for HTLCs that return to the peer. A watchtower
-    /// counts those, because it may know a preimage that the state lacks.
+    /// counts those, because it may know a preimage that the state lacks. With a miner, the node could
+    /// also take half of a penalty, so only a watchtower exceeds `max_bump_feerate_per_kw`.
     pub fn compute_node_max_fee_sat(
         &self,
         state: &SlotState,
         limits: &Limits,
     ) -> Result<u64, Refusal> {
         if !self.inputs.iter().any(|input| is_anchor(&input.claim)) {
-            return Ok(u64::MAX);
+            // The terms of these already have the feerate cap.
+            if matches!(self.key, CommitmentKey::Close(_))
+                || self.inputs.iter().all(|input| is_uncontested(&input.claim))
+            {
+                return Ok(u64::MAX);
+            }
+            let weight = self.compute_terms(state, limits)?.weight;
+            return Ok(compute_max_fee_sat(limits, u64::MAX, Some(weight)));
         }
         let is_ours = |live: &LiveHtlc| live.get_route().is_some() || live.is_fulfilled();
         let stake_sat = compute_anchor_stake_sat(state.get_channel()?, is_ours);

@@ -111,17 +111,21 @@ impl SpendRequest {
 
     /// Applies the rules for the node's key. A claim does not spend the fee reserve, and one whose
     /// fee the wallet pays leaves half of the anchor reserve as change: the node could otherwise
-    /// keep the watchtower from confirming any HTLC transaction. An anchor spend has a lower cap.
+    /// keep the watchtower from confirming any HTLC transaction. Its fee and its size have lower caps.
     pub fn check_node_claim(&self, facts: &Facts) -> Result<(), Refusal> {
         let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
         let input_count = self.count_jobs();
         Rule::ClaimFee.require_at_most("input count", input_count, MAX_NODE_CLAIM_INPUT_COUNT)?;
+        let (state, limits) = (facts.get_state(claims.slot)?, &facts.settings.limits);
+        let check_fee = || {
+            let max_fee_sat = claims.compute_node_max_fee_sat(&state, limits)?;
+            Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
+        };
         if self.wallet_inputs.is_empty() {
-            return Ok(());
+            return check_fee();
         }
-        let limits = &facts.settings.limits;
         Rule::FeeReserve.require(
             self.account == Account::Wallet,
             "a watchtower's key for a fee from the reserve",
@@ -135,13 +139,11 @@ impl SpendRequest {
                 .saturating_sub(self.fee_sat),
             limits.get_watchtower_reserve_sat(),
         )?;
-        let state = facts.get_state(claims.slot)?;
         // Without our funding output, the node can sign a parent of any weight and claim any balance.
         if matches!(claims.key, CommitmentKey::RemoteCommitment(_)) {
             check_funding(state.get_channel()?, facts)?;
         }
-        let max_fee_sat = claims.compute_node_max_fee_sat(&state, limits)?;
-        Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
+        check_fee()
     }
 
     /// Returns the number of signatures, which is the number of inputs.

@@ -84,7 +84,7 @@ fn confirm_watchtower_claim(testbed: &mut Testbed, outpoint: OutPoint) {
 }
 
 #[test]
-fn a_penalty_cannot_be_pinned_by_inputs_or_an_ancestor() {
+fn the_node_can_neither_pin_a_penalty_nor_pay_half_of_it_as_fee() {
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
     let terms = ChannelTerms {
@@ -122,7 +122,10 @@ fn a_penalty_cannot_be_pinned_by_inputs_or_an_ancestor() {
     let error = testbed.sign_spend(large, &[], FEE_SAT).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::ClaimFee));
     let claims = build_penalty(inputs.into());
-    let pin = testbed.sign_spend(claims, &[], value_sat / 2).unwrap();
+    // The node's cap is 500 sat/vB on about 230 vB. A watchtower's is half of the value.
+    let result = testbed.sign_spend(claims.clone(), &[], 130_000);
+    assert_eq!(result.unwrap_err().get_rule(), Some(Rule::ClaimFee));
+    let pin = testbed.sign_spend(claims, &[], 100_000).unwrap();
     let is_pinned = is_accepted(testbed, &pin);
     confirm_watchtower_claim(testbed, outpoint);
     assert!(!is_pinned);

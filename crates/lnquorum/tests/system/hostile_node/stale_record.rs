@@ -1,6 +1,7 @@
-//! A watchtower that follows the ledger, but is cut off from the voters for most of a contest delay.
+//! A watchtower that follows the ledger, but gets the record of a channel late.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::OutPoint;
 use lnquorum_chain::{Follower, FollowerConfig};
@@ -11,8 +12,29 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_sim::cluster::Process;
 
-use super::testbed::{INCOMING_EXPIRY, Testbed, build_terms};
+use super::testbed::{AMOUNT_SAT, INCOMING_EXPIRY, Testbed, build_terms};
+use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
 use crate::command::wait_until;
+use crate::onchain::ledger_account::find_output;
+
+/// Starts a watchtower's resolver, whose view already has the history of `outpoints`.
+fn start_resolver(testbed: &Testbed, outpoints: &[OutPoint]) -> (OnChain, Follower) {
+    let directory = (testbed.cluster.load_coordinator(Name::Watchtower(0))).unwrap();
+    testbed.runtime.block_on(async {
+        let client = Client::connect(&directory).await.unwrap();
+        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
+        let follower = Follower::start(testbed.ledger.get_rpc().clone(), config);
+        for outpoint in outpoints {
+            follower.watch_outpoint(*outpoint);
+        }
+        follower.wait_until_synced().await;
+        let config = OnChainConfig::for_watchtower();
+        (
+            OnChain::start(Arc::new(client), follower.clone(), config).0,
+            follower,
+        )
+    })
+}
 
 #[test]
 fn breach_that_an_old_record_shows_as_resolved_is_punished_within_the_contest_delay() {
@@ -27,13 +49,7 @@ fn breach_that_an_old_record_shows_as_resolved_is_punished_within_the_contest_de
     assert!(testbed.mine_transaction(&breach.transaction));
     testbed.mine(140);
 
-    let directory = (testbed.cluster.load_coordinator(Name::Watchtower(0))).unwrap();
-    let (onchain, _) = testbed.runtime.block_on(async {
-        let client = Client::connect(&directory).await.unwrap();
-        let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
-        let follower = Follower::start(testbed.ledger.get_rpc().clone(), config);
-        OnChain::start(Arc::new(client), follower, OnChainConfig::for_watchtower())
-    });
+    let (onchain, _) = start_resolver(&testbed, &[]);
     onchain.update_records([ChannelRecord::new(old_state)]);
     wait_until("the channel counts as resolved", || {
         (onchain.get_resolution(1)).is_some_and(|status| status.is_resolved)
@@ -44,4 +60,40 @@ fn breach_that_an_old_record_shows_as_resolved_is_punished_within_the_contest_de
     let vout = kinds.position(|kind| *kind == OutputKind::ToLocal).unwrap();
     let outpoint = OutPoint::new(breach.commitment.txid, vout as u32);
     wait_until("the penalty", || testbed.get_spend(outpoint).is_some());
+}
+
+/// The outgoing channel gets a single pass, because all its spends are final.
+#[test]
+fn preimage_on_a_final_channel_reaches_a_channel_that_is_loaded_later() {
+    let mut testbed = Testbed::start();
+    testbed.start_forward().unwrap();
+    testbed.close_and_claim(2);
+    let outpoints = [1, 2].map(|slot| testbed.get_funding_outpoint(slot));
+    let outgoing = testbed.get_spend(outpoints[1]).unwrap();
+    let balance = find_output(&outgoing, 4 * AMOUNT_SAT);
+    wait_until("the sweep", || testbed.get_spend(balance).is_some());
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.mine(150);
+
+    let (onchain, follower) = start_resolver(&testbed, &outpoints);
+    let records = [2, 1].map(|slot| ChannelRecord::new(testbed.node.get_state(slot).unwrap()));
+    // The delay stands for the records of many other channels.
+    let delay_record = |_: &ChannelRecord| std::thread::sleep(Duration::from_secs(1));
+    onchain.update_records(records.clone().into_iter().inspect(delay_record));
+    wait_until("the outgoing channel's pass", || {
+        onchain.get_resolution(2).is_some()
+    });
+    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
+    testbed.runtime.block_on(follower.wait_until_current());
+    onchain.update_records(records);
+    testbed.wait_for_close(1, INCOMING_CLOSE_HEIGHT);
+    let incoming = testbed.get_spend(outpoints[0]).expect("slot 1 is closed");
+    let htlc = find_output(&incoming, AMOUNT_SAT);
+    wait_until("the HTLC transaction", || testbed.get_spend(htlc).is_some());
+    // The sum counts the fee of the peer's claim as ours.
+    let claim = testbed
+        .get_spend(find_output(&outgoing, AMOUNT_SAT))
+        .unwrap();
+    let expected_sat = testbed.operator_sat + claim.fee.to_sat();
+    testbed.check_gross_balance(10 * AMOUNT_SAT, expected_sat);
 }

@@ -60,7 +60,7 @@ it would change the outpoints that stored fixtures replay, so its transactions c
   wallet inputs would exclude ancestors, but funding transactions could still descend from the change,
   and a batch of the peer's HTLCs is large by itself. Closing all three ends chained fundings and
   chained claims. A higher cap for the watchtower would protect only forwards above 505,000 sat for each
-  sat/vB of the pin. `docs/security.md` lists it.
+  sat/vB of the pin. [The review](on-chain-review.md) later reproduced it, and bounded the pin to 16 inputs.
 - In the copy of `validation.cpp` that was read, the replacement carve-out adds the size of the conflict's
   descendants even if they are not the commitment's. A peer may be able to exceed the size limit by more
   than 10,000 vB that way, which would exclude our child. Not tried.

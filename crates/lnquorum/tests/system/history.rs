@@ -241,14 +241,27 @@ fn voter_prunes_only_what_k_others_have_signed_for() {
 #[test]
 fn history_is_deleted_once_the_close_is_irrevocable() {
     let mut fixture = Fixture::create();
-    let (commitment, _) = fixture.node.force_close(SLOT).unwrap();
-    let (runtime, ledger) = (&fixture.runtime, &fixture.ledger);
-    runtime
-        .block_on(ledger.mine_transactions(&[commitment]))
-        .unwrap();
-    runtime.block_on(ledger.mine(98)).unwrap();
-    // Two rounds of the voter's maintenance pass at depth 99.
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    let (node, runtime, ledger) = (&mut fixture.node, &fixture.runtime, &fixture.ledger);
+    // A second channel with one secret closes a block earlier. Its deletion shows that the voter's
+    // maintenance has run while the first close has depth 99.
+    let fund = |output| runtime.block_on(ledger.fund(&[output])).unwrap()[0];
+    let mut earlier = ScriptedChannel::open(node, SLOT + 1, Default::default(), fund).unwrap();
+    runtime.block_on(ledger.mine(3)).unwrap();
+    let add = build_add(0, 5_000_000, 1_000, ());
+    earlier.receive_updates(node, vec![add]).unwrap();
+    wait_until("both histories are stored", || {
+        fixture.get_progress(0).stored_count == SECRET_COUNT + 1
+    });
+    for slot in [SLOT + 1, SLOT] {
+        let (commitment, _) = fixture.node.force_close(slot).unwrap();
+        let transactions = [commitment];
+        let mining = fixture.ledger.mine_transactions(&transactions);
+        fixture.runtime.block_on(mining).unwrap();
+    }
+    fixture.runtime.block_on(fixture.ledger.mine(98)).unwrap();
+    wait_until("the earlier history is deleted", || {
+        fixture.get_progress(0).stored_count <= SECRET_COUNT
+    });
     assert_eq!(fixture.get_progress(0).stored_count, SECRET_COUNT);
     fixture.runtime.block_on(fixture.ledger.mine(1)).unwrap();
     wait_until("the history is deleted", || {

@@ -9,7 +9,7 @@ use crate::{
     LockTimeRule, Side, SigningKey, SpendPlan, compute_payment_hash,
     keys::compute_revocation_factors,
     scripts::{
-        HtlcTerms, build_anchor_tree, build_htlc_tree, build_second_level_tree,
+        HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree,
         build_to_local_tree, build_to_remote_tree,
     },
     spend::Leaf,
@@ -145,7 +145,7 @@ impl Claim {
                 cltv_expiry,
                 remote_signature,
             } => {
-                let terms = HtlcTerms {
+                let terms = HtlcScriptFields {
                     offerer: Side::Remote,
                     payment_hash: &compute_payment_hash(preimage),
                     cltv_expiry: *cltv_expiry,
@@ -162,7 +162,7 @@ impl Claim {
                 cltv_expiry,
                 remote_signature,
             } => {
-                let terms = HtlcTerms {
+                let terms = HtlcScriptFields {
                     offerer: Side::Local,
                     payment_hash,
                     cltv_expiry: *cltv_expiry,
@@ -175,7 +175,7 @@ impl Claim {
                 )
             }
             Self::RemoteHtlcPreimage { preimage } => {
-                let terms = HtlcTerms {
+                let terms = HtlcScriptFields {
                     offerer: Side::Remote,
                     payment_hash: &compute_payment_hash(preimage),
                     cltv_expiry: 0,
@@ -186,7 +186,7 @@ impl Claim {
                 payment_hash,
                 cltv_expiry,
             } => {
-                let terms = HtlcTerms {
+                let terms = HtlcScriptFields {
                     offerer: Side::Local,
                     payment_hash,
                     cltv_expiry: *cltv_expiry,
@@ -210,7 +210,7 @@ impl Claim {
             } => {
                 let resolver = derive()?;
                 let htlc_keys = HtlcKeys::derive(context.parameters(), &resolver.point)?;
-                let terms = HtlcTerms {
+                let terms = HtlcScriptFields {
                     offerer: *offerer,
                     payment_hash,
                     cltv_expiry: *cltv_expiry,
@@ -277,7 +277,7 @@ impl<'a> ClaimResolver<'a> {
     /// Plans a script path spend of an HTLC. `remote_signature` is given on our own commitment.
     fn plan_htlc(
         &self,
-        terms: &HtlcTerms,
+        terms: &HtlcScriptFields,
         lock_time: LockTimeRule,
         preimage: Option<&[u8; 32]>,
         remote_signature: Option<&[u8; 64]>,

@@ -16,7 +16,8 @@ use crate::{
     ANCHOR_SAT, ChannelContext, ChannelError, CommitmentKeys, HtlcKeys, OutputKind, Side,
     compute_funder_cost_sat, is_htlc_trimmed,
     scripts::{
-        HtlcTerms, build_anchor_tree, build_htlc_tree, build_second_level_tree, build_to_local_tree,
+        HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree,
+        build_to_local_tree,
     },
     taproot::{TaprootTree, build_p2tr_script, hash_leaf},
 };
@@ -94,8 +95,8 @@ pub fn compute_payment_hash(preimage: &[u8; 32]) -> [u8; 32] {
 }
 
 impl Htlc {
-    pub(crate) fn as_terms(&self) -> HtlcTerms<'_> {
-        HtlcTerms {
+    pub(crate) fn as_terms(&self) -> HtlcScriptFields<'_> {
+        HtlcScriptFields {
             offerer: self.offerer,
             payment_hash: &self.payment_hash,
             cltv_expiry: self.cltv_expiry,

@@ -24,7 +24,7 @@ static NUMS_POINT: LazyLock<Point> = LazyLock::new(|| {
 });
 
 /// The values of an HTLC that its script depends on.
-pub(crate) struct HtlcTerms<'a> {
+pub(crate) struct HtlcScriptFields<'a> {
     pub offerer: Side,
     pub payment_hash: &'a [u8; 32],
     /// Only in the script of an HTLC that the commitment's owner received.
@@ -78,7 +78,7 @@ pub(crate) fn build_htlc_tree(
     owner: Side,
     keys: &CommitmentKeys,
     htlc_keys: &HtlcKeys,
-    terms: &HtlcTerms,
+    terms: &HtlcScriptFields,
 ) -> TaprootTree {
     let owner_key = &htlc_keys.get_key(owner).key;
     let counterparty_key = &htlc_keys.get_key(owner.opposite()).key;

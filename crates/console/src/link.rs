@@ -14,12 +14,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An authenticated connection to one voter.
-pub struct VoterLink {
+pub struct VoterConnection {
     connection: Connection,
     next_id: u64,
 }
 
-impl VoterLink {
+impl VoterConnection {
     /// Connects as `identity` to the voter that has `voter_key` and listens on `address`.
     pub async fn connect(
         identity: &IdentityKey,

@@ -18,7 +18,7 @@ use lnquorum_setup::{
 
 use crate::link::build_response_error;
 use crate::own_records::get_local_address;
-use crate::{AdminError, VoterLink};
+use crate::{AdminError, VoterConnection};
 
 /// Access to the voters with the key of any participant, a voter included.
 pub struct Operator {
@@ -112,13 +112,13 @@ impl Operator {
     }
 
     /// Connects to `voter`.
-    pub async fn connect_voter(&self, voter: VoterIndex) -> Result<VoterLink, AdminError> {
+    pub async fn connect_voter(&self, voter: VoterIndex) -> Result<VoterConnection, AdminError> {
         let index = usize::from(voter);
         let address = self.addresses.get(index).and_then(Option::as_ref);
         let address = address.ok_or_else(|| {
             AdminError::Unavailable("it has no address, because it only dials out".into())
         })?;
-        VoterLink::connect(&self.identity, &self.cluster.voters()[index], address).await
+        VoterConnection::connect(&self.identity, &self.cluster.voters()[index], address).await
     }
 
     /// Returns the longest verified list of amendments that any voter has. A close quorum must

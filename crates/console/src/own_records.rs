@@ -13,7 +13,7 @@ use lnquorum_storage::{RecordReader, StorageError};
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY, VoterError, open_records};
 
 use crate::link::build_response_error;
-use crate::{AdminError, VoterLink};
+use crate::{AdminError, VoterConnection};
 
 /// A cursor over one voter's records, in slot order.
 pub struct OwnRecordReader {
@@ -23,7 +23,7 @@ pub struct OwnRecordReader {
 }
 
 enum Source {
-    Daemon(VoterLink),
+    Daemon(VoterConnection),
     /// The store stays locked, so the daemon cannot start meanwhile.
     Disk(Arc<StoredSlots>),
 }
@@ -175,13 +175,13 @@ pub(crate) fn get_local_address(directory: &VoterDirectory) -> Option<String> {
 
 pub(crate) async fn connect_own_daemon(
     directory: &VoterDirectory,
-) -> Result<VoterLink, AdminError> {
+) -> Result<VoterConnection, AdminError> {
     let address = get_local_address(directory).ok_or_else(|| {
         AdminError::Unavailable(
             "its configuration has no `listen` address; add one on loopback".into(),
         )
     })?;
-    VoterLink::connect(
+    VoterConnection::connect(
         &directory.identity,
         &directory.identity.public_identity(),
         &address,

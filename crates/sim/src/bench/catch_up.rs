@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lnquorum_admin::VoterLink;
+use lnquorum_admin::VoterConnection;
 use lnquorum_crypto::{IdentityKey, PublicIdentity};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::{Request, Response, VoterIndex};
@@ -100,7 +100,7 @@ async fn poll_voter(
 ) -> Option<()> {
     let launched_at = Instant::now();
     let mut link = loop {
-        match VoterLink::connect(&identity, &voter_key, &address.to_string()).await {
+        match VoterConnection::connect(&identity, &voter_key, &address.to_string()).await {
             Ok(link) => break link,
             Err(_) => sleep(STATUS_INTERVAL).await,
         }

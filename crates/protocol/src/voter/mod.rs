@@ -53,7 +53,7 @@ pub use self::records::{EncodedRecords, RecordError, RecordKey, StoredRecord, Wr
 pub use self::recovery::RecoveryVersion;
 pub use self::reply::{Progress, Reply};
 pub use self::slot_record::{MergedVotes, Output, VoteRecord};
-pub use self::step_log::CertifiedStep;
+pub use self::step_log::StoredStep;
 pub use self::sync::SyncProof;
 pub use self::voting::RecordedVote;
 

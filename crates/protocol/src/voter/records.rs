@@ -14,7 +14,7 @@ use super::allowance::Allowance;
 use super::approval_order::ApprovalOrders;
 use super::restart::Restart;
 use super::slot_record::{SlotRecord, VoteRecord, abridge_steps};
-use super::step_log::{CertifiedStep, StepLog};
+use super::step_log::{StepLog, StoredStep};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::memory_budget::MemoryUsage;
 use crate::{
@@ -100,7 +100,7 @@ pub enum StoredRecord {
     /// The payments under the daily limit.
     Allowance(Allowance),
     /// A certified step that is later than its slot's stored state.
-    Step(CertifiedStep),
+    Step(StoredStep),
     /// [`Self::Certified`], under its key, with the slot's votes at that time, which a stored
     /// [`Self::Votes`] overrides. One record takes one page write where two take two.
     Checkpoint(Arc<CertifiedState>, VoteRecord),
@@ -298,7 +298,7 @@ impl Records {
     }
 
     /// Like [`Self::install_state`], for the result of `step`, whose history entries are appended.
-    pub fn install_step(&mut self, step: CertifiedStep, certified: Arc<CertifiedState>) -> bool {
+    pub fn install_step(&mut self, step: StoredStep, certified: Arc<CertifiedState>) -> bool {
         let (slot, sequence) = (certified.state.slot, certified.state.sequence);
         if sequence == 0 || sequence != self.count_steps(slot) {
             return self.install_state(certified);

@@ -23,7 +23,7 @@ const MAX_SLOT_STEP_COUNT: u64 = 64;
 
 /// A step that follows its slot's stored state, or another stored step.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct CertifiedStep {
+pub struct StoredStep {
     /// The certificate, with the step's header.
     pub certificate: Arc<Certificate>,
     /// The step's operations.
@@ -38,7 +38,7 @@ pub(super) struct StepLog {
     queue: VecDeque<(u64, Slot)>,
     logged_count: u64,
     /// The steps for the next commit.
-    pub new_steps: Vec<CertifiedStep>,
+    pub new_steps: Vec<StoredStep>,
 }
 
 impl StepLog {
@@ -82,7 +82,7 @@ impl Voter {
 
     /// Applies a stored step to its slot's state, unless that is later. The header's digest shows
     /// that the result is the certified state.
-    pub(super) fn replay_step(&self, stored: CertifiedStep) -> Result<(), RecordError> {
+    pub(super) fn replay_step(&self, stored: StoredStep) -> Result<(), RecordError> {
         let header = stored.certificate.header;
         let (slot, sequence) = (header.slot, header.sequence);
         if sequence < self.records.lock().count_steps(slot) {

@@ -7,7 +7,7 @@ use lnquorum_crypto::Terms;
 use super::records::{RecordKey, Records, encode_value};
 use super::signing::AdmittedSigning;
 use super::slot_record::{Output, SlotRecord};
-use super::{CertifiedStep, Context, Reply, Voter};
+use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
     Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule, RuleSet,
@@ -310,7 +310,7 @@ impl Voter {
             certificate: Certificate::clone(certificate),
             state: transition.state.clone(),
         });
-        let step = CertifiedStep {
+        let step = StoredStep {
             certificate: certificate.clone(),
             operations: signed.step.operations.clone(),
         };

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lnquorum_channel::{Side, compute_funder_cost_sat};
 use lnquorum_protocol::{
-    Certificate, CertifiedStep, Operation, Route, Rule, SlotState, StateSource, StoredRecord,
-    Update, Vote, VoteRecord,
+    Certificate, Operation, Route, Rule, SlotState, StateSource, StoredRecord, StoredStep, Update,
+    Vote, VoteRecord,
 };
 use lnquorum_sim::script::{
     ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError,
@@ -224,7 +224,7 @@ fn stored_step_from_before_the_fee_rules_replays() {
             voter,
             attestation: identity.attest(&digest),
         });
-    let record = StoredRecord::Step(CertifiedStep {
+    let record = StoredRecord::Step(StoredStep {
         certificate: Arc::new(Certificate {
             header,
             votes: votes.collect(),

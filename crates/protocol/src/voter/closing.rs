@@ -6,7 +6,7 @@ use lnquorum_crypto::SignatureShare;
 
 use super::pending_holds::PendingHolds;
 use super::records::Records;
-use super::slot_record::{Output, SlotRecord};
+use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, Voter};
 use crate::{
     CloseAuthority, CloseCertificate, CloseRequest, Missing, Refusal, Response, Slot, StateSource,
@@ -85,7 +85,7 @@ impl Voter {
     fn check_version(
         &self,
         certificate: &CloseCertificate,
-        record: &SlotRecord,
+        record: &VoterSlot,
     ) -> Result<(), Refusal> {
         let commitment = &certificate.commitment;
         match &certificate.authority {

@@ -13,7 +13,7 @@ use super::administration::Administration;
 use super::allowance::Allowance;
 use super::approval_order::ApprovalOrders;
 use super::restart::Restart;
-use super::slot_record::{SlotRecord, VoteRecord, abridge_steps};
+use super::slot_record::{VoteRecord, VoterSlot, abridge_steps};
 use super::step_log::{StepLog, StoredStep};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::memory_budget::MemoryUsage;
@@ -215,7 +215,7 @@ fn encode_with_capacity(value: &impl BorshSerialize, capacity_bytes: usize) -> V
 }
 
 pub(super) struct Records {
-    pub slots: BTreeMap<Slot, SlotRecord>,
+    pub slots: BTreeMap<Slot, VoterSlot>,
     pub administration: Administration,
     pub allowance: Allowance,
     pub approval_orders: ApprovalOrders,
@@ -258,7 +258,7 @@ impl Records {
     }
 
     pub fn count_steps(&self, slot: Slot) -> u64 {
-        self.slots.get(&slot).map_or(0, SlotRecord::count_steps)
+        self.slots.get(&slot).map_or(0, VoterSlot::count_steps)
     }
 
     pub fn is_locked_on(&self, header: &StepHeader) -> bool {
@@ -277,7 +277,7 @@ impl Records {
     }
 
     /// Returns the record of `slot` for a change to its votes.
-    pub fn modify_votes(&mut self, slot: Slot) -> &mut SlotRecord {
+    pub fn modify_votes(&mut self, slot: Slot) -> &mut VoterSlot {
         self.dirty_keys.insert(RecordKey::Votes(slot));
         self.slots.entry(slot).or_default()
     }

@@ -8,7 +8,7 @@ use rand::CryptoRng;
 use rayon::prelude::*;
 
 use super::reported_votes::{ReportedVotes, SlotVotes};
-use super::slot_record::{SlotRecord, abridge_steps};
+use super::slot_record::{VoterSlot, abridge_steps};
 use super::{Context, Reply, Voter};
 use crate::{
     Act, Approval, Attested, Cluster, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal, Report,
@@ -85,7 +85,7 @@ impl SlotReport {
     }
 }
 
-impl SlotRecord {
+impl VoterSlot {
     fn build_report(&self, slot: Slot, known_step_count: u64) -> SlotReport {
         SlotReport {
             slot,
@@ -108,7 +108,7 @@ impl SlotRecord {
 
 impl Voter {
     pub(super) fn read_record(&self, slot: Slot) -> Result<SlotReport, Refusal> {
-        let (records, unknown) = (self.records.lock(), SlotRecord::default());
+        let (records, unknown) = (self.records.lock(), VoterSlot::default());
         let record = records.slots.get(&slot).unwrap_or(&unknown);
         let is_archived = record.archived.is_some();
         let mut report = SlotReport {

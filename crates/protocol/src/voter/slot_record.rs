@@ -15,7 +15,7 @@ use crate::{
 const LOGGED_RELEASE_COUNT: usize = 2;
 
 #[derive(Default)]
-pub(super) struct SlotRecord {
+pub(super) struct VoterSlot {
     /// `None` before the first certificate, and while the state is archived.
     pub certified: Option<Arc<CertifiedState>>,
     pub archived: Option<Box<ArchivedState>>,
@@ -97,7 +97,7 @@ pub enum Output {
     },
 }
 
-impl SlotRecord {
+impl VoterSlot {
     /// Returns the number of certified steps, which is the sequence number of the next one.
     pub fn count_steps(&self) -> u64 {
         match (&self.certified, &self.archived) {

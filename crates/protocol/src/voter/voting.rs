@@ -6,7 +6,7 @@ use lnquorum_crypto::Terms;
 
 use super::records::{RecordKey, Records, encode_value};
 use super::signing::AdmittedSigning;
-use super::slot_record::{Output, SlotRecord};
+use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
@@ -277,7 +277,7 @@ impl Voter {
     ) -> Result<Response, Refusal> {
         let header = &certificate.header;
         let (parent, validated, signed) = {
-            let (records, unknown) = (self.records.lock(), SlotRecord::default());
+            let (records, unknown) = (self.records.lock(), VoterSlot::default());
             let record = records.slots.get(&header.slot).unwrap_or(&unknown);
             if header.sequence < record.count_steps() {
                 return Ok(Response::Recorded);

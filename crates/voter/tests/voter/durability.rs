@@ -1,7 +1,7 @@
 //! No response leaves before the writes behind it are durable.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use lnquorum_protocol::{Context, Progress, Request, Response, Voter};
@@ -20,6 +20,16 @@ impl Interceptor for SlowDisk {
         store.commit(batch)?;
         self.commit_count.fetch_add(1, Ordering::SeqCst);
         Ok(())
+    }
+}
+
+/// Commits once the test waits for the barrier too.
+struct StalledDisk(Arc<Barrier>);
+
+impl Interceptor for StalledDisk {
+    fn commit_batch(&self, store: &Store, batch: Batch) -> Result<(), StorageError> {
+        self.0.wait();
+        store.commit(batch)
     }
 }
 
@@ -65,6 +75,26 @@ async fn reads_need_no_sync_and_never_show_an_unsynced_write() {
             .await,
         1
     );
+}
+
+#[tokio::test]
+async fn voter_is_not_silent_during_a_stalled_sync() {
+    let (mut fixture, barrier) = (Fixture::new(), Arc::new(Barrier::new(2)));
+    let _voter = fixture.start_voter(StalledDisk(barrier.clone()));
+    let mut node = Link::accept(&mut fixture.node).await;
+    let mut silence = node.connection.receiver.subscribe_silence();
+    node.send_requests([(7, fixture.build_amendment(|_| {}))])
+        .await;
+    // Without heartbeats the link would be silent after this time, and stay so.
+    let early_response =
+        tokio::time::timeout(Duration::from_secs(2), node.receive_response()).await;
+    let is_heard = tokio::select! {
+        result = silence.wait_for(|is_silent| !is_silent) => result.is_ok(),
+        _ = node.receive_response() => false,
+    };
+    barrier.wait();
+    assert!(early_response.is_err() && is_heard);
+    assert_eq!(node.receive_response().await, Some((7, Response::Recorded)));
 }
 
 #[tokio::test]

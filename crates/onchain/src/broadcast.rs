@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_chain::{FeeEstimate, RpcClient, error_code};
 use lnquorum_protocol::spend::{
-    Account, ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey, MAX_NODE_CLAIM_INPUT_COUNT,
+    Account, ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey, MAX_NODE_CLAIM_INPUT_COUNT,
     Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
 };
 use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
@@ -196,7 +196,7 @@ impl Broadcaster<'_> {
                 let max_fee_sat = terms
                     .max_fee_sat
                     .min(value_sat.saturating_sub(DUST_LIMIT_SAT));
-                let terms = ClaimTerms {
+                let terms = ClaimCosts {
                     max_fee_sat,
                     ..terms
                 };
@@ -224,7 +224,7 @@ impl Broadcaster<'_> {
     }
 
     /// Returns the terms of `claims` for this process's key.
-    fn compute_terms(&self, claims: &ChannelClaims) -> Result<ClaimTerms, OnChainError> {
+    fn compute_terms(&self, claims: &ChannelClaims) -> Result<ClaimCosts, OnChainError> {
         let mut terms = claims.compute_terms(&self.record.state, self.limits)?;
         if self.has_node_key {
             let max_fee_sat = claims.compute_node_max_fee_sat(&self.record.state, self.limits)?;
@@ -253,7 +253,7 @@ impl Broadcaster<'_> {
     fn record_bid(
         &self,
         outpoints: &[OutPoint],
-        terms: &ClaimTerms,
+        terms: &ClaimCosts,
         wallet_weight: u64,
         fee_sat: u64,
     ) {
@@ -280,7 +280,7 @@ impl Broadcaster<'_> {
     pub async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
         let terms = self.compute_terms(&payment.claims)?;
         let budget_sat = self.compute_reserve_budget_sat(payment.forward_sat);
-        let reserve_terms = ClaimTerms {
+        let reserve_terms = ClaimCosts {
             max_fee_sat: terms.max_fee_sat.min(budget_sat),
             ..terms
         };
@@ -316,7 +316,7 @@ impl Broadcaster<'_> {
         &self,
         payment: &FeePayment<'_>,
         account: Account,
-        terms: &ClaimTerms,
+        terms: &ClaimCosts,
         fee_sat: u64,
     ) -> (Lease, bool) {
         let urgent_deadline = Some(self.height + URGENT_BLOCKS);
@@ -347,7 +347,7 @@ impl Broadcaster<'_> {
         &self,
         payment: &FeePayment<'_>,
         account: Account,
-        terms: &ClaimTerms,
+        terms: &ClaimCosts,
     ) -> Result<(), OnChainError> {
         let compute_fee = |input_count: usize| {
             (payment.target).compute_claim_fee_sat(terms, WALLET_INPUT_WEIGHT * input_count as u64)

@@ -4,7 +4,7 @@ use std::{collections::HashMap, time::Duration};
 
 use bitcoin::FeeRate;
 use lnquorum_chain::{FeeEstimate, MempoolEntry, RpcClient};
-use lnquorum_protocol::spend::ClaimTerms;
+use lnquorum_protocol::spend::ClaimCosts;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -60,7 +60,7 @@ pub(super) fn compute_fee_sat(feerate: FeeRate, weight: u64) -> u64 {
 
 /// Returns the feerate that `fee_sat` buys for a claim with `terms`, together with its parent.
 pub(super) fn compute_package_feerate(
-    terms: &ClaimTerms,
+    terms: &ClaimCosts,
     wallet_weight: u64,
     fee_sat: u64,
 ) -> FeeRate {
@@ -72,7 +72,7 @@ pub(super) fn compute_package_feerate(
 /// Returns the most that descendants may pay if a claim that pays `fee_sat` is to stay replaceable
 /// within its cap.
 pub(super) fn compute_descendant_budget_sat(
-    terms: &ClaimTerms,
+    terms: &ClaimCosts,
     wallet_weight: u64,
     fee_sat: u64,
 ) -> u64 {
@@ -119,7 +119,7 @@ impl FeeTarget {
     }
 
     /// Returns the feerate of a claim with `wallet_weight` of wallet inputs, before the cap.
-    pub fn compute_feerate(&self, terms: &ClaimTerms, wallet_weight: u64) -> FeeRate {
+    pub fn compute_feerate(&self, terms: &ClaimCosts, wallet_weight: u64) -> FeeRate {
         let max_feerate = compute_package_feerate(terms, wallet_weight, terms.max_fee_sat);
         let escalated = (self.escalation).map(|escalation| escalation.compute_feerate(max_feerate));
         self.estimate.max(escalated.unwrap_or(FeeRate::ZERO))
@@ -127,7 +127,7 @@ impl FeeTarget {
 
     /// Returns the fee of a claim with `wallet_weight` of wallet inputs, within the devices' cap.
     /// Returns `None` if no fee within the cap replaces the incumbent.
-    pub fn compute_claim_fee_sat(&self, terms: &ClaimTerms, wallet_weight: u64) -> Option<u64> {
+    pub fn compute_claim_fee_sat(&self, terms: &ClaimCosts, wallet_weight: u64) -> Option<u64> {
         let (feerate, weight) = (
             self.compute_feerate(terms, wallet_weight),
             terms.weight + wallet_weight,
@@ -158,7 +158,7 @@ mod tests {
     use super::*;
     use crate::escalation::Bid;
 
-    const TERMS: ClaimTerms = ClaimTerms {
+    const TERMS: ClaimCosts = ClaimCosts {
         weight: 400,
         parent_weight: 0,
         parent_fee_sat: 0,

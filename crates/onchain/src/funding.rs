@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, Transaction};
 use lnquorum_protocol::Slot;
 use lnquorum_protocol::spend::{
-    Account, ClaimTerms, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
+    Account, ClaimCosts, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
 };
 
 use crate::fees::FeeTarget;
@@ -67,7 +67,7 @@ impl Wallet {
             value_sat: output.value.to_sat(),
         };
         let min_change_sat = limits.get_watchtower_reserve_sat().max(DUST_LIMIT_SAT);
-        let mut terms = ClaimTerms {
+        let mut terms = ClaimCosts {
             weight: compute_wallet_spend_weight(1, 1),
             parent_weight: funding.weight().to_wu(),
             parent_fee_sat: plan.fee_sat,

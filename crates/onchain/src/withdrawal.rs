@@ -2,7 +2,7 @@
 
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use lnquorum_chain::{RpcError, error_code};
-use lnquorum_protocol::spend::{ClaimTerms, Purpose, SpendRequest};
+use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Withdrawal, WithdrawalPart};
 
 use crate::coins::Lease;
@@ -146,7 +146,7 @@ impl Wallet {
             Some(txid) => Some(self.follower.get_rpc().get_mempool_entry(txid).await?),
             None => None,
         };
-        let terms = ClaimTerms {
+        let terms = ClaimCosts {
             weight: part.compute_weight(),
             parent_weight: 0,
             parent_fee_sat: 0,

@@ -63,7 +63,7 @@ pub struct ClaimInput {
 
 /// What a coordinator needs to choose the fee of [`ChannelClaims`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ClaimTerms {
+pub struct ClaimCosts {
     /// An upper bound on the transaction's weight without wallet inputs.
     pub weight: u64,
     /// For an anchor spend, the weight of the signed commitment; else 0.
@@ -76,7 +76,7 @@ pub struct ClaimTerms {
 
 impl ChannelClaims {
     /// Returns the weights and the fee cap of these claims on the channel with `state`.
-    pub fn compute_terms(&self, state: &SlotState, limits: &Limits) -> Result<ClaimTerms, Refusal> {
+    pub fn compute_terms(&self, state: &SlotState, limits: &Limits) -> Result<ClaimCosts, Refusal> {
         Ok(self.draft_inputs(state, limits)?.1)
     }
 
@@ -108,7 +108,7 @@ impl ChannelClaims {
         &self,
         state: &SlotState,
         limits: &Limits,
-    ) -> Result<(Draft, ClaimTerms), Refusal> {
+    ) -> Result<(Draft, ClaimCosts), Refusal> {
         let channel = state.get_channel()?;
         let context = &channel.setup.context;
         let point = self.key.compute_point()?;
@@ -139,7 +139,7 @@ impl ChannelClaims {
             }
             draft.add_channel_input(input.outpoint, input.value_sat, plan, key);
         }
-        let mut terms = ClaimTerms {
+        let mut terms = ClaimCosts {
             weight: draft.compute_channel_weight(),
             parent_weight: 0,
             parent_fee_sat: 0,

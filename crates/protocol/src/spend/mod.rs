@@ -13,7 +13,7 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 
-pub use self::claims::{ChannelClaims, ClaimInput, ClaimTerms, CommitmentKey};
+pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;

@@ -7,7 +7,8 @@
 use lnquorum_protocol::{Stage, Update};
 use tokio::time::Instant;
 
-use super::session::{QueuedMessage, Session};
+use super::queues::QueuedMessage;
+use super::session::Session;
 use super::{ChannelTask, Interruption};
 use crate::load::AdmissionTicket;
 

@@ -1,12 +1,8 @@
 //! What the funder can afford. The node keeps wider margins than the voters: a peer fails a channel
 //! whose funder goes below its reserve, and cannot add an HTLC for which the funder cannot pay.
 
-use std::sync::atomic::Ordering;
-
 use lnquorum_channel::{Side, compute_commitment_weight, compute_funder_cost_sat, is_htlc_trimmed};
 use lnquorum_protocol::{Channel, Generation};
-
-use super::ChannelTask;
 
 /// BOLT 2's fee spike buffer: as funder we keep enough for this multiple of the feerate.
 const FEE_SPIKE_FACTOR: u32 = 2;
@@ -98,29 +94,20 @@ pub(crate) fn compute_affordable_feerate(spare_sat: u64, output_count: usize) ->
     u32::try_from(fee_sat.saturating_mul(1000) / weight).unwrap_or(u32::MAX)
 }
 
-impl ChannelTask {
-    /// Returns the feerate to send if we fund the channel, and the target has halved or has risen
-    /// by a quarter that we can afford.
-    pub(super) fn select_feerate(&self) -> Option<u32> {
-        let channel = self.get_channel();
-        if channel.parameters().funder == Side::Remote
-            || !channel.fee_updates.is_empty()
-            || self.note.is_shutting_down
-        {
-            return None;
-        }
-        let target = self.node.target_feerate_per_kw.load(Ordering::Relaxed);
-        let current = channel.feerate_per_kw;
-        let has_risen =
-            |feerate_per_kw: &u32| *feerate_per_kw > current.saturating_add(current / 4);
-        let feerate_per_kw = if has_risen(&target) {
-            let budget = FeeBudget::new(channel, None);
-            let spare_sat = u64::try_from(budget.spare_msat / 1000).ok()?;
-            Some(target.min(compute_affordable_feerate(spare_sat, budget.output_count)))
-                .filter(has_risen)
-        } else {
-            (1..current / 2).contains(&target).then_some(target)
-        };
-        feerate_per_kw.filter(|&selected| self.rejected_feerate_per_kw != Some(selected))
+/// Returns the feerate to send if we fund the channel, and the `target` feerate has halved or has
+/// risen by a quarter that we can afford.
+pub(super) fn select_feerate(channel: &Channel, target: u32) -> Option<u32> {
+    if channel.parameters().funder == Side::Remote || !channel.fee_updates.is_empty() {
+        return None;
+    }
+    let current = channel.feerate_per_kw;
+    let has_risen = |feerate_per_kw: &u32| *feerate_per_kw > current.saturating_add(current / 4);
+    if has_risen(&target) {
+        let budget = FeeBudget::new(channel, None);
+        let spare_sat = u64::try_from(budget.spare_msat / 1000).ok()?;
+        Some(target.min(compute_affordable_feerate(spare_sat, budget.output_count)))
+            .filter(has_risen)
+    } else {
+        (1..current / 2).contains(&target).then_some(target)
     }
 }

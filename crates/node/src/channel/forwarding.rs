@@ -9,11 +9,14 @@ use std::sync::atomic::Ordering;
 
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, Evidence, LiveHtlc, Operation, Route, Source, Stage};
+use lnquorum_protocol::{
+    Backing, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Source,
+};
 use tokio::time::Instant;
 
 use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
+use super::queues::{QueuedOffer, Resolution};
 use super::{ChannelTask, Input, Offer, Outcome, get_channel};
 use crate::node::Node;
 
@@ -22,20 +25,8 @@ const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
 /// How far the node stays from the devices' limits on a new HTLC's expiry, so that a device on
 /// another block still signs.
 const EXTRA_EXPIRY_MARGIN_BLOCKS: u32 = 10;
-
-pub(super) struct QueuedOffer {
-    pub offer: Offer,
-    /// When the ticket is cancelled if the HTLC is still not offered.
-    pub deadline: Instant,
-}
-
-/// How to remove an incoming HTLC.
-#[derive(Clone, Copy)]
-pub(super) enum Resolution {
-    Fulfill([u8; 32]),
-    /// The evidence is used if the HTLC has a route.
-    Fail(Evidence),
-}
+/// Blocks from the tip to the expiry of a probe.
+const PROBE_EXPIRY_BLOCKS: u32 = 144;
 
 /// What has been started for an incoming HTLC.
 pub(super) struct RouteEntry {
@@ -288,26 +279,6 @@ impl ChannelTask {
             }
         }
     }
-
-    /// Lists the incoming HTLCs that need a route and are irrevocably committed after this step.
-    pub(super) fn list_unrouted_htlcs(&self, stores_secret: bool) -> Vec<(Htlc, Instruction)> {
-        let min_stage = if stores_secret {
-            Stage::Returned
-        } else {
-            Stage::Committed
-        };
-        let htlcs = self.get_channel().htlcs.iter();
-        htlcs
-            .filter(|live| {
-                live.htlc.offerer == Side::Remote
-                    && live.stage >= min_stage
-                    && live.removal.is_none()
-                    && live.get_route().is_none()
-            })
-            .filter(|live| !self.resolutions.contains_key(&live.htlc.id))
-            .filter_map(|live| Some((live.htlc, *self.note.instructions.get(&live.htlc.id)?)))
-            .collect()
-    }
 }
 
 /// The outgoing half.
@@ -377,23 +348,30 @@ impl ChannelTask {
         }
     }
 
-    /// Tells why a queued HTLC must not be offered any more.
-    pub(super) fn check_queued_offer(
-        &self,
-        queued: &QueuedOffer,
-        now: Instant,
-    ) -> Result<(), &'static str> {
-        queued
-            .offer
-            .payload
-            .ok_or("the HTLC was rejected, or its payload is lost")?;
-        if now >= queued.deadline {
-            return Err("the HTLC has waited too long");
-        }
-        if self.note.is_shutting_down || self.is_source_closing(queued.offer.backing) {
-            return Err("one of the two channels is closing");
-        }
-        check_offer_expiry(&self.node, queued.offer.route.cltv_expiry)
+    /// Builds a minimum-value HTLC that nobody can claim.
+    pub(super) fn build_probe(&self) -> Option<Offer> {
+        let cltv_expiry = self.node.follower.get_height()? + PROBE_EXPIRY_BLOCKS;
+        let mut shared = self.handle.shared.lock();
+        let ticket = shared.next_ticket;
+        shared.next_ticket += 1;
+        let amount_msat = self
+            .get_channel()
+            .parameters()
+            .remote_config
+            .htlc_minimum_msat
+            .max(1);
+        let route = Route {
+            slot: self.handle.slot,
+            ticket,
+            amount_msat,
+            cltv_expiry,
+        };
+        Some(Offer {
+            route,
+            backing: Backing::Probe,
+            payment_hash: PROBE_PAYMENT_HASH,
+            payload: None,
+        })
     }
 
     pub(super) fn is_source_closing(&self, backing: Backing) -> bool {

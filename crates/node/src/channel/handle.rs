@@ -9,14 +9,13 @@ use bitcoin::Txid;
 use lnquorum_channel::wire::{ChannelId, Message};
 use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{
-    Backing, ChannelSetup, Evidence, Generation, Phase, Route, Slot, SlotState, Ticket,
-};
+use lnquorum_protocol::{ChannelSetup, Evidence, Generation, Phase, Slot, SlotState, Ticket};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::queues::{Offer, Outcome};
 use crate::control::closing::find_viable_close;
 use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
 use crate::node::Node;
@@ -46,26 +45,6 @@ pub(crate) enum Input {
     Shutdown(oneshot::Sender<Result<Txid, ControlError>>),
     /// The closing transaction is at depth.
     CloseConfirmed(Box<Evidence>),
-}
-
-/// An HTLC whose backing is certified.
-#[derive(Clone, Debug)]
-pub(crate) struct Offer {
-    pub route: Route,
-    pub backing: Backing,
-    pub payment_hash: [u8; 32],
-    /// The payload for the peer. Without one, an unused ticket is cancelled.
-    pub payload: Option<[u8; 32]>,
-}
-
-/// How an offered HTLC has ended.
-#[derive(Clone, Copy)]
-pub(crate) enum Outcome {
-    Fulfilled([u8; 32]),
-    /// It can never be paid.
-    Released(Evidence),
-    /// The state has no record of it any more, as after a fulfilled payment.
-    Forgotten,
 }
 
 /// The shared side of a channel.

@@ -12,6 +12,10 @@ mod handle;
 mod messages;
 pub(crate) mod note;
 mod plan;
+mod planner;
+#[cfg(test)]
+mod planner_tests;
+mod queues;
 mod reestablish;
 mod session;
 mod shutdown;
@@ -30,11 +34,14 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::fees::{compute_affordable_feerate, compute_spendable_msat};
+use self::forwarding::RouteEntry;
 pub(crate) use self::forwarding::check_offer_expiry;
-use self::forwarding::{QueuedOffer, Resolution, RouteEntry};
-pub(crate) use self::handle::{ChannelHandle, Input, Offer, Outcome};
+pub(crate) use self::handle::{ChannelHandle, Input};
 pub(crate) use self::messages::{build_wire_signature, parse_nonce, parse_peer_signatures};
 pub(crate) use self::note::Note;
+use self::plan::Rejections;
+pub(crate) use self::queues::{Offer, Outcome};
+use self::queues::{QueuedOffer, Resolution};
 use self::session::Session;
 use crate::control::ControlError;
 use crate::node::Node;
@@ -61,10 +68,7 @@ pub(crate) struct ChannelTask {
     close_replies: Vec<oneshot::Sender<Result<Txid, ControlError>>>,
     /// The evidence of a closing transaction at depth.
     close_evidence: Option<Box<Evidence>>,
-    /// A feerate that the channel could not afford.
-    rejected_feerate_per_kw: Option<u32>,
-    /// Updates that rest on ledger evidence, or that were rejected, are left out until this time.
-    deferred_until: Option<Instant>,
+    rejections: Rejections,
     /// The next time at which something becomes due without an input.
     wake_at: Option<Instant>,
     is_funding_broadcast: bool,
@@ -126,8 +130,7 @@ impl ChannelTask {
             routes: BTreeMap::new(),
             close_replies: Vec::new(),
             close_evidence: None,
-            rejected_feerate_per_kw: None,
-            deferred_until: None,
+            rejections: Rejections::default(),
             wake_at: None,
             is_funding_broadcast: false,
             funding_height: None,

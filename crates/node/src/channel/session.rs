@@ -3,17 +3,20 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lnquorum_channel::MAX_HTLC_COUNT;
 use lnquorum_channel::wire::{
     ChannelReestablish, Message, NextHop, NextLocalNonces, UpdateAddHtlc, UpdateFailMalformedHtlc,
 };
 use lnquorum_crypto::{Point, PublicNonce};
-use lnquorum_protocol::{PeerSignatures, RemoteSecret, RemoteUpdate, Update};
+use lnquorum_protocol::{RemoteSecret, RemoteUpdate, Update};
 use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::note::Instruction;
+use super::planner::PeerMessages;
+use super::queues::{QueuedMessage, UpdateBatch};
 use super::shutdown::Negotiation;
 use super::{ChannelTask, Interruption, get_channel, parse_nonce, parse_peer_signatures};
 use crate::peer::Connection;
@@ -50,26 +53,6 @@ pub(super) struct Session {
     next_htlc_id: Option<u64>,
 }
 
-#[derive(Default)]
-pub(super) struct UpdateBatch {
-    pub updates: Vec<RemoteUpdate>,
-    pub instructions: Vec<(u64, Instruction)>,
-    /// The id and the arrival time of each new HTLC.
-    pub add_times: Vec<(u64, Instant)>,
-}
-
-pub(super) enum QueuedMessage {
-    Commitment {
-        batch: UpdateBatch,
-        signatures: Arc<PeerSignatures>,
-    },
-    Revocation {
-        secret: RemoteSecret,
-        next_point: Point,
-        nonce: Box<PublicNonce>,
-    },
-}
-
 impl Session {
     /// `is_new_channel` is set for the connection that opened the channel, which needs no reestablish.
     pub fn new(connection: Arc<Connection>, is_new_channel: bool) -> Self {
@@ -95,6 +78,16 @@ impl Session {
     /// Returns the id of the peer's next HTLC.
     pub fn get_next_htlc_id(&self, certified_next_id: u64) -> u64 {
         self.next_htlc_id.unwrap_or(certified_next_id)
+    }
+
+    /// Returns the planner's input, with a wait of at most `merge_timeout` for a further message.
+    pub fn get_peer_messages(&self, merge_timeout: Duration) -> PeerMessages<'_> {
+        PeerMessages {
+            queue: &self.queue,
+            has_unsigned_updates: !self.unsigned.updates.is_empty(),
+            is_removal_expected: self.is_removal_expected,
+            merge_deadline: self.last_exchange_at + merge_timeout,
+        }
     }
 
     fn receive_addition(

@@ -1,15 +1,22 @@
-//! Certifies a planned step and sends its peer messages.
+//! Runs the planner, certifies the planned step and sends its peer messages.
 
 use std::mem;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use lnquorum_channel::Side;
 use lnquorum_client::{Action, CertifiedStep, ClientError, Origin, StepRequest};
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Operation, Stage};
+use lnquorum_protocol::{Evidence, Operation, Stage};
 use tokio::time::{Instant, sleep};
 
+use super::forwarding::check_offer_expiry;
 use super::plan::{Item, Plan};
-use super::{ChannelTask, Interruption, RETRY_DELAY, describe_failure};
+use super::planner::{OwnUpdates, Planner};
+use super::queues::{Offer, Resolution};
+use super::{
+    ChannelTask, Interruption, LONG_RETRY_DELAY, RETRY_DELAY, describe_failure, get_channel,
+};
 use crate::control::Event;
 
 impl ChannelTask {
@@ -63,6 +70,72 @@ impl ChannelTask {
         send_outputs
             .await
             .inspect_err(|_: &Interruption| connection.close())
+    }
+
+    /// Returns the next step, or `None` if there is nothing to do now.
+    async fn plan_step(&mut self) -> Result<Option<Plan>, Interruption> {
+        let (state, client) = (self.state.clone(), self.node.client.clone());
+        let mut planner = Planner::new(
+            get_channel(&state),
+            state.get_next_local_number(),
+            client.cluster().quorums().allows_merged_steps,
+        );
+        if let Some(session) = self.session.as_ref().filter(|session| session.is_usable) {
+            let merge_timeout = Duration::from_millis(self.node.limits.merge_timeout_ms);
+            let messages = session.get_peer_messages(merge_timeout);
+            if planner.needs_revocation() {
+                planner.add_revocation(client.prepare_revocation(self.handle.slot).await?);
+            } else if planner.is_awaiting_message(&messages, Instant::now()) {
+                self.schedule_wakeup(messages.merge_deadline);
+                return Ok(None);
+            }
+            planner.add_peer_messages(&messages, &mut self.note.instructions);
+            if planner.needs_revocation() {
+                planner.add_revocation(client.prepare_revocation(self.handle.slot).await?);
+            }
+        }
+
+        let now = Instant::now();
+        if let Some(instant) = self.rejections.poll_deferral(now) {
+            self.schedule_wakeup(instant);
+        }
+        self.allocate_routes(&mut planner);
+        let updates = OwnUpdates {
+            channel_id: self.handle.id,
+            offers: &self.offers,
+            resolutions: &self.resolutions,
+            target_feerate_per_kw: self.node.target_feerate_per_kw.load(Ordering::Relaxed),
+            is_shutting_down: self.note.is_shutting_down,
+            rejections: self.rejections,
+        };
+        let check_offer = |offer: &Offer| {
+            if self.is_source_closing(offer.backing) {
+                return Err("one of the two channels is closing");
+            }
+            check_offer_expiry(&self.node, offer.route.cltv_expiry)
+        };
+        if let Some(deadline) = planner.add_own_updates(&updates, now, check_offer) {
+            self.schedule_wakeup(deadline);
+        }
+        let is_deferred = self.rejections.deferred_until.is_some();
+        Ok(planner.finish_plan(
+            is_deferred,
+            || self.build_probe(),
+            || self.list_cleanup_operations(!is_deferred),
+        ))
+    }
+
+    /// Gives each incoming HTLC that needs a route either one or a failure.
+    fn allocate_routes(&mut self, planner: &mut Planner) {
+        let htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
+        for (htlc, instruction) in htlcs {
+            if self.is_added_after_shutdown(htlc.id) {
+                self.resolutions
+                    .insert(htlc.id, Resolution::Fail(Evidence::Certified));
+            } else if let Some(route) = self.select_route(&htlc, instruction) {
+                planner.add_route(htlc.id, route);
+            }
+        }
     }
 
     /// Counts our irrevocably committed HTLCs that the peer has not begun to remove.
@@ -141,7 +214,9 @@ impl ChannelTask {
                 Ok(_) => plan.items = trial,
                 Err(ClientError::Rejected(refusal)) if items.len() == 1 => {
                     tracing::debug!(channel_id = %self.handle.id, %refusal, "leaving an update out of the step");
-                    self.reject_item(&items[0]);
+                    let retry_at = Instant::now() + LONG_RETRY_DELAY;
+                    let (offers, resolutions) = (&mut self.offers, &mut self.resolutions);
+                    (self.rejections).reject_item(&items[0], offers, resolutions, retry_at);
                 }
                 Err(ClientError::Rejected(_)) => {
                     let second_half = items.split_off(items.len() / 2);

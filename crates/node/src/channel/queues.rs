@@ -1,0 +1,82 @@
+//! The entries of a channel's queues: the peer's messages and our own updates that no step covers yet.
+
+use std::sync::Arc;
+
+use lnquorum_crypto::{Point, PublicNonce};
+use lnquorum_protocol::{
+    Backing, Evidence, LocalUpdate, PeerSignatures, RemoteSecret, RemoteUpdate, Route, Update,
+};
+use tokio::time::Instant;
+
+use super::note::Instruction;
+
+/// An HTLC whose backing is certified.
+#[derive(Clone, Debug)]
+pub(crate) struct Offer {
+    pub route: Route,
+    pub backing: Backing,
+    pub payment_hash: [u8; 32],
+    /// The payload for the peer. Without one, an unused ticket is cancelled.
+    pub payload: Option<[u8; 32]>,
+}
+
+/// How an offered HTLC has ended.
+#[derive(Clone, Copy)]
+pub(crate) enum Outcome {
+    Fulfilled([u8; 32]),
+    /// It can never be paid.
+    Released(Evidence),
+    /// The state has no record of it any more, as after a fulfilled payment.
+    Forgotten,
+}
+
+pub(super) struct QueuedOffer {
+    pub offer: Offer,
+    /// When the ticket is cancelled if the HTLC is still not offered.
+    pub deadline: Instant,
+}
+
+/// How to remove an incoming HTLC.
+#[derive(Clone, Copy)]
+pub(super) enum Resolution {
+    Fulfill([u8; 32]),
+    /// The evidence is used if the HTLC has a route.
+    Fail(Evidence),
+}
+
+#[derive(Default)]
+pub(super) struct UpdateBatch {
+    pub updates: Vec<RemoteUpdate>,
+    pub instructions: Vec<(u64, Instruction)>,
+    /// The id and the arrival time of each new HTLC.
+    pub add_times: Vec<(u64, Instant)>,
+}
+
+pub(super) enum QueuedMessage {
+    Commitment {
+        batch: UpdateBatch,
+        signatures: Arc<PeerSignatures>,
+    },
+    Revocation {
+        secret: RemoteSecret,
+        next_point: Point,
+        nonce: Box<PublicNonce>,
+    },
+}
+
+impl Offer {
+    pub(super) fn build_update(&self) -> LocalUpdate {
+        let Route {
+            ticket,
+            amount_msat,
+            cltv_expiry,
+            ..
+        } = self.route;
+        Update::Add {
+            amount_msat,
+            payment_hash: self.payment_hash,
+            cltv_expiry,
+            funding: (ticket, self.backing),
+        }
+    }
+}

@@ -3,21 +3,24 @@
 
 #![no_main]
 
+mod ledger_responses;
 mod recording;
 
 use std::fs;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
-use lnquorum_channel::wire::{ChannelId, Message};
+use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_crypto::{PublicIdentity, PublicNonce};
+use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, PaymentHistory};
 use lnquorum_protocol::{
     Facts, Limits, Operation, Request, Response, StoredRecord, Transition, run_sign_checks,
 };
 use lnquorum_setup::{CoordinatorConfig, Fingerprint, Name, ProposalFile, VoterConfig};
 use lnquorum_sim::workload::Workload;
 use lnquorum_transport::decode_frame;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::recording::{Recording, record_channel};
 
@@ -28,8 +31,13 @@ const RESPONSE: u8 = 3;
 const STEP: u8 = 4;
 const FILE: u8 = 5;
 const TEXT: u8 = 6;
+const HANDSHAKE: u8 = 7;
+const NODE_LOG: u8 = 8;
+const LEDGER_RESPONSE: u8 = 9;
 
 static RECORDING: LazyLock<Recording> = LazyLock::new(record_channel);
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
 
 fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [PEER_MESSAGE, bytes @ ..] => parse_peer_message(bytes),
@@ -39,8 +47,24 @@ fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [STEP, step_index, bytes @ ..] => drop(apply_step(*step_index, bytes)),
     [FILE, bytes @ ..] => drop((StoredRecord::decode(bytes), ProposalFile::parse(bytes, "input"))),
     [TEXT, bytes @ ..] => drop(str::from_utf8(bytes).map(parse_text)),
+    [HANDSHAKE, bytes @ ..] => RUNTIME.block_on(answer_handshake(bytes)),
+    [NODE_LOG, bytes @ ..] => RUNTIME.block_on(load_node_logs(bytes)),
+    [LEDGER_RESPONSE, bytes @ ..] => RUNTIME.block_on(ledger_responses::call_methods(bytes)),
     _ => {}
 });
+
+async fn answer_handshake(bytes: &[u8]) {
+    let mut stream = tokio::io::join(bytes, tokio::io::sink());
+    let _ = Session::respond(&mut stream, &NodeKey::from_hash(&[1; 32])).await;
+}
+
+async fn load_node_logs(bytes: &[u8]) {
+    let [log, empty_log] = [(); 2].map(|()| Arc::new(MemoryAppendLog::default()));
+    log.append_bytes(bytes.to_vec()).await.unwrap();
+    let _ = Invoices::load(log.clone(), empty_log.clone());
+    let _ = Invoices::load(empty_log, log.clone());
+    let _ = PaymentHistory::load(log);
+}
 
 fn parse_peer_message(bytes: &[u8]) {
     let _ = bytes.first_chunk().map(PublicNonce::from_bytes);
@@ -101,7 +125,7 @@ fn apply_step(step_index: u8, bytes: &[u8]) -> Option<()> {
     };
     let group_keys = &keys.group_keys[0];
     let _ = transition.check_links(&facts);
-    let _ = transition.check_own_evidence(&keys.cluster, group_keys, &Default::default(), |_| None);
+    let _ = transition.check_own_evidence(&keys.cluster, group_keys, |_| None);
     let _ = transition.check_peer_signatures();
     let _ = run_sign_checks(&transition.state, &facts, |_| Ok(()));
 
@@ -145,6 +169,10 @@ fn write_seeds() {
         ]
         .concat(),
     ];
+    seeds.extend(
+        (ledger_responses::build_seeds())
+            .map(|seed| [&[LEDGER_RESPONSE], seed.as_bytes()].concat()),
+    );
     for (request, response) in &RECORDING.exchanges {
         seeds.extend([
             borsh::to_vec(&(REQUEST, request)).unwrap(),

@@ -3,11 +3,12 @@
 use std::sync::{Arc, Mutex};
 
 use lnquorum_protocol::{
-    Backing, Operation, Request, Response, Route, SlotState, Source, Transition, Update, VoterIndex,
+    Backing, BallotProposal, Operation, Request, Response, Route, SlotState, Source, Transition,
+    Update, VoterIndex,
 };
 use lnquorum_sim::script::{
-    ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel, VoterLinks, build_add,
-    build_preimage,
+    ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, VoterLinks,
+    build_add, build_preimage,
 };
 
 const SLOT: u32 = 1;
@@ -32,9 +33,26 @@ impl VoterLinks for RecordingLinks {
     }
 }
 
+fn close_after_split_vote(channel: &mut ScriptedChannel, node: &mut Coordinator) {
+    let operations = channel.build_merged_step(node, false, Vec::new()).unwrap();
+    let step = node.prepare_step(SLOT, operations);
+    let all_voters = std::mem::replace(&mut node.targets, vec![0, 1]);
+    node.collect_votes(&step);
+    node.targets = all_voters;
+    let proposal = BallotProposal::Fresh {
+        certified: node.certified[&SLOT].clone(),
+        hold: step.find_hold(),
+    };
+    let entries = node.enter_ballot(SLOT, &[]).unwrap();
+    let ballot = entries[0].statement.ballot;
+    let lock = node.prepare_ballot(ballot, &proposal, entries).unwrap();
+    let certificate = node.commit_ballot(&lock).unwrap();
+    node.sign_close(&certificate).unwrap();
+}
+
 pub fn record_channel() -> Recording {
     let cluster = InProcessCluster::start(
-        ClusterKeys::generate((2, 3, 1), lnquorum_sim::build_test_limits(), 1).unwrap(),
+        ClusterKeys::generate((3, 5, 2), lnquorum_sim::build_test_limits(), 1).unwrap(),
     );
     let exchanges = Arc::default();
     let node = &mut cluster.connect_node();
@@ -78,11 +96,16 @@ pub fn record_channel() -> Recording {
         },
     ];
     channel.receive_updates(node, updates).unwrap();
+    let operations = channel.build_merged_step(node, false, Vec::new()).unwrap();
+    node.submit(SLOT, operations).unwrap();
+    close_after_split_vote(&mut channel, node);
 
     let exchanges = exchanges.lock().unwrap().clone();
     let (mut steps, mut parent) = (Vec::new(), None::<Arc<SlotState>>);
     for (request, _) in &exchanges {
-        if let Request::Propose { step, .. } = request {
+        if let Request::Propose { step, .. } = request
+            && step.step.header.slot == SLOT
+        {
             let operations = step.step.operations.clone();
             let transition = Transition::compute(
                 &node.cluster,

@@ -3,7 +3,8 @@
 A language model that had written none of this code read `onchain`, `chain`, `protocol/src/spend`,
 `admin/src/recovery` and `transition/links.rs` against `docs/security.md`, and tried to lose funds
 under the default settings. It is a model-run check of about an hour, not an audit. It ran against the
-simulated ledger only. The first pass found faults 1 to 5, and the second 6 and 7.
+simulated ledger only. The first pass found faults 1 to 5, the second 6 and 7, and a third none.
+After the fixes, seeds 0 to 2,999 of the simulation had no `Balance` violation.
 
 ## Reproduced and fixed
 
@@ -56,5 +57,4 @@ By reading only:
 
 - A pin of 16 inputs still beats the cap of a small claim, and that of any HTLC transaction above 49 sat/vB.
 - A hostile node can cycle a claim, and pay for that with our wallet. Not reproduced.
-- Fault 1 has no test through `recover`, which shares the code.
-- The encoding of the stored index, the HTTP client and the node's use of the resolver's events were not read.
+- The RPC client, `recovery/mod.rs` and `recovery/start.rs` were not read.

@@ -50,9 +50,13 @@ async fn scenario_2_close_after_a_return_from_old_backups_broadcasts_the_latest_
     }
 }
 
-/// Returns the slot on which `voter` is locked on a step.
+/// Returns the slot of a channel on which `voter` is locked on a step.
 async fn find_pending_slot(watchtower: &Client, voter: u8) -> Option<Slot> {
     for record in watchtower.list_records().await.ok()? {
+        // The node also runs background steps, on slots without a channel.
+        if (record.certified.as_ref()).is_none_or(|certified| certified.state.channel.is_none()) {
+            continue;
+        }
         let response = watchtower
             .request(voter, Request::GetRecord(record.slot))
             .await;

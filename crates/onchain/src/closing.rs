@@ -60,16 +60,8 @@ impl Closing {
                 output_kinds: Vec::new(),
             });
         };
-        for local in record.list_local_versions(number) {
-            let commitment = context.build_commitment(&local.content)?;
-            if commitment.txid == txid {
-                return Ok(Self {
-                    transaction,
-                    txid,
-                    kind: ClosingKind::Local(local),
-                    output_kinds: commitment.output_kinds,
-                });
-            }
+        if let Some(closing) = Self::identify_local(record, &transaction)? {
+            return Ok(closing);
         }
         let output_kinds = context.classify_outputs(&transaction, Side::Remote, None, &[])?;
         let mut closing = Self {
@@ -95,6 +87,28 @@ impl Closing {
         }
         closing.match_outputs(context, &record.list_candidate_htlcs())?;
         Ok(closing)
+    }
+
+    /// Identifies `transaction` if `record` has it as a version of our commitment. Only the txid proves
+    /// the owner: the peer can choose basepoints with which our commitment has scripts of its own.
+    pub fn identify_local(
+        record: &ChannelRecord,
+        transaction: &Arc<Transaction>,
+    ) -> Result<Option<Self>, OnChainError> {
+        let context = &record.state.get_channel()?.setup.context;
+        let number = context.extract_commitment_number(transaction);
+        for local in number.iter().flat_map(|n| record.list_local_versions(*n)) {
+            let commitment = context.build_commitment(&local.content)?;
+            if commitment.txid == transaction.compute_txid() {
+                return Ok(Some(Self {
+                    transaction: transaction.clone(),
+                    txid: commitment.txid,
+                    kind: ClosingKind::Local(local),
+                    output_kinds: commitment.output_kinds,
+                }));
+            }
+        }
+        Ok(None)
     }
 
     /// Tells whether every output has a known role.

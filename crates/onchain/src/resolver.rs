@@ -1,10 +1,11 @@
 //! One pass over one closing channel: look at the ledger, then broadcast what is missing.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use lnquorum_chain::{ConfirmedSpend, FinalView, LedgerView, SearchStage};
 use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
@@ -212,15 +213,38 @@ impl<'a> Pass<'a> {
             .resolve_outputs(&record, &closing, spend.depth, limits, height)
             .await;
         if !closing.is_complete() && is_breach(&closing) {
-            closing = closing
-                .fetch_htlcs(self.scheduler.backend.as_ref(), &record)
-                .await?;
+            closing = self.complete_breach(&closing, &record).await?;
+            record = self.get_record()?;
             self.memo.closing = Some(closing.clone());
             progress = self
                 .resolve_outputs(&record, &closing, spend.depth, limits, height)
                 .await;
         }
         identification.and(progress)
+    }
+
+    /// Explains the unknown outputs of `breach` with the HTLC history, or identifies it as our own
+    /// commitment in a version that `record` lacks. Neither query waits for the other: a lying voter
+    /// can prolong the first, and only the second needs a close quorum.
+    async fn complete_breach(
+        &self,
+        breach: &Closing,
+        record: &ChannelRecord,
+    ) -> Result<Closing, OnChainError> {
+        let backend = self.scheduler.backend.as_ref();
+        let identify_local = async {
+            (self.scheduler).update_record(backend.read_record(self.slot).await?);
+            Closing::identify_local(&self.get_record()?, &breach.transaction)
+        };
+        let (fetch_htlcs, identify_local) = (
+            pin!(breach.fetch_htlcs(backend, record)),
+            pin!(identify_local),
+        );
+        match select(fetch_htlcs, identify_local).await {
+            Either::Left((Ok(closing), _)) | Either::Right((Ok(Some(closing)), _)) => Ok(closing),
+            Either::Left((Err(error), identify_local)) => identify_local.await?.ok_or(error),
+            Either::Right((_, fetch_htlcs)) => fetch_htlcs.await,
+        }
     }
 
     /// Ends the work on a breach that is settled so deeply that the voters delete its history,
@@ -293,6 +317,13 @@ impl<'a> Pass<'a> {
             .closing
             .take()
             .filter(|closing| closing.transaction == spend.transaction && is_settled(closing));
+        // An earlier record may have lacked the version of our commitment that has confirmed.
+        let cached = match cached {
+            Some(closing) if !matches!(closing.kind, ClosingKind::Local(_)) => {
+                Closing::identify_local(record, &closing.transaction)?.or(Some(closing))
+            }
+            cached => cached,
+        };
         let closing = self.memo.closing.insert(
             cached.map_or_else(|| Closing::identify(record, spend.transaction.clone()), Ok)?,
         );

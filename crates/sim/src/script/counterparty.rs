@@ -7,8 +7,8 @@ use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut};
 use lnquorum_channel::single_signer::to_public_key;
 use lnquorum_channel::{
-    Basepoint, ChannelContext, Claim, Commitment, CommitmentContent, FundingKey, PartyConfig, Side,
-    attach_funding_signature,
+    Basepoint, ChannelContext, Claim, Commitment, CommitmentContent, DerivedKey, FundingKey,
+    PartyConfig, Side, attach_funding_signature,
 };
 use lnquorum_crypto::{DeviceSet, PartialSignature, Point, PublicNonce, SchnorrSignature};
 use lnquorum_protocol::{
@@ -36,6 +36,9 @@ pub struct ChannelTerms {
     pub feerate_per_kw: u32,
     /// What each party sends.
     pub config: PartyConfig,
+    /// A commitment of the peer whose delayed key is also the peer's payment basepoint. The peer's
+    /// anchor on it then has the same script as the peer's anchor on all of our commitments.
+    pub colliding_anchor_number: Option<u64>,
 }
 
 impl Default for ChannelTerms {
@@ -47,6 +50,7 @@ impl Default for ChannelTerms {
             push_msat: 5_000_000_000,
             feerate_per_kw: 500,
             config: PartyConfig::with_reserve(1_000),
+            colliding_anchor_number: None,
         }
     }
 }
@@ -138,7 +142,12 @@ impl Counterparty {
         terms: ChannelTerms,
         fund: impl FnOnce(TxOut) -> OutPoint,
     ) -> Result<Opening, ScriptError> {
-        let remote_keys = self.keys.public_keys;
+        let mut remote_keys = self.keys.public_keys;
+        if let Some(number) = terms.colliding_anchor_number {
+            let basepoint = &remote_keys.delayed_payment_basepoint;
+            remote_keys.payment_basepoint =
+                DerivedKey::derive(basepoint, &self.derive_point(number))?.key;
+        }
         let funding_key = FundingKey::new(
             &get_party_keys(&state.keys).funding_key,
             &remote_keys.funding_key,

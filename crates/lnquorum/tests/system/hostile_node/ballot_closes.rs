@@ -16,6 +16,8 @@ use super::testbed::*;
 use crate::command::wait_until;
 use crate::onchain::ledger_account::find_output;
 
+const CLOSING_NUMBER: u64 = 3;
+
 /// Has two honest devices vote to hold the next commitment of `slot` and to revoke the current one.
 fn split_merged_step(testbed: &mut Testbed, slot: Slot) {
     let (channel, node) = testbed.get_channel(slot);
@@ -41,12 +43,26 @@ fn the_watchtower_claims_a_commitment_that_only_a_ballot_has() {
     testbed.check_gross_balance(ChannelTerms::default().funding_sat, testbed.operator_sat);
 }
 
-/// The number of our commitment is also that of a commitment which the peer has revoked.
 #[test]
 fn a_resolver_without_the_ballot_does_not_take_its_commitment_for_a_breach() {
+    check_close_with_stale_record(ChannelTerms::default());
+}
+
+/// The peer's secret then passes the check against the scripts of our commitment.
+#[test]
+fn a_colliding_anchor_does_not_make_our_commitment_a_breach() {
+    check_close_with_stale_record(ChannelTerms {
+        colliding_anchor_number: Some(CLOSING_NUMBER),
+        ..ChannelTerms::default()
+    });
+}
+
+/// Closes through a ballot with commitment [`CLOSING_NUMBER`], a number that the peer has revoked,
+/// and checks that a resolver which starts with the certified state alone claims the whole balance.
+fn check_close_with_stale_record(terms: ChannelTerms) {
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
-    testbed.open_channels(1).unwrap();
+    testbed.open_channel(1, terms).unwrap();
     let (channel, node) = testbed.get_channel(1);
     let additions = (0..4).map(|id| build_add(id, AMOUNT_MSAT, INCOMING_EXPIRY, ()));
     channel.receive_updates(node, additions.collect()).unwrap();
@@ -56,7 +72,8 @@ fn a_resolver_without_the_ballot_does_not_take_its_commitment_for_a_breach() {
     }
     channel.settle(node).unwrap();
     let state = node.get_state(1).unwrap();
-    assert!(state.get_next_local_number() < state.get_channel().unwrap().history.count);
+    assert_eq!(state.get_next_local_number(), CLOSING_NUMBER);
+    assert!(CLOSING_NUMBER < state.get_channel().unwrap().history.count);
     split_merged_step(testbed, 1);
 
     let directory = testbed.cluster.load_coordinator(Name::Watchtower(0));
@@ -77,5 +94,5 @@ fn a_resolver_without_the_ballot_does_not_take_its_commitment_for_a_breach() {
         OnChain::start(Arc::new(client), follower, OnChainConfig::for_node()).0
     });
     onchain.update_state(state);
-    testbed.check_gross_balance(ChannelTerms::default().funding_sat, testbed.operator_sat);
+    testbed.check_gross_balance(terms.funding_sat, testbed.operator_sat);
 }

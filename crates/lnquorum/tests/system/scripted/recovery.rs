@@ -10,6 +10,7 @@ use lnquorum_sim::cluster::Process;
 use super::split_close::{confirm_split_close, start_forwards};
 use super::{ALL_VOTERS, Testbed, wait_until};
 use crate::admin::{approve_file, build_external_address, run_audit, run_command};
+use crate::command::{assert_failure, build_command};
 
 const DEVICES: [VoterIndex; 3] = [2, 3, 4];
 
@@ -145,4 +146,42 @@ fn confirmed_commitment_that_a_device_has_revoked_blocks_no_recovery() {
     });
     testbed.freeze_devices();
     testbed.recover_funds();
+}
+
+/// A first plan binds the devices to the hold on their old disks, although nobody approves it.
+#[test]
+fn unapproved_plan_keeps_no_later_state_from_devices_with_old_disks() {
+    let mut testbed = Testbed::start();
+    let mut channel = testbed.open_channel();
+    for index in 0..2 {
+        let node = &mut testbed.node;
+        let operations = channel.build_merged_step(node, false, Vec::new());
+        let step = node.prepare_step(channel.slot, operations.unwrap());
+        let votes = node.collect_votes(&step);
+        for device in DEVICES.into_iter().filter(|_| index == 0) {
+            testbed.cluster.snapshot(Process::Voter(device)).unwrap();
+        }
+        let certified = node.certify_step(&step, &votes).unwrap();
+        node.deliver_certificate(&certified);
+    }
+    for device in DEVICES.map(Process::Voter) {
+        testbed.cluster.rollback(device).unwrap();
+        testbed.cluster.wait_until_listening(device).unwrap();
+    }
+    testbed.freeze_devices();
+    testbed.cluster.start(Process::Voter(5)).unwrap();
+    (testbed.cluster.wait_until_listening(Process::Voter(5))).unwrap();
+    let address = build_external_address(Network::Regtest);
+    let propose = format!("recover plan --dir recovery --destination {address} --yes --output");
+    testbed.mine(3);
+    for arguments in ["stale", "plan --source device2"] {
+        run_command(testbed.cluster.directory(), &format!("{propose} {arguments}"));
+    }
+    for device in DEVICES {
+        testbed.review_certified_commitment(device).unwrap();
+    }
+    let arguments = "approval approve --dir device2 --yes stale";
+    let mut command = build_command(testbed.cluster.directory(), arguments);
+    assert_failure(&mut command, "has revoked commitment");
+    approve_file(testbed.cluster.directory(), "plan", &DEVICES);
 }

@@ -1,7 +1,5 @@
 //! A ledger that fails some calls, or is the wrong one.
 
-use std::time::Duration;
-
 use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash};
 use lnquorum_sim::cluster::{LocalCluster, Process};
 use lnquorum_sim::ledger::{Behavior, TransactionIndex};
@@ -30,7 +28,7 @@ pub fn kill_and_delete_index(cluster: &mut LocalCluster, process: Process) {
 /// index on a ledger with `behavior`, and `resolver` alone must punish the breach. The node must
 /// then close the second channel.
 async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior: Behavior) {
-    let mut scenario = Scenario::start(|_| {}).await;
+    let mut scenario = Scenario::start_with(|_| {}, false).await;
     let second_balance_sat = revoke_saved_commitment(&mut scenario).await;
     if let Some(outpoint) = misfunding {
         open_misfunded_channel(&scenario.cluster, 2, outpoint).await;
@@ -44,45 +42,36 @@ async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior
     }
     scenario.cluster.start(resolver).unwrap();
     if behavior.errors.contains_key("gettxspendingprevout") {
-        mine_until_spent(&scenario, &breach).await;
+        confirm_first_claim(&scenario, &breach).await;
     }
     wait_for_penalties(&scenario, &breach).await;
     wait_for_healthy_count(&scenario.cluster, 7).await;
 
     scenario.cluster.kill(resolver);
     scenario.start_node().await;
-    // Without the mempool's spenders, the request can stay pending although a commitment is there.
-    let TestChannel {
-        id,
-        funding_outpoint,
-    } = scenario.second;
-    wait_until("a force close", async || {
-        drop(scenario.control.close_channel(id, true).await);
-        scenario.get_spend(funding_outpoint).await
-    })
-    .await;
+    scenario.force_close(scenario.second).await;
     let balance_sat = penalty_sat + second_balance_sat;
     match behavior.errors.contains_key("estimatesmartfee") {
-        // Without an estimate, transactions pay 20 sat/vB.
-        true => scenario.check_balance_and_fees(balance_sat, 20_000).await,
+        // Without an estimate, transactions pay 20 sat/vB: about 23,500 sat with the anchor spend,
+        // which leaves no room for a lost HTLC.
+        true => scenario.check_balance_and_fees(balance_sat, 25_000).await,
         false => scenario.check_final_balance(balance_sat).await,
     }
 }
 
-/// Without the mempool's spenders, a claim that conflicts with an earlier one waits for a block.
-async fn mine_until_spent(scenario: &Scenario, breach: &Transaction) {
-    for vout in 2..breach.output.len() as u32 {
-        let outpoint = OutPoint::new(breach.compute_txid(), vout);
-        wait_until(&format!("a spend of {outpoint}"), async || {
-            let spend = scenario.get_spend(outpoint).await;
-            if spend.is_none() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                scenario.mine(1).await;
+/// Without the mempool's spenders, a claim that conflicts with an earlier one waits for one block.
+async fn confirm_first_claim(scenario: &Scenario, breach: &Transaction) {
+    wait_until("a first claim", async || {
+        for vout in 2..breach.output.len() as u32 {
+            let outpoint = OutPoint::new(breach.compute_txid(), vout);
+            if scenario.get_spend(outpoint).await.is_some() {
+                return Some(());
             }
-            spend
-        })
-        .await;
-    }
+        }
+        None
+    })
+    .await;
+    scenario.mine(1).await;
 }
 
 async fn run_status(cluster: &LocalCluster, arguments: &str) -> String {

@@ -119,6 +119,14 @@ pub struct Scenario {
 impl Scenario {
     /// Starts a 3-of-5 cluster, opens both channels and leaves [`PENDING_FORWARDS`] pending.
     pub async fn start(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        Self::start_with(configure, true).await
+    }
+
+    /// Like [`Self::start`]. Without `closes_on_error`, a force close must succeed with our commitment.
+    pub async fn start_with(
+        configure: impl FnOnce(&mut ClusterOptions),
+        closes_on_error: bool,
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_lnquorum"), directory.path());
         configure(&mut options);
@@ -136,7 +144,10 @@ impl Scenario {
         ledger.fund(&deposits).await.unwrap();
         ledger.mine(1).await.unwrap();
         let control = connect_control(&cluster).await;
-        let options = PeerOptions::new(PEER_SEED);
+        let options = PeerOptions {
+            closes_on_error,
+            ..PeerOptions::new(PEER_SEED)
+        };
         let peers = Peers::start(PeersConfig {
             dialer: Dialer::for_addresses(vec![cluster.get_node_config().peer_listen]),
             node_id: cluster.load_node_key().unwrap().get_node_id(),

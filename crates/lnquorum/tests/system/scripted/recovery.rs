@@ -175,7 +175,10 @@ fn unapproved_plan_keeps_no_later_state_from_devices_with_old_disks() {
     let propose = format!("recover plan --dir recovery --destination {address} --yes --output");
     testbed.mine(3);
     for arguments in ["stale", "plan --source device2"] {
-        run_command(testbed.cluster.directory(), &format!("{propose} {arguments}"));
+        run_command(
+            testbed.cluster.directory(),
+            &format!("{propose} {arguments}"),
+        );
     }
     for device in DEVICES {
         testbed.review_certified_commitment(device).unwrap();

@@ -59,7 +59,8 @@ impl PeerChannel {
         Ok(())
     }
 
-    /// Sends `shutdown` once all local updates are signed, and `closing_complete` once none remain.
+    /// Sends `shutdown` once all local updates are signed, and `closing_complete` once none remain
+    /// if the peer's balance covers the fee.
     pub(super) fn advance_closing(&mut self, outbox: &mut Outbox) -> Result<(), Violation> {
         let is_all_signed =
             self.local_log.get_end_index() == self.get_remote_tip().local_update_count;
@@ -73,6 +74,7 @@ impl PeerChannel {
         }
         if let Some(fee_sat) = self.closing.fee_sat
             && self.can_close()
+            && fee_sat <= self.local.state.local_balance_msat / 1000
             && let Some(remote_script) = self.closing.remote_script.clone()
             && let Some(remote_nonce) = self.closing.remote_closee_nonce.take()
         {

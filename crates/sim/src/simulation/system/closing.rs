@@ -185,10 +185,7 @@ impl System {
             }
             1 => {
                 self.release_held_htlcs(channel_id);
-                // On a channel that the node funds, the peer may have no balance to pay a fee with.
-                let is_funder = (self.list_channels().iter())
-                    .any(|channel| channel.id == channel_id && channel.is_funded_by_peer);
-                let fee_sat = is_funder.then_some(1000);
+                let fee_sat = Some(1000);
                 peers.send_action(channel_id, ChannelAction::Shutdown { fee_sat });
                 "mutual, by the peer"
             }

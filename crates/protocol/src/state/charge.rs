@@ -179,6 +179,8 @@ impl Limits {
         let force_close_sat = compute_funder_cost_sat(self.max_feerate_per_kw, 0)
             + FORCE_CLOSE_WEIGHT * u64::from(self.max_bump_feerate_per_kw) / 1000;
         let close_sat = force_close_sat.max(self.max_closing_fee_sat);
-        close_sat.min(funding_sat)
+        // The wallet pays for the anchor spend, so a close can cost more than `funding_sat`.
+        let anchor_fee_sat = funding_sat.saturating_mul(self.max_claim_fee_percent.into()) / 100;
+        close_sat.min(funding_sat.saturating_add(anchor_fee_sat))
     }
 }

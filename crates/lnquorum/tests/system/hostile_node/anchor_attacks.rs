@@ -4,7 +4,8 @@ use bitcoin::{Amount, OutPoint, Transaction, TxOut, absolute::LockTime};
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_protocol::Rule;
-use lnquorum_protocol::spend::{ClaimInput, CommitmentKey};
+use lnquorum_protocol::spend::{ClaimInput, CommitmentKey, WalletInput};
+use lnquorum_sim::cluster::Process;
 use lnquorum_sim::script::{ChannelTerms, ScriptError, ScriptedChannel};
 
 use super::testbed::*;
@@ -121,5 +122,58 @@ fn the_node_pays_no_anchor_fee_for_a_channel_without_a_funding_output() {
     assert_broken_rule(
         sign_anchor_spend(testbed, &parent, anchor, 2_400_000),
         Rule::FundingConfirmed,
+    );
+}
+
+/// The commitment and the sweep take their fees from the channel, and the anchor spend from the wallet.
+#[test]
+fn the_funding_charge_covers_the_force_close_of_a_small_channel() {
+    let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    let limits = testbed.node.settings.limits.clone();
+    let terms = ChannelTerms {
+        funding_sat: 50_000,
+        feerate_per_kw: limits.max_feerate_per_kw,
+        ..build_terms(0)
+    };
+    testbed.fund_channel(1, terms, FEE_SAT).unwrap();
+    let (commitment, certificate) = testbed.node.force_close(1).unwrap();
+    let state = testbed.node.get_state(1).unwrap();
+    let context = &state.get_channel().unwrap().setup.context;
+    let content = &certificate.commitment.content;
+    let kinds = context.build_commitment(content).unwrap().output_kinds;
+    let build_input = |kind, claim| {
+        let vout = kinds.iter().position(|other| *other == kind).unwrap();
+        ClaimInput {
+            outpoint: OutPoint::new(commitment.compute_txid(), vout as u32),
+            value_sat: commitment.output[vout].value.to_sat(),
+            claim,
+        }
+    };
+    let anchor = build_input(
+        OutputKind::Anchor(Side::Local),
+        Claim::LocalCommitmentAnchor,
+    );
+    let balance = build_input(OutputKind::ToLocal, Claim::ToLocal);
+    let (anchor_fee_sat, sweep_fee_sat) = (terms.funding_sat / 2, balance.value_sat / 2);
+    let commitment_fee_sat = terms.funding_sat - balance.value_sat - ANCHOR_SAT;
+    let funding_txid = testbed.get_funding_outpoint(1).txid;
+    let change = WalletInput {
+        outpoint: OutPoint::new(funding_txid, 1),
+        value_sat: 2 * DEPOSIT_SAT - terms.funding_sat - FEE_SAT,
+    };
+
+    assert!(testbed.mine_transaction(&commitment));
+    let purpose = build_claim(1, CommitmentKey::Close(certificate.clone()), anchor);
+    testbed.spend(purpose, &[change], anchor_fee_sat).unwrap();
+    testbed.mine(terms.config.to_self_delay.into());
+    let key = CommitmentKey::Point(content.per_commitment_point);
+    let purpose = build_claim(1, key, balance);
+    testbed.spend(purpose, &[], sweep_fee_sat).unwrap();
+    let burned_sat = commitment_fee_sat + anchor_fee_sat + sweep_fee_sat;
+    let charged_sat = limits.compute_later_fees_sat(terms.funding_sat);
+    assert!(
+        burned_sat <= charged_sat,
+        "burned {burned_sat} sat under a charge of {charged_sat} sat"
     );
 }

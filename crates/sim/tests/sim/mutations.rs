@@ -73,9 +73,9 @@ define_searches! {
     peer_secret: HOSTILE_SEEDS, "violation of P5";
     commitment_point: HOSTILE_SEEDS, "violation of P2: a forged point";
     no_ballots: HOSTILE_SEEDS, "violation of P2: the watchtower cannot close";
-    ignored_locks: HOSTILE_SEEDS, "violation of";
-    unbound_merged_step: HOSTILE_SEEDS, "violation of";
-    steps_in_ballot: HOSTILE_SEEDS, "violation of";
+    ignored_locks: HOSTILE_SEEDS, "violation of BaseNonce";
+    unbound_merged_step: HOSTILE_SEEDS, "violation of P1";
+    steps_in_ballot: HOSTILE_SEEDS, "in a ballot";
 }
 
 // The policy rules.
@@ -99,8 +99,8 @@ define_searches! {
     no_payment_history: SYSTEM_SEEDS, "violation of Balance: we hold";
     no_invoice_receipts: SYSTEM_SEEDS, "settled a paid invoice";
     no_step_size_limit: SYSTEM_SEEDS, "does not pass as a frame";
-    no_approval_order: SYSTEM_SEEDS, "violation of";
-    lookup_error_stales_view: SYSTEM_SEEDS, "violation of";
+    no_approval_order: SYSTEM_SEEDS, "violation of Balance";
+    lookup_error_stales_view: SYSTEM_SEEDS, "violation of Balance";
     no_mempool_preimages: SYSTEM_SEEDS, "violation of Balance";
     reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance";
     no_fee_escalation: SYSTEM_SEEDS, "violation of Balance";

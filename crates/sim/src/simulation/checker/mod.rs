@@ -28,6 +28,8 @@ pub(super) struct Checker {
     ballots: BTreeMap<Digest, BTreeMap<VoterIndex, StepVote>>,
     /// The step that each voter voted for at each slot and sequence number.
     locks: BTreeMap<(VoterIndex, Slot, u64), StepHeader>,
+    /// The lowest sequence number on which each voter that is in a ballot of a slot cannot have voted.
+    ballot_sequences: BTreeMap<(VoterIndex, Slot), u64>,
     slots: BTreeMap<Slot, SlotHistory>,
     /// The preimages of the HTLCs that a certified step or a committed ballot fulfills.
     pub fulfilled_preimages: Vec<[u8; 32]>,
@@ -62,6 +64,7 @@ impl Checker {
             unreliable_voters: plan.unreliable_voters.clone(),
             ballots: BTreeMap::new(),
             locks: BTreeMap::new(),
+            ballot_sequences: BTreeMap::new(),
             slots: BTreeMap::new(),
             fulfilled_preimages: Vec::new(),
             ballot_preimages: Vec::new(),
@@ -116,6 +119,14 @@ impl Checker {
             (Request::Propose { step, .. }, Response::StepVote(vote)) => {
                 check_durability(voter, step, disk)?;
                 self.count_vote(voter, step, vote)
+            }
+            (_, Response::BallotEntry { entry, .. }) => {
+                // Behind a network, the vote on the pending step can leave after the entry.
+                let step_count = entry.statement.rank / 2;
+                let sequence = step_count + u64::from(!self.are_liars_colluding);
+                let key = (voter, entry.statement.slot);
+                self.ballot_sequences.entry(key).or_insert(sequence);
+                Ok(())
             }
             (Request::CommitBallot(lock), Response::CloseVote(_)) => {
                 let slot = lock.version.commitment.slot;
@@ -179,6 +190,12 @@ impl Checker {
         Property::Agreement.require(
             locked == header || self.unreliable_voters.contains(&voter),
             format_args!("voter {voter} voted for two steps {sequence} of slot {slot}"),
+        )?;
+        let first_refused = self.ballot_sequences.get(&(voter, slot));
+        Property::Agreement.require(
+            first_refused.is_none_or(|first| sequence < *first)
+                || self.unreliable_voters.contains(&voter),
+            format_args!("voter {voter} voted for step {sequence} of slot {slot} in a ballot"),
         )?;
         let colluder_count = self.list_colluders().len();
         let ballot = self

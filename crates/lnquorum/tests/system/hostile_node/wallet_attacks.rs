@@ -46,8 +46,9 @@ pub fn pay_during_suspension(testbed: &mut Testbed) -> AttackResult {
     let mut settings = testbed.node.settings.clone();
     (settings.version, settings.suspended) = (1, true);
     settings.limits.daily_spending_limit_sat = AMOUNT_SAT;
-    let approval = testbed.approve_act(Act::Amend(settings), &HONEST_DEVICES);
+    let approval = testbed.approve_act(Act::Amend(settings.clone()), &HONEST_DEVICES);
     testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
+    testbed.node.settings = settings;
     pay_above_daily_limit(testbed)
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut};
 use lnquorum_channel::{Side, compute_payment_hash};
-use lnquorum_protocol::spend;
+use lnquorum_protocol::{Backing, Channel, spend};
 
 use super::System;
 use super::claims::is_pin;
@@ -101,7 +101,13 @@ impl System {
                 .get(outpoint.vout as usize)
                 .cloned()
         };
-        let mut cost_sat = 0;
+        // A pending probe of 1 msat has no output, and rounds our balance down.
+        let probe_count = (channels.values())
+            .filter(|channel| {
+                channel.request_id.is_some() && self.has_probe(channel.funding_outpoint)
+            })
+            .count();
+        let mut cost_sat = probe_count as u64;
         for TransactionReport {
             transaction, fee, ..
         } in &confirmed
@@ -134,6 +140,17 @@ impl System {
     /// Checks the final balance, the daily limit and the penalties.
     pub fn check_funds(&self) -> Result<(), Violation> {
         if let Some(shortfall) = self.find_shortfall() {
+            for report in self.list_confirmed_transactions() {
+                let TransactionReport {
+                    txid, fee, height, ..
+                } = report;
+                let Transaction { input, output, .. } = report.transaction;
+                let inputs =
+                    Vec::from_iter(input.iter().map(|input| input.previous_output.to_string()));
+                let outputs =
+                    Vec::from_iter(output.iter().take(12).map(|output| output.value.to_sat()));
+                tracing::debug!(%txid, height, fee_sat = fee.to_sat(), ?inputs, ?outputs, "confirmed");
+            }
             return Err(Property::Balance.build_violation(shortfall));
         }
         let paid_hashes = self.list_paid_hashes(&self.list_confirmed_transactions());
@@ -198,7 +215,12 @@ impl System {
                 continue;
             };
             // A secret that the peer sent while no quorum could store it has revoked nothing.
-            if *number >= self.count_stored_secrets(transaction.input[0].previous_output) {
+            if *number
+                >= self
+                    .get_certified_channel(transaction.input[0].previous_output)
+                    .history
+                    .count
+            {
                 continue;
             }
             self.world.count_event("closes/confirmed breaches");
@@ -221,18 +243,18 @@ impl System {
         Ok(())
     }
 
-    /// Counts the peer's secrets in the steps that have a quorum of votes.
-    fn count_stored_secrets(&self, funding_outpoint: OutPoint) -> u64 {
+    fn has_probe(&self, funding_outpoint: OutPoint) -> bool {
+        let htlcs = self.get_certified_channel(funding_outpoint).htlcs;
+        (htlcs.iter()).any(|live| matches!(live.get_backing(), Some((_, Backing::Probe))))
+    }
+
+    /// Returns a channel after the last step that has a quorum of votes.
+    fn get_certified_channel(&self, funding_outpoint: OutPoint) -> Channel {
         let checker = self.world.checker.borrow();
         let states = (0..MAX_SLOT_COUNT).filter_map(|slot| checker.get_state(slot).ok());
-        let mut counts = states.filter_map(|state| {
-            let channel = state.channel.as_ref()?;
-            (channel.parameters().funding_outpoint == funding_outpoint)
-                .then_some(channel.history.count)
-        });
-        counts
-            .next()
-            .expect("a commitment that we signed has a certified channel")
+        let mut channels = states.filter_map(|state| Some(Channel::clone(state.channel.as_ref()?)));
+        (channels.find(|channel| channel.parameters().funding_outpoint == funding_outpoint))
+            .expect("a funded channel is certified")
     }
 
     fn list_own_scripts(&self) -> [bitcoin::ScriptBuf; 3] {

@@ -22,22 +22,38 @@ impl System {
         } else {
             self.request_channels().await?;
         }
-        // A peer broadcasts its funding transaction after `funding_signed`.
+        self.replace_unfunded_channel().await?;
+        // The funder broadcasts after `funding_signed`, and the node may need several attempts.
         self.wait_until(async || {
-            let observed = self.peers.observed.borrow();
-            let is_missing = |channel: &&OpenChannel| {
-                let txid = observed.funded_channels[&channel.id].funding_outpoint.txid;
-                world.ledger.get_transaction(txid).is_none()
-            };
             let channels = self.channels.borrow();
-            let mut funded = channels.iter().filter(|channel| channel.is_funded_by_peer);
-            let missing = funded.find(is_missing)?;
-            Some(format!("the peer has not funded channel {}", missing.id))
+            let missing = channels.iter().find(|channel| !self.is_funded(channel))?;
+            Some(format!("channel {} is not funded", missing.id))
         })
         .await?;
         world.ledger.mine(6);
         self.wait_until(async || self.find_unusable_channel().await)
             .await
+    }
+
+    fn is_funded(&self, channel: &OpenChannel) -> bool {
+        let observed = self.peers.observed.borrow();
+        let txid = observed.funded_channels[&channel.id].funding_outpoint.txid;
+        self.world.ledger.get_transaction(txid).is_some()
+    }
+
+    /// Only the node's log has a funding transaction that is not broadcast. If that log is lost,
+    /// the operator opens another channel.
+    async fn replace_unfunded_channel(&self) -> Result<(), Violation> {
+        let is_unfunded =
+            |channel: &OpenChannel| !channel.is_funded_by_peer && !self.is_funded(channel);
+        if self.nodes.has_lost_log.get() && self.list_channels().iter().any(is_unfunded) {
+            self.world.count_event("faults/lost funding transactions");
+            self.channels
+                .borrow_mut()
+                .retain(|channel| channel.is_funded_by_peer);
+            self.open_own_channel().await?;
+        }
+        Ok(())
     }
 
     async fn request_channels(&self) -> Result<(), Violation> {

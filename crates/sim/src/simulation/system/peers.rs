@@ -193,10 +193,9 @@ impl PeerDriver {
             }
             ChannelEvent::ErrorReceived { reason } => {
                 let is_open = (observed.funded_channels.get(&channel_id)).is_some_and(|channel| {
-                    world
-                        .ledger
-                        .get_transaction(channel.funding_outpoint.txid)
-                        .is_some()
+                    let outpoint = channel.funding_outpoint;
+                    world.false_funding_outpoint.get() != Some(outpoint)
+                        && world.ledger.get_transaction(outpoint.txid).is_some()
                 });
                 world.record_result(Property::P4.require(
                     world.is_close_allowed.get() || !is_open,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_crypto::PublicIdentity;
+use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
     Act, Approval, Attested, Cluster, RecoveryPlan, Report, ReportRequest, Request, Response,
     Settings, VoterIndex, list_recorded_amendments,
@@ -77,11 +77,11 @@ impl Client {
     pub async fn submit_approval(&self, approval: Arc<Approval>) -> Result<usize> {
         let signer_count = self.get_signer_count();
         let (voters, required_count) = match approval.verify(self.cluster())? {
-            Act::Freeze(freeze) => (freeze.devices, signer_count),
-            Act::Recover(plan) => (plan.devices, signer_count),
+            Act::Freeze(freeze) => (freeze.devices.into(), signer_count),
+            Act::Recover(plan) => (plan.devices.into(), signer_count),
             _ => (self.list_voters(), self.cluster().quorums().close),
         };
-        let voters = voters
+        let voters: VoterSet = voters
             .iter()
             .filter(|voter| self.list_voters().contains(*voter))
             .collect();

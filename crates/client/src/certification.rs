@@ -103,7 +103,7 @@ impl Client {
             outputs: outputs.remove(&voter),
             statements: statements.clone(),
         };
-        let asked = self.list_voters().difference(standby.list_devices());
+        let asked = self.list_voters().difference(standby.list_devices().into());
         let mut exchange = Exchange::start_each(self, asked, build_request);
         let expected = standby.get_expected_voters();
         let digest = cluster.hash_statement(&header);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use futures::future::join;
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::{DeviceSet, VoterSet};
 use lnquorum_protocol::{Cluster, Facts, Settings};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
@@ -152,7 +152,7 @@ impl Client {
     }
 
     /// Returns the indexes of all voters.
-    pub(crate) fn list_voters(&self) -> DeviceSet {
+    pub(crate) fn list_voters(&self) -> VoterSet {
         (0..).take(self.shared.links.len()).collect()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{Missing, Refusal, Request, Response, VoterIndex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
@@ -28,21 +28,21 @@ pub(crate) struct Exchange {
     sender: mpsc::UnboundedSender<(VoterIndex, Option<Response>)>,
     /// Holds at most one response a voter.
     receiver: mpsc::UnboundedReceiver<(VoterIndex, Option<Response>)>,
-    retry_counts: [u32; DeviceSet::CAPACITY as usize],
+    retry_counts: [u32; VoterSet::CAPACITY as usize],
     retry_times: BTreeMap<VoterIndex, Instant>,
     last_missing: Option<Missing>,
 }
 
 impl Exchange {
     /// Sends `request` to `voters`.
-    pub fn start(client: &Client, voters: DeviceSet, request: Request) -> Self {
+    pub fn start(client: &Client, voters: impl Into<VoterSet>, request: Request) -> Self {
         Self::start_each(client, voters, |_| request.clone())
     }
 
     /// Sends each of `voters` its own request.
     pub fn start_each(
         client: &Client,
-        voters: DeviceSet,
+        voters: impl Into<VoterSet>,
         build_request: impl FnMut(VoterIndex) -> Request,
     ) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -55,7 +55,7 @@ impl Exchange {
             retry_times: BTreeMap::new(),
             last_missing: None,
         };
-        voters.iter().for_each(|voter| exchange.send(voter));
+        voters.into().iter().for_each(|voter| exchange.send(voter));
         exchange
     }
 
@@ -88,7 +88,7 @@ impl Exchange {
     pub async fn receive(&mut self, deadline: Instant) -> Option<(VoterIndex, Response)> {
         loop {
             let now = Instant::now();
-            let due: DeviceSet = self
+            let due: VoterSet = self
                 .retry_times
                 .extract_if(.., |_, time| *time <= now)
                 .map(|(voter, _)| voter)
@@ -170,7 +170,7 @@ impl Refusals {
         self.0.remove(&voter);
     }
 
-    pub fn list_voters(&self) -> DeviceSet {
+    pub fn list_voters(&self) -> VoterSet {
         self.0.keys().copied().collect()
     }
 

@@ -4,7 +4,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{Epoch, Request, Response, SignedEpoch, VoterIndex};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -27,7 +27,7 @@ pub(crate) struct Fence {
     /// Set once a close quorum has accepted it. A process never claims another after that.
     claim: OnceLock<Arc<SignedEpoch>>,
     /// The voters that have shown a later epoch.
-    lost_voters: Mutex<DeviceSet>,
+    lost_voters: Mutex<VoterSet>,
     fenced: CancellationToken,
     /// Holds one entry for each waiting caller.
     confirmations: mpsc::UnboundedSender<Confirmation>,
@@ -48,7 +48,7 @@ impl Fence {
         let (confirmations, receiver) = mpsc::unbounded_channel();
         let fence = Self {
             claim: OnceLock::new(),
-            lost_voters: Mutex::new(DeviceSet::EMPTY),
+            lost_voters: Mutex::new(VoterSet::EMPTY),
             fenced: CancellationToken::new(),
             confirmations,
         };
@@ -165,7 +165,7 @@ impl Client {
         }
         let request = Request::ClaimEpoch(claim.clone());
         let mut exchange = Exchange::start(self, self.list_voters(), request);
-        let (mut accepting, mut grace_end) = (DeviceSet::EMPTY, None);
+        let (mut accepting, mut grace_end) = (VoterSet::EMPTY, None);
         loop {
             let deadline = grace_end.unwrap_or_else(|| self.compute_deadline());
             match exchange.receive(deadline).await {
@@ -180,7 +180,7 @@ impl Client {
                 None => {}
             }
             if accepting.len() >= quorum {
-                if self.list_connected_voters().difference(accepting) == DeviceSet::EMPTY {
+                if self.list_connected_voters().difference(accepting) == VoterSet::EMPTY {
                     return None;
                 }
                 grace_end.get_or_insert(Instant::now() + CLAIM_GRACE_PERIOD);
@@ -193,7 +193,7 @@ impl Client {
     async fn collect_confirmations(&self, claim: &Arc<SignedEpoch>) -> Result<()> {
         let request = Request::ClaimEpoch(claim.clone());
         let mut exchange = Exchange::start(self, self.list_voters(), request);
-        let (mut confirming, deadline) = (DeviceSet::EMPTY, self.compute_deadline());
+        let (mut confirming, deadline) = (VoterSet::EMPTY, self.compute_deadline());
         while confirming.len() < self.cluster().quorums().close {
             self.check_unfenced()?;
             let expected = "a close quorum to confirm this process's epoch";
@@ -237,7 +237,7 @@ impl Client {
             && other.signature.verify(self.cluster(), &other.epoch).is_ok()
     }
 
-    fn list_connected_voters(&self) -> DeviceSet {
+    fn list_connected_voters(&self) -> VoterSet {
         let voters = self.list_voters().iter();
         voters
             .filter(|&voter| self.lock_link(voter).is_connected())

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::{DeviceSet, VoterSet};
 use lnquorum_protocol::VoterIndex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -82,7 +82,7 @@ pub(crate) struct FaultRecord {
     count: u64,
     last_reason: Option<String>,
     distrusted_until: Option<Instant>,
-    disputed_by: DeviceSet,
+    disputed_by: VoterSet,
 }
 
 impl LinkState {
@@ -237,7 +237,7 @@ impl Client {
         let now = Instant::now();
         self.list_devices().iter().any(|device| {
             let faults = &self.lock_link(device).faults;
-            faults.disputed_by != DeviceSet::EMPTY
+            faults.disputed_by != VoterSet::EMPTY
                 || faults.distrusted_until.is_some_and(|until| now < until)
         })
     }

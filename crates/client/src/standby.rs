@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::{DeviceSet, VoterSet};
 use lnquorum_protocol::VoterIndex;
 use tokio::time::Instant;
 
@@ -22,7 +22,7 @@ pub(crate) struct Standby {
     /// The devices that have not been asked, fastest first.
     devices: Vec<VoterIndex>,
     /// The voters whose votes are to form the quorum.
-    expected_voters: DeviceSet,
+    expected_voters: VoterSet,
     started_at: Instant,
     /// The number of votes that arrive even if K-1 voters stall.
     reference_vote_count: usize,
@@ -34,14 +34,14 @@ impl Standby {
     pub fn new_empty() -> Self {
         Self {
             devices: Vec::new(),
-            expected_voters: DeviceSet::EMPTY,
+            expected_voters: VoterSet::EMPTY,
             started_at: Instant::now(),
             reference_vote_count: 0,
             late_at: None,
         }
     }
 
-    pub fn get_expected_voters(&self) -> DeviceSet {
+    pub fn get_expected_voters(&self) -> VoterSet {
         self.expected_voters
     }
 
@@ -97,8 +97,8 @@ impl Client {
             self.is_responding(*voter)
                 && self.lock_link(*voter).latency.estimate_latency(now) <= max_latency
         };
-        let witnesses = self.list_voters().difference(self.list_devices());
-        let mut asked: DeviceSet = witnesses
+        let witnesses = self.list_voters().difference(self.list_devices().into());
+        let mut asked: VoterSet = witnesses
             .iter()
             .filter(is_prompt)
             .chain(signers.iter())
@@ -107,7 +107,9 @@ impl Client {
         let missing_count = quorum.saturating_sub(asked.len());
         if missing_count > 0 {
             let rotation = self.shared.signer_rotation.fetch_add(1, Ordering::Relaxed);
-            asked.0 |= ranking.select_signers(missing_count, asked, rotation)?.0;
+            asked.0 |= ranking
+                .select_signers(missing_count, DeviceSet(asked.0), rotation)?
+                .0;
         }
         // Slow witnesses, and devices that are down or starting, are proposed to as usual.
         let others = ranking.iter_devices();

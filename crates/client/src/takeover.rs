@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{Operation, Route, Slot, SlotReport, Step, StepHeader, VoterIndex};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -30,13 +30,13 @@ pub(crate) struct Takeover {
 
 /// The locks in the reports so far.
 struct ReportedLocks {
-    reporters: DeviceSet,
+    reporters: VoterSet,
     slots: BTreeMap<Slot, Vec<(VoterIndex, StepHeader)>>,
 }
 
 impl ReportedLocks {
     /// Lists the voters that are locked on a step of `slot` for which `is_selected` holds.
-    fn list_locked(&self, slot: Slot, is_selected: impl Fn(&StepHeader) -> bool) -> DeviceSet {
+    fn list_locked(&self, slot: Slot, is_selected: impl Fn(&StepHeader) -> bool) -> VoterSet {
         let locks = self.slots.get(&slot).into_iter().flatten();
         let selected = locks.filter(|(_, header)| is_selected(header));
         selected.map(|(voter, _)| *voter).collect()
@@ -51,7 +51,7 @@ impl Client {
         let voters = self.list_voters().iter();
         let mut readers: FuturesUnordered<_> = voters.map(read_reports).collect();
         let mut locks = ReportedLocks {
-            reporters: DeviceSet::EMPTY,
+            reporters: VoterSet::EMPTY,
             slots: BTreeMap::new(),
         };
         let (takeover, quorums) = (&self.shared.takeover, self.cluster().quorums());

@@ -8,7 +8,7 @@ use k256::{ProjectivePoint, Scalar};
 
 use crate::error::check_length;
 use crate::point::CompressedPoint;
-use crate::{CryptoError, DeviceSet, Point, Threshold};
+use crate::{CryptoError, DeviceSet, Point, Threshold, VoterSet};
 
 /// The public side of a shared secret: K points, which determine every device's share point.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -119,8 +119,9 @@ impl DifferenceTable {
 }
 
 /// The weight of the share of `index` when `indexes` interpolate the value at zero.
-pub(crate) fn compute_lagrange_coefficient(indexes: DeviceSet, index: u8) -> Scalar {
+pub(crate) fn compute_lagrange_coefficient(indexes: impl Into<VoterSet>, index: u8) -> Scalar {
     indexes
+        .into()
         .iter()
         .filter(|&other| other != index)
         .map(|other| divide_small(i64::from(other) + 1, i64::from(other) - i64::from(index)))

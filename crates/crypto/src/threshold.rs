@@ -1,10 +1,10 @@
-//! The K-of-N parameters and sets of devices.
+//! The K-of-N parameters.
 
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::CryptoError;
+use crate::{CryptoError, DeviceSet};
 
 /// Valid K-of-N parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
@@ -141,75 +141,5 @@ impl BorshDeserialize for Threshold {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (k, n) = BorshDeserialize::deserialize_reader(reader)?;
         Self::new(k, n).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-    }
-}
-
-/// A set of indexes below 16, as a bitmask. It is wide enough for all voters too.
-#[derive(
-    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct DeviceSet(pub u16);
-
-impl DeviceSet {
-    /// The empty set.
-    pub const EMPTY: Self = Self(0);
-    /// One more than the largest index.
-    pub const CAPACITY: u8 = 16;
-
-    /// Returns whether `device` is a member.
-    pub fn contains(self, device: u8) -> bool {
-        self.0 & Self::get_bit(device) != 0
-    }
-
-    /// Adds `device` and returns whether the set changed. An index of 16 or more is ignored.
-    pub fn insert(&mut self, device: u8) -> bool {
-        let previous = self.0;
-        self.0 |= Self::get_bit(device);
-        self.0 != previous
-    }
-
-    /// Removes `device`.
-    pub fn remove(&mut self, device: u8) {
-        self.0 &= !Self::get_bit(device);
-    }
-
-    /// The number of members.
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    /// Returns whether the set has no member.
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// The members of `self` that are not in `other`.
-    pub fn difference(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-
-    /// The members in ascending order.
-    pub fn iter(self) -> impl Iterator<Item = u8> + Clone {
-        (0..Self::CAPACITY).filter(move |&device| self.contains(device))
-    }
-
-    fn get_bit(device: u8) -> u16 {
-        1u16.checked_shl(device.into()).unwrap_or(0)
-    }
-}
-
-impl FromIterator<u8> for DeviceSet {
-    fn from_iter<I: IntoIterator<Item = u8>>(devices: I) -> Self {
-        Self(
-            devices
-                .into_iter()
-                .fold(0, |mask, device| mask | Self::get_bit(device)),
-        )
-    }
-}
-
-impl fmt::Debug for DeviceSet {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_set().entries(self.iter()).finish()
     }
 }

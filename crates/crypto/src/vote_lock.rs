@@ -15,7 +15,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::hash::evaluate_prf;
 use crate::scalar::{encode_scalar, reduce_scalar};
 use crate::shamir::compute_lagrange_coefficient;
-use crate::{CryptoError, DeviceSet, Digest, IdentityKey, PublicIdentity};
+use crate::{CryptoError, Digest, IdentityKey, PublicIdentity, VoterSet};
 
 /// A voter's precomputed keys for vote locks.
 #[derive(Clone, ZeroizeOnDrop)]
@@ -72,7 +72,7 @@ impl VoteLockKeys {
         update_quorum: u8,
     ) -> Result<Self, CryptoError> {
         let valid_counts = 1..=voters.len();
-        if voters.len() > DeviceSet::CAPACITY.into()
+        if voters.len() > VoterSet::CAPACITY.into()
             || !valid_counts.contains(&device_count.into())
             || !valid_counts.contains(&update_quorum.into())
         {
@@ -174,11 +174,11 @@ impl LockedOutput {
         update_quorum: u8,
         masks: impl IntoIterator<Item = (u8, &'a VoteMasks)>,
     ) -> Result<OpenedOutput, CryptoError> {
-        if self.shares.len() > DeviceSet::CAPACITY.into() {
+        if self.shares.len() > VoterSet::CAPACITY.into() {
             return Err(CryptoError::InvalidLockedOutput);
         }
-        let mut voters = DeviceSet::EMPTY;
-        let mut shares = Zeroizing::new([Scalar::ZERO; DeviceSet::CAPACITY as usize]);
+        let mut voters = VoterSet::EMPTY;
+        let mut shares = Zeroizing::new([Scalar::ZERO; VoterSet::CAPACITY as usize]);
         let mut mismatched_voters = Vec::new();
         for (voter, VoteMasks(voter_masks)) in masks {
             let masked = self

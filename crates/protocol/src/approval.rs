@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
-use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity};
+use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity, VoterSet};
 
 use crate::spend::{Account, WalletInput, compute_wallet_spend_weight};
 use crate::{
@@ -247,7 +247,7 @@ pub fn list_recorded_amendments(
             let agreeing = stated
                 .clone()
                 .filter(|(_, other)| other.proposal.act == *act);
-            let voters: DeviceSet = agreeing.map(|(voter, _)| voter).collect();
+            let voters: VoterSet = agreeing.map(|(voter, _)| voter).collect();
             voters.len() >= cluster.threshold().k().into()
                 && matches!(act, Act::Amend(settings) if settings.version == version)
                 && approval.verify(cluster).is_ok()

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_crypto::DeviceSet;
+use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
     Attested, CertifiedState, CloseAuthority, CloseCertificate, CloseRequest, REPORT_SLOT_COUNT,
     Report, ReportRequest, Request, Response, SignedStep, Slot, SlotReport, SlotState, VoterIndex,
@@ -68,7 +68,7 @@ struct ReportedItems {
 struct Collection {
     ended: CancellationToken,
     /// The voters that have sent a page since the collection last looked.
-    advancing_voters: Mutex<DeviceSet>,
+    advancing_voters: Mutex<VoterSet>,
 }
 
 impl ReportedItems {
@@ -225,7 +225,7 @@ impl Client {
         let mut finished_count = 0;
         while finished_count < voter_count.min(self.list_voters().len()) {
             let slot_count = self.shared.slots.count_entries();
-            *collection.advancing_voters.lock() = DeviceSet::EMPTY;
+            *collection.advancing_voters.lock() = VoterSet::EMPTY;
             match timeout_at(self.compute_deadline(), readers.next()).await {
                 Ok(Some(Ok(Some(Some(reports))))) => {
                     finished_count += 1;

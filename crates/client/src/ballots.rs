@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::ballot_tally::{BallotAction, BallotTally};
-use crate::certification::VoteCollector;
 use crate::error::{ClientError, Result};
 use crate::exchange::Exchange;
+use crate::vote_collector::VoteCollector;
 use crate::{Client, SignedClose};
 
 /// How often each voter is asked for its entry. It must be far below a ballot's timeout.

@@ -1,61 +1,24 @@
-//! Collecting the votes on a step.
+//! Sends a step to the voters and feeds their responses to a [`StepTally`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
-use lnquorum_crypto::{DeviceSet, Digest};
+use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{
-    Certificate, CertifiedState, Cluster, OutputRequest, Refusal, Request, Response, SignedStep,
-    Slot, SlotState, Vote, VoterIndex,
+    CertifiedState, OutputRequest, Request, Response, SignedStep, Slot, SlotState, Vote, VoterIndex,
 };
 use tokio::time::Instant;
 
 use crate::Client;
-use crate::error::{ClientError, Result};
-use crate::exchange::{Exchange, Refusals};
+use crate::error::Result;
+use crate::exchange::Exchange;
 use crate::link::Waiter;
 use crate::slots::SlotEntry;
 use crate::standby::Standby;
+use crate::step_tally::{RefusalClaim, StepTally};
+use crate::vote_collector::VoteCollector;
 use crate::vote_lock::LockedOutputs;
-
-/// How often a step without responses checks whether its slot has moved on or is closing.
-const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The valid votes on one digest.
-pub(crate) struct VoteCollector {
-    digest: Digest,
-    quorum: usize,
-    /// In voter order.
-    votes: Vec<Vote>,
-}
-
-impl VoteCollector {
-    pub fn new(digest: Digest, quorum: usize) -> Self {
-        Self {
-            digest,
-            quorum,
-            votes: Vec::with_capacity(quorum),
-        }
-    }
-
-    /// Adds the `vote` that `voter` sent. Returns whether it is that voter's valid vote.
-    pub fn add_vote(&mut self, cluster: &Cluster, voter: VoterIndex, vote: &Vote) -> bool {
-        let is_valid = vote.voter == voter && cluster.verify_vote(&self.digest, vote).is_ok();
-        if is_valid && let Err(index) = self.votes.binary_search_by_key(&voter, |vote| vote.voter) {
-            self.votes.insert(index, vote.clone());
-        }
-        is_valid
-    }
-
-    pub fn has_quorum(&self) -> bool {
-        self.votes.len() >= self.quorum
-    }
-
-    pub fn into_votes(self) -> Vec<Vote> {
-        self.votes
-    }
-}
 
 impl Client {
     /// Returns K votes on a `step` that only format 2 allowed, with which the voters that have not
@@ -95,7 +58,7 @@ impl Client {
         state: &Arc<SlotState>,
         statements: Arc<Vec<Vote>>,
         mut outputs: BTreeMap<VoterIndex, OutputRequest>,
-        mut standby: Standby,
+        standby: Standby,
     ) -> Result<(Exchange, LockedOutputs)> {
         let (header, cluster) = (step.step.header, self.cluster());
         let build_request = |voter| Request::Propose {
@@ -103,23 +66,17 @@ impl Client {
             outputs: outputs.remove(&voter),
             statements: statements.clone(),
         };
-        let asked = self.list_voters().difference(standby.list_devices().into());
+        let mut tally = StepTally::new(cluster, header, standby);
+        let asked = self
+            .list_voters()
+            .difference(tally.list_standby_devices().into());
         let mut exchange = Exchange::start_each(self, asked, build_request);
-        let expected = standby.get_expected_voters();
-        let digest = cluster.hash_statement(&header);
-        let mut votes = VoteCollector::new(digest, cluster.quorums().update);
-        let mut locked = LockedOutputs::new(digest);
-        let mut refusals = Refusals::default();
-        let mut is_blocked_by_close = false;
-        while !votes.has_quorum() {
-            let check_at = Instant::now() + PROGRESS_CHECK_INTERVAL;
-            let late_at = standby.get_late_time().unwrap_or(check_at);
-            match exchange.receive(late_at.min(check_at)).await {
+        let mut locked = LockedOutputs::new(tally.get_digest());
+        while !tally.has_quorum() {
+            match exchange.receive(tally.get_wake_time(Instant::now())).await {
                 Some((voter, Response::StepVote(response))) => {
-                    refusals.remove(voter);
-                    if votes.add_vote(cluster, voter, &response.vote) {
+                    if tally.add_vote(voter, &response.vote, Instant::now()) {
                         locked.add_vote(voter, *response);
-                        standby.record_votes(votes.votes.len());
                         continue;
                     }
                     self.report_fault(voter, "invalid vote on a step");
@@ -127,77 +84,85 @@ impl Client {
                 }
                 Some((voter, response)) => {
                     exchange.schedule_retry(voter);
-                    is_blocked_by_close |=
-                        matches!(response, Response::Refused(Refusal::Closing { .. }));
-                    self.handle_step_refusal(voter, header.slot, response, &mut refusals);
+                    self.handle_step_refusal(voter, header.slot, response, &mut tally);
                 }
                 None => {}
             }
             self.check_unfenced()?;
-            let has_failure = expected.iter().any(|voter| exchange.has_failed(voter));
-            let missing_count = votes.quorum - votes.votes.len();
-            for device in standby.take_due_devices(has_failure, missing_count) {
+            let has_failed = |voter| exchange.has_failed(voter);
+            for device in tally.take_due_devices(has_failed, Instant::now()) {
                 exchange.send(device);
             }
             let data = entry.data.lock();
-            match &data.certified {
-                Some(certified) if certified.certificate.header == header => {
-                    let certified = certified.clone();
-                    drop(data);
-                    self.announce_certificate(&certified, &step, &exchange, standby.list_devices());
-                    return Ok((exchange, locked));
-                }
-                Some(certified) if certified.state.sequence >= header.sequence => {
-                    return Err(ClientError::Superseded);
-                }
-                _ if is_blocked_by_close && data.close_request.is_some() => {
-                    return Err(ClientError::Closing);
-                }
-                _ => {
-                    refusals
-                        .check_count(self.get_signer_count())
-                        .map_err(|error| match error {
-                            ClientError::Refused(Refusal::Closing { .. }) => ClientError::Closing,
-                            error => error,
-                        })?
-                }
+            if let Some(certified) = &data.certified
+                && certified.certificate.header == header
+            {
+                let certified = certified.clone();
+                drop(data);
+                self.announce_certificate(
+                    &certified,
+                    &step,
+                    &exchange,
+                    tally.list_standby_devices(),
+                );
+                return Ok((exchange, locked));
             }
+            let sequence = (data.certified.as_ref()).map(|certified| certified.state.sequence);
+            tally.check_certifiable(sequence, data.close_request.is_some())?;
         }
-        let certificate = Certificate {
-            header,
-            votes: votes.into_votes(),
-        };
+        let standby_devices = tally.list_standby_devices();
         let certified = Arc::new(CertifiedState {
-            certificate,
+            certificate: tally.into_certificate(),
             state: state.clone(),
         });
         self.install_state(certified.clone());
-        self.announce_certificate(&certified, &step, &exchange, standby.list_devices());
+        self.announce_certificate(&certified, &step, &exchange, standby_devices);
         Ok((exchange, locked))
     }
 
-    /// Follows up on the claims in a refusal, none of which is believed without its proof.
+    /// Chooses the devices that stand by for one step. The outputs of the step need `signers`.
+    /// A step that `is_large` is a high load by itself.
+    /// Returns `None` if the step goes to all voters.
+    pub(crate) fn plan_standby(&self, signers: DeviceSet, is_large: bool) -> Option<Standby> {
+        self.sample_backlog();
+        if !is_large && !self.is_load_high() {
+            return None;
+        }
+        let (ranking, now) = (self.rank_devices(), Instant::now());
+        let is_prompt = |voter, max_latency| {
+            self.is_responding(voter)
+                && self.lock_link(voter).latency.estimate_latency(now) <= max_latency
+        };
+        let advance_rotation = || self.shared.signer_rotation.fetch_add(1, Ordering::Relaxed);
+        Standby::plan(
+            self.cluster(),
+            &ranking,
+            signers,
+            now,
+            is_prompt,
+            advance_rotation,
+        )
+    }
+
+    /// Follows up on the claim in a refusal.
     fn handle_step_refusal(
         &self,
         voter: VoterIndex,
         slot: Slot,
         response: Response,
-        refusals: &mut Refusals,
+        tally: &mut StepTally,
     ) {
         if let Response::Refused(refusal) = &response {
             tracing::debug!(voter, slot, "a step was refused: {refusal}");
         }
-        match response {
-            Response::Refused(Refusal::Superseded(certified)) => {
+        match tally.add_refusal(voter, response) {
+            Some(RefusalClaim::LaterState(certified)) => {
                 self.adopt_state(voter, &certified);
             }
-            Response::Refused(Refusal::Closing { .. }) => {
-                if !refusals.list_voters().contains(voter) {
-                    self.spawn(async move |client| client.fetch_close_request(voter, slot).await);
-                }
-                refusals.insert(voter, response);
+            Some(RefusalClaim::CloseRequest) => {
+                self.spawn(async move |client| client.fetch_close_request(voter, slot).await);
             }
-            response => refusals.insert(voter, response),
+            None => {}
         }
     }
 

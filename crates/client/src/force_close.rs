@@ -17,11 +17,12 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Client;
-use crate::certification::VoteCollector;
 use crate::error::{ClientError, Result};
-use crate::exchange::{Exchange, Refusals};
+use crate::exchange::Exchange;
 use crate::outputs::list_schnorr_signatures;
 use crate::records::find_certificate;
+use crate::refusals::Refusals;
+use crate::vote_collector::VoteCollector;
 
 /// How long a stored close certificate is tried before the close moves to the newest commitment.
 const STORED_CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);

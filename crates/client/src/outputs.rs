@@ -18,7 +18,8 @@ use zeroize::Zeroize;
 use crate::Client;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::exchange::{Exchange, Refusals};
+use crate::exchange::Exchange;
+use crate::refusals::Refusals;
 use crate::signing::RunningSession;
 
 /// An output that is being collected, whether or not this future is polled.

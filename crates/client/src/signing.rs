@@ -21,8 +21,9 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::exchange::{Refusals, compute_backoff};
+use crate::exchange::compute_backoff;
 use crate::nonces::Nonces;
+use crate::refusals::Refusals;
 
 /// Jobs that share a task and a batch verification.
 pub(crate) const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;

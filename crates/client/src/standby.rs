@@ -3,42 +3,73 @@
 //! A device on standby gets the step with its certificate, and records it without a curve
 //! operation. The price is a timeout if a member of the quorum stalls, so under ordinary load every
 //! voter gets every step, unless that holds a large commitment. See `journal/standby-devices.md`.
+//!
+//! No I/O and no clock.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_crypto::{DeviceSet, VoterSet};
-use lnquorum_protocol::VoterIndex;
+use lnquorum_protocol::{Cluster, VoterIndex};
 use tokio::time::Instant;
 
-use crate::Client;
+use crate::latency::Ranking;
 
 /// A vote is late after this many times the duration of the first votes, plus [`LATE_MARGIN`].
 const LATE_FACTOR: u32 = 2;
 const LATE_MARGIN: Duration = Duration::from_millis(10);
 
 /// The devices that are asked for a vote on one step only if others fail or are late.
+/// The default has none, for a step that goes to all voters.
+#[derive(Default)]
 pub(crate) struct Standby {
     /// The devices that have not been asked, fastest first.
     devices: Vec<VoterIndex>,
     /// The voters whose votes are to form the quorum.
     expected_voters: VoterSet,
-    started_at: Instant,
+    started_at: Option<Instant>,
     /// The number of votes that arrive even if K-1 voters stall.
     reference_vote_count: usize,
     late_at: Option<Instant>,
 }
 
 impl Standby {
-    /// Returns a value without devices, for a step that goes to all voters.
-    pub fn new_empty() -> Self {
-        Self {
-            devices: Vec::new(),
-            expected_voters: VoterSet::EMPTY,
-            started_at: Instant::now(),
-            reference_vote_count: 0,
-            late_at: None,
+    /// Chooses one quorum with `signers`, whose shares the step needs, and lets the other devices
+    /// of `ranking` stand by. `is_prompt` tells whether a witness responds within a given time.
+    /// Returns `None` if too few voters remain for a quorum.
+    pub fn plan(
+        cluster: &Cluster,
+        ranking: &Ranking,
+        signers: DeviceSet,
+        now: Instant,
+        is_prompt: impl Fn(VoterIndex, Duration) -> bool,
+        advance_rotation: impl FnOnce() -> usize,
+    ) -> Option<Self> {
+        let (quorum, signer_count) = (cluster.quorums().update, cluster.threshold().k().into());
+        let fastest = ranking.select_signers(signer_count, DeviceSet::EMPTY, 0)?;
+        let max_latency = ranking.get_latency(fastest) * LATE_FACTOR + LATE_MARGIN;
+        let voters = (0..).take(cluster.voters().len());
+        let mut asked: VoterSet = voters
+            .filter(|&voter| !cluster.is_device(voter) && is_prompt(voter, max_latency))
+            .chain(signers.iter())
+            .collect();
+        let missing_count = quorum.saturating_sub(asked.len());
+        if missing_count > 0 {
+            let devices = ranking.select_signers(missing_count, signers, advance_rotation())?;
+            asked.0 |= devices.0;
         }
+        // Slow witnesses, and devices that are down or starting, are proposed to as usual.
+        let others = ranking.iter_devices();
+        Some(Self {
+            devices: others.filter(|device| !asked.contains(*device)).collect(),
+            expected_voters: asked,
+            started_at: Some(now),
+            reference_vote_count: quorum + 1 - signer_count,
+            late_at: None,
+        })
+    }
+
+    pub fn new_empty() -> Self {
+        Self::default()
     }
 
     pub fn get_expected_voters(&self) -> VoterSet {
@@ -56,69 +87,32 @@ impl Standby {
     }
 
     /// Records that the step has `vote_count` votes.
-    pub fn record_votes(&mut self, vote_count: usize) {
+    pub fn record_votes(&mut self, vote_count: usize, now: Instant) {
         if vote_count >= self.reference_vote_count && self.late_at.is_none() {
-            self.restart_timeout();
+            self.restart_timeout(now);
         }
     }
 
     /// Removes the devices to ask now: all after a failure, and one for each late vote.
-    pub fn take_due_devices(&mut self, has_failure: bool, missing_count: usize) -> Vec<VoterIndex> {
+    pub fn take_due_devices(
+        &mut self,
+        has_failure: bool,
+        missing_count: usize,
+        now: Instant,
+    ) -> Vec<VoterIndex> {
         if has_failure {
             return std::mem::take(&mut self.devices);
         }
-        if self.late_at.is_none_or(|late_at| Instant::now() < late_at) {
+        if self.late_at.is_none_or(|late_at| now < late_at) {
             return Vec::new();
         }
-        self.restart_timeout();
+        self.restart_timeout(now);
         let count = missing_count.min(self.devices.len());
         self.devices.drain(..count).collect()
     }
 
-    fn restart_timeout(&mut self) {
-        self.late_at =
-            Some(self.started_at + self.started_at.elapsed() * LATE_FACTOR + LATE_MARGIN);
-    }
-}
-
-impl Client {
-    /// Chooses the devices that stand by for one step. The outputs of the step need `signers`.
-    /// A step that `is_large` is a high load by itself.
-    /// Returns `None` if the step goes to all voters.
-    pub(crate) fn plan_standby(&self, signers: DeviceSet, is_large: bool) -> Option<Standby> {
-        self.sample_backlog();
-        if !is_large && !self.is_load_high() {
-            return None;
-        }
-        let (ranking, now) = (self.rank_devices(), Instant::now());
-        let fastest = ranking.select_signers(self.get_signer_count(), DeviceSet::EMPTY, 0)?;
-        let max_latency = ranking.get_latency(fastest) * LATE_FACTOR + LATE_MARGIN;
-        let is_prompt = |voter: &VoterIndex| {
-            self.is_responding(*voter)
-                && self.lock_link(*voter).latency.estimate_latency(now) <= max_latency
-        };
-        let witnesses = self.list_voters().difference(self.list_devices().into());
-        let mut asked: VoterSet = witnesses
-            .iter()
-            .filter(is_prompt)
-            .chain(signers.iter())
-            .collect();
-        let quorum = self.cluster().quorums().update;
-        let missing_count = quorum.saturating_sub(asked.len());
-        if missing_count > 0 {
-            let rotation = self.shared.signer_rotation.fetch_add(1, Ordering::Relaxed);
-            asked.0 |= ranking
-                .select_signers(missing_count, DeviceSet(asked.0), rotation)?
-                .0;
-        }
-        // Slow witnesses, and devices that are down or starting, are proposed to as usual.
-        let others = ranking.iter_devices();
-        Some(Standby {
-            devices: others.filter(|device| !asked.contains(*device)).collect(),
-            expected_voters: asked,
-            started_at: now,
-            reference_vote_count: quorum + 1 - self.get_signer_count(),
-            late_at: None,
-        })
+    fn restart_timeout(&mut self, now: Instant) {
+        self.late_at = (self.started_at)
+            .map(|started_at| started_at + (now - started_at) * LATE_FACTOR + LATE_MARGIN);
     }
 }

@@ -9,16 +9,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
+use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::link::Waiter;
-
-const MIN_BACKOFF: Duration = Duration::from_millis(5);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
-
-/// Returns the delay before retry number `retry_count`, counted from 0.
-pub(crate) fn compute_backoff(retry_count: u32) -> Duration {
-    (MIN_BACKOFF * (1 << retry_count.min(8))).min(MAX_BACKOFF)
-}
 
 /// A request in flight to several voters. "Not yet" and link failures are retried inside.
 pub(crate) struct Exchange {

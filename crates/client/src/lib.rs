@@ -13,6 +13,7 @@
 
 mod allowances;
 mod approvals;
+mod backoff;
 mod ballot_tally;
 mod ballots;
 mod catch_up;
@@ -29,6 +30,7 @@ mod latency;
 mod link;
 mod log;
 mod mutual_close;
+mod nonce_pool;
 mod nonces;
 mod options;
 mod outputs;
@@ -37,6 +39,7 @@ mod precheck;
 mod preimages;
 mod records;
 mod refusals;
+mod signer_selection;
 mod signing;
 mod slot_pool;
 mod slots;

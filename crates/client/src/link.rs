@@ -15,7 +15,7 @@ use crate::error::{ClientError, Result};
 use crate::fencing::LinkEpoch;
 use crate::health::FaultRecord;
 use crate::latency::LatencyEstimator;
-use crate::nonces::{LARGE_JOB_COUNT, NoncePool};
+use crate::nonce_pool::{LARGE_JOB_COUNT, NoncePool};
 use crate::step::count_peer_signatures;
 
 /// Unanswered requests for one voter. A further one fails at once.

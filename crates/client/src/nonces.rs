@@ -1,67 +1,12 @@
 //! The devices' public nonces, fetched ahead.
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
 use futures::future::join_all;
-use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{NONCE_LIFETIME_S, Request, Response, VoterIndex};
+use lnquorum_protocol::{Request, Response, VoterIndex};
 use tokio::time::Instant;
 
 use crate::Client;
-
-/// From this many jobs on, a subject leaves [`RESERVED_NONCE_COUNT`] nonces to smaller ones.
-pub(crate) const LARGE_JOB_COUNT: usize = 64;
-const RESERVED_NONCE_COUNT: usize = 256;
-
-/// Nonces in one request, which takes a device about 2 ms.
-const CHUNK_NONCE_COUNT: usize = 64;
-
-/// Refill requests in flight to one device.
-const MAX_REFILL_COUNT: usize = 8;
-
-const MAX_NONCE_AGE: Duration = Duration::from_secs(NONCE_LIFETIME_S / 2);
-
-/// One device's nonces, each with its id.
-pub(crate) type Nonces = Vec<(u64, PublicNonce)>;
-
-/// One device's unused nonces.
-#[derive(Default)]
-pub(crate) struct NoncePool {
-    /// Oldest first, each with its time of arrival.
-    nonces: VecDeque<(Instant, (u64, PublicNonce))>,
-    refill_count: usize,
-}
-
-impl NoncePool {
-    pub fn clear(&mut self) {
-        self.nonces.clear();
-    }
-
-    /// Removes `count` nonces, or none.
-    pub fn take_nonces(&mut self, count: usize) -> Option<Nonces> {
-        let reserved_count = if count >= LARGE_JOB_COUNT {
-            RESERVED_NONCE_COUNT
-        } else {
-            0
-        };
-        (self.nonces.len() >= count + reserved_count)
-            .then(|| self.nonces.drain(..count).map(|(_, nonce)| nonce).collect())
-    }
-
-    /// Drops old nonces, and returns whether to send one more refill request.
-    fn start_refill(&mut self, target_count: usize) -> bool {
-        while self
-            .nonces
-            .pop_front_if(|(time, _)| time.elapsed() > MAX_NONCE_AGE)
-            .is_some()
-        {}
-        let expected_count = self.nonces.len() + (self.refill_count + 1) * CHUNK_NONCE_COUNT;
-        let is_needed = self.refill_count < MAX_REFILL_COUNT && expected_count <= target_count;
-        self.refill_count += usize::from(is_needed);
-        is_needed
-    }
-}
+pub(crate) use crate::nonce_pool::LARGE_JOB_COUNT;
+use crate::nonce_pool::{CHUNK_NONCE_COUNT, Nonces};
 
 impl Client {
     /// Takes `count` nonces of `device` from its pool, or else fetches them.
@@ -93,20 +38,16 @@ impl Client {
             link.is_signing()
                 && link
                     .nonces
-                    .start_refill(self.shared.options.nonce_pool_size)
+                    .start_refill(self.shared.options.nonce_pool_size, Instant::now())
         };
         while start_refill() {
             self.spawn(async move |client| {
                 let nonces = client.fetch_nonces(voter, CHUNK_NONCE_COUNT).await;
-                let mut link = client.lock_link(voter);
-                link.nonces.refill_count -= 1;
+                let has_succeeded = nonces.is_some();
+                (client.lock_link(voter).nonces)
+                    .finish_refill(nonces.unwrap_or_default(), Instant::now());
                 // After a failure, the next status poll tries again.
-                if let Some(nonces) = nonces {
-                    let now = Instant::now();
-                    link.nonces
-                        .nonces
-                        .extend(nonces.into_iter().map(|nonce| (now, nonce)));
-                    drop(link);
+                if has_succeeded {
                     client.refill_nonces(voter);
                 }
             });

@@ -14,23 +14,18 @@ use lnquorum_crypto::{
     ShareCombiner, SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
 use lnquorum_protocol::{
-    Backing, OfferStatement, Refusal, Request, Response, SigningPlan, Subject, VoterIndex,
+    Backing, OfferStatement, Request, Response, SigningPlan, Subject, VoterIndex,
 };
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Client;
-use crate::error::{ClientError, Result};
-use crate::exchange::compute_backoff;
-use crate::nonces::Nonces;
-use crate::refusals::Refusals;
+use crate::error::Result;
+use crate::nonce_pool::Nonces;
+use crate::signer_selection::{Remedy, SignerSelection, compute_hedge_timeout};
 
 /// Jobs that share a task and a batch verification.
 pub(crate) const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
-
-/// A session is late after twice its signers' latency, this margin, and a time for each job.
-const HEDGE_MARGIN: Duration = Duration::from_millis(10);
-const HEDGE_TIME_PER_JOB: Duration = Duration::from_micros(300);
 
 /// The signers of one attempt, with their nonces.
 #[derive(Clone, Debug)]
@@ -63,18 +58,6 @@ pub(crate) struct RunningSession<'a> {
 /// The signers that a session is waiting for.
 #[derive(Default)]
 pub(crate) struct AwaitedSigners(AtomicU16);
-
-/// What the sessions of one subject have found out about the devices.
-#[derive(Default)]
-struct Failures {
-    /// Devices that will not sign this subject.
-    refusals: Refusals,
-    /// Devices that may sign it later.
-    deferred: DeviceSet,
-    /// Devices that were given what they lacked, and a second attempt at once.
-    supplied: DeviceSet,
-    last_refusal: Option<Refusal>,
-}
 
 pub(crate) type SessionResult = Result<Vec<JobSignature>, SessionError>;
 
@@ -152,13 +135,12 @@ impl Client {
         let deadline = self.compute_deadline();
         let mut sessions: FuturesUnordered<BoxFuture<SessionResult>> = FuturesUnordered::new();
         let mut awaited_sets: Vec<Arc<AwaitedSigners>> = Vec::new();
-        let (mut failures, mut retry_count) = (Failures::default(), 0);
+        let mut selection = SignerSelection::new(self.get_signer_count());
         while Instant::now() < deadline {
             let late = awaited_sets
                 .iter()
                 .fold(0, |late, awaited| late | awaited.get().0);
-            let excluded =
-                DeviceSet(late | failures.deferred.0 | failures.refusals.list_voters().0);
+            let excluded = selection.list_excluded(DeviceSet(late));
             // A session that only combines its shares needs no second one.
             let needs_session = sessions.is_empty() || late != 0;
             let wait = if let Some(session) = first.take() {
@@ -175,31 +157,19 @@ impl Client {
                 ));
                 hedge_timeout
             } else {
-                if sessions.is_empty() && failures.deferred.is_empty() {
-                    failures.check_refusals(self.get_signer_count())?;
-                }
-                failures.deferred = DeviceSet::EMPTY;
-                retry_count += 1;
-                compute_backoff(retry_count)
+                selection.start_backoff(!sessions.is_empty())?
             };
             let wake_time = deadline.min(Instant::now() + wait);
             match timeout_at(wake_time, sessions.next()).await {
                 Ok(Some(Ok(signatures))) => return Ok(signatures),
                 Ok(Some(Err(error))) => {
-                    self.handle_session_error(&subject, error, &mut failures)?
+                    self.handle_session_error(&subject, error, &mut selection)?
                 }
                 Ok(None) => sleep_until(wake_time).await,
                 Err(_) => {}
             }
         }
-        failures.check_refusals(self.get_signer_count())?;
-        let cause = failures
-            .last_refusal
-            .map(|refusal| format!(" ({refusal})"))
-            .unwrap_or_default();
-        Err(ClientError::Unavailable(format!(
-            "timed out waiting for signature shares of K devices{cause}"
-        )))
+        Err(selection.into_timeout_error())
     }
 
     /// Returns K signers outside `excluded`, and the time after which they are late.
@@ -213,7 +183,7 @@ impl Client {
         let signers = ranking.select_signers(self.get_signer_count(), excluded, rotation)?;
         Some((
             signers,
-            ranking.get_latency(signers) * 2 + HEDGE_MARGIN + HEDGE_TIME_PER_JOB * job_count as u32,
+            compute_hedge_timeout(ranking.get_latency(signers), job_count),
         ))
     }
 
@@ -371,68 +341,34 @@ impl Client {
         &self,
         subject: &Subject,
         error: SessionError,
-        failures: &mut Failures,
+        selection: &mut SignerSelection,
     ) -> Result<()> {
         let (device, response) = match error {
             SessionError::Device(device, response) => (device, response.map(|response| *response)),
             SessionError::Locked => return Ok(()),
             SessionError::Shares(error) => {
-                for device in self.report_invalid_shares(error)?.iter() {
-                    failures
-                        .refusals
-                        .insert(device, Response::Shares(Vec::new(), None));
-                }
+                selection.exclude_culprits(self.report_invalid_shares(error)?);
                 return Ok(());
             }
         };
         if let Some(Response::Refused(refusal)) = &response {
             tracing::debug!(device, "a device does not sign: {refusal}");
-            failures.last_refusal = Some(refusal.clone());
         }
-        let can_retry_at_once = match response {
-            None => false,
-            Some(Response::Refused(Refusal::NotYet(missing))) => {
-                self.supply_missing(device, missing)
+        let is_sign_checked = |htlc_id| self.is_sign_checked(subject, htlc_id);
+        match selection.add_failure(device, response, is_sign_checked) {
+            Some(Remedy::Supply(missing)) => {
+                selection.record_supply(device, self.supply_missing(device, missing));
             }
-            Some(Response::Refused(Refusal::UnknownNonce)) => {
+            Some(Remedy::ReplaceNonces) => {
                 self.lock_link(device).nonces.clear();
                 self.refill_nonces(device);
-                false
             }
-            // No replacement can drop this HTLC, so the device lies or has another state.
-            Some(Response::Refused(Refusal::SignCheck { htlc_id, .. }))
-                if !self.is_sign_checked(subject, htlc_id) =>
-            {
-                false
+            Some(Remedy::AdoptState(certified)) => {
+                self.adopt_state(device, &certified);
             }
-            Some(response) => {
-                if let Response::Refused(Refusal::Superseded(certified)) = &response {
-                    self.adopt_state(device, certified);
-                }
-                failures.refusals.insert(device, response);
-                return Ok(());
-            }
-        };
-        if !(can_retry_at_once && failures.supplied.insert(device)) {
-            failures.deferred.insert(device);
+            None => {}
         }
         Ok(())
-    }
-}
-
-impl Failures {
-    /// Fails if the refusals are final, given that no K other devices can be found. Dropping an
-    /// HTLC is harmless, so one device's word suffices for that; any other refusal takes K.
-    fn check_refusals(&self, signer_count: usize) -> Result<()> {
-        if let Some(error) = self.refusals.find_sign_check() {
-            return Err(error);
-        }
-        self.refusals
-            .check_count(signer_count)
-            .map_err(|error| match error {
-                ClientError::Refused(Refusal::Superseded(_)) => ClientError::Superseded,
-                error => error,
-            })
     }
 }
 

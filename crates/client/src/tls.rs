@@ -11,8 +11,8 @@ use lnquorum_transport::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
-use crate::exchange::compute_backoff;
 use crate::{Client, ClientOptions, RequestReceiver, ResponseSender, StoreLog, VoterLink};
 
 /// The subdirectory of the node's data directory that holds the log.

@@ -21,8 +21,9 @@ use rayon::prelude::*;
 use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
-use crate::exchange::{Exchange, compute_backoff};
+use crate::exchange::Exchange;
 use crate::{Client, VersionCandidates};
 
 /// The most pending steps or close certificates that an honest voter reports for one slot.

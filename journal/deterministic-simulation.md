@@ -95,5 +95,86 @@ build directory.
   states show no unbacked payment. The node routed an incoming HTLC of that amount, fulfilled it, and only
   then had the forward signed, by two liars and a device whose view of the incoming channel was old. In
   between no HTLC was live, so the balance checker had raised its floor by the amount. The total stayed above
-  the initial one. The checker should not raise its floor while a route's ticket is unused. It is unchanged,
-  so that seed still fails.
+  the initial one. Since `f7051d6` the checker does not raise its floor while a route's ticket is unused.
+  The seed passes there, and fails on `5090ac4`.
+
+## The whole product under the seed
+
+Reviews of `5090ac4` found about twenty faults after 140,000 seeds had found none. A second planner stood
+in for the node, so the seeds tested code that nobody runs. The resolver, the ledger view, recovery, frame
+limits and the daemon's commit path were absent, and a run ended at a signed commitment, before any money
+had moved.
+
+| Option | Why, or why not |
+|---|---|
+| Extend the stand-ins | Every fault of the real node would stay out of reach. |
+| A runtime for each process, so that a crash drops its tasks | It would cost a step of each runtime for every virtual millisecond. |
+| One runtime, where a crash cuts all I/O of the process (chosen) | The dead process's tasks keep running and logging, but reach no voter, peer, ledger or disk. |
+
+The sync proof and the clock-free `ReplySchedule` came with `7a8a7ec`, so the daemon and the simulation
+release replies through the same code. The first run with the real node, before the fixes, reported 16 of
+60 seeds: a stale `channel_reestablish` after a failover, the peer's fee spike, and a hash paid twice.
+
+**Replay.** Seeding tokio was not enough. The node took its first tickets from the system clock and its
+temporary channel ids from the thread's generator, and it iterated hash maps of channels, routes and
+connections, as did the peers' funding task. Ephemeral BOLT 8 keys are still random, but no length, order
+or time depends on them. The first fix gave the node whole seconds. One seed then had a forward that
+never settled, probably because a restart within that second reused its ticket. The client's clock now has
+the full resolution.
+
+### Old faults, put back
+
+Each mutation removes one fix. The seed is the first with the expected report just after `ab3d561`, and passes
+without the mutation. Any change of the source moves it, so the tests search from 0.
+
+| Fault | Mutation | Seed | Report |
+|---|---|---|---|
+| failover from stale state | `no_fencing` | 4 | the peer fails the channel at `channel_reestablish` |
+| the peer's fee spike | `peer_feerate_limit` | 22 | the node fails the channel |
+| a hash paid twice | `no_payment_history` | 2 | a shortfall |
+| an invoice paid twice | `no_invoice_receipts` | 2 | two settled payments |
+| a step that fills a frame | `no_step_size_limit` | 756 | a response of 16,780,234 bytes |
+| a replayed recovery plan | `no_approval_order` | 1 | all funds go to the old destination |
+| one failed ledger call stops all | `lookup_error_stales_view` | 178 | an HTLC is lost |
+| a preimage pinned in the mempool | `no_mempool_preimages` | 43 | a forward is lost |
+| a received payment, with an empty wallet | `reserve_only_for_forwards` | 30 | the payment is lost |
+| no fee estimate | `no_fee_escalation` | 308 | a forward is lost |
+| a pinned commitment | `no_remote_anchor` | 38 | forwards are lost |
+
+The draws were written with these faults known, so this shows that the checkers see each kind. It does not
+show that the seeds would find a fault of a new kind. These have no such mutation:
+
+| Fault | Why the simulation cannot find it |
+|---|---|
+| the forgeable proof of our signature | The hostile node would have to know the forgery, which is a script. |
+| the hidden close certificate; limits that each device counts alone | Their fixes replaced a design, and no switch restores the old one. The seeds do draw slow devices and payments above the limit. |
+| the expired amendment | No run has amendments. |
+| recovery's timeout; 1,200 old breaches; 2,106 wallet outputs | They need a scale that a seed of one second does not have. |
+| strangers who claim a peer's id; idle connections | The listeners are outside, and the plaintext transport no longer exists. |
+| terms and messages of other implementations | The simulated peers share our reading of the BOLTs. `interop/` does not. |
+| the gateway's contract and its late preimage; the other commands | They do not run under a seed. |
+
+`steps_in_ballot` survived all hostile seeds below 5,000 and every scripted test of ballots. The loss needs a
+close request above the held commitment and then a whole fail-back, which only the model explores. The
+checker now tests the rule itself on the wire, and the seeds find that.
+
+### What the new draws found
+
+- **A commitment that only a ballot or a pending step holds** was signed and confirmed, and the resolver
+  did not recognize it: 5 of 600 seeds, all with steps in flight, lost up to our whole balance. A review
+  found it at the same time, and `f0aedd0` fixed it.
+- **K reports of a conflict failed a channel.** After a takeover one honest voter held the old process's
+  step, a restarted one had adopted it, and a liar claimed the same, while five could still vote. A conflict
+  now counts only once the honest voters alone must block the step, or after 30 s.
+
+These reports were faults of the checks. Each was replaced by the exact condition:
+
+| Report | Correction |
+|---|---|
+| an unpunished breach | The peer had sent the secret while no quorum could store it. A penalty is required for every secret in a step with a quorum of votes. |
+| a failed channel, on a false outpoint | That peer is not honest. Only its channel may be closed. |
+| 1 sat missing | A pending probe of 1 msat rounds our balance down. It counts as a fee, only where the last state has one. |
+| a channel that never became usable | The run mined once, before the node's second broadcast. It now requires the funding transaction first, and opens another channel only if the one log with that transaction is lost. |
+| a lost forward, with an empty wallet and no watchtower | Only a watchtower can spend the fee reserve, so such a run has one. |
+
+The simulated peer also ignored an `error` with the temporary channel id, and waited for good.

@@ -155,7 +155,7 @@ impl Client {
         if let Response::Refused(refusal) = &response {
             tracing::debug!(voter, slot, "a step was refused: {refusal}");
         }
-        match tally.add_refusal(voter, response) {
+        match tally.add_refusal(voter, response, Instant::now()) {
             Some(RefusalClaim::LaterState(certified)) => {
                 self.adopt_state(voter, &certified);
             }

@@ -7,7 +7,7 @@ use super::*;
 use crate::latency::{Candidate, Ranking};
 
 const CLOSING: Response = Response::Refused(Refusal::Closing { sign_watermark: 0 });
-const CONFLICT: Response = Response::Refused(Refusal::Conflict);
+const UNKNOWN_NONCE: Response = Response::Refused(Refusal::UnknownNonce);
 const HEADER: StepHeader = StepHeader {
     slot: 1,
     sequence: 7,
@@ -98,15 +98,18 @@ fn step_fails_only_while_k_voters_refuse() {
     let cluster = build_cluster();
     let mut tally = StepTally::new(&cluster, HEADER, Standby::default());
     for voter in [0, 1, 1] {
-        assert_eq!(tally.add_refusal(voter, CONFLICT), None);
+        assert_eq!(
+            tally.add_refusal(voter, UNKNOWN_NONCE, Instant::now()),
+            None
+        );
     }
     add_votes(&mut tally, &[0], Instant::now());
-    tally.add_refusal(2, CONFLICT);
+    tally.add_refusal(2, UNKNOWN_NONCE, Instant::now());
     assert_eq!(tally.check_certifiable(None, false), Ok(()));
-    tally.add_refusal(6, CLOSING);
+    tally.add_refusal(6, CLOSING, Instant::now());
     assert_eq!(
         tally.check_certifiable(None, false),
-        Err(ClientError::Refused(Refusal::Conflict))
+        Err(ClientError::Refused(Refusal::UnknownNonce))
     );
 }
 
@@ -116,18 +119,18 @@ fn close_blocks_the_step_with_a_verified_request_or_k_refusals() {
     let mut tally = StepTally::new(&cluster, HEADER, Standby::default());
     assert_eq!(tally.check_certifiable(None, true), Ok(()));
     assert_eq!(
-        tally.add_refusal(0, CLOSING),
+        tally.add_refusal(0, CLOSING, Instant::now()),
         Some(RefusalClaim::CloseRequest)
     );
-    assert_eq!(tally.add_refusal(0, CLOSING), None);
+    assert_eq!(tally.add_refusal(0, CLOSING, Instant::now()), None);
     assert_eq!(tally.check_certifiable(None, false), Ok(()));
     assert_eq!(
         tally.check_certifiable(None, true),
         Err(ClientError::Closing)
     );
 
-    tally.add_refusal(1, CLOSING);
-    tally.add_refusal(2, CLOSING);
+    tally.add_refusal(1, CLOSING, Instant::now());
+    tally.add_refusal(2, CLOSING, Instant::now());
     assert_eq!(
         tally.check_certifiable(None, false),
         Err(ClientError::Closing)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lnquorum_client::{Action, Client, VoterState};
+use lnquorum_client::{Action, Client, ClientError, VoterState};
 use lnquorum_crypto::VoteMasks;
 use lnquorum_protocol::{
     Missing, Refusal, RemoteSecret, Request, Response, Rule, SecretClaim, StepVote, Verdict, Vote,
@@ -269,4 +269,37 @@ async fn forged_state_in_a_record_is_refused_and_named() {
     let record = watchtower.read_record(channel.slot).await.unwrap();
     assert_eq!(record.certified.unwrap().state, channel.get_state());
     assert_eq!(list_named_voters(&watchtower), [0]);
+}
+
+/// After a takeover an honest voter may be locked on another step, and two liars can say the same.
+#[tokio::test(start_paused = true)]
+async fn conflicts_that_prove_no_split_vote_refuse_a_step_only_if_they_last() {
+    for (voter_count, duration_s, is_refused) in [(3, 10, false), (3, 60, true), (7, 1, true)] {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        let end = tokio::time::Instant::now() + Duration::from_secs(duration_s);
+        for voter in 0..voter_count {
+            cluster.set_hook(voter, move |request, response| match request {
+                Request::Propose { .. } if tokio::time::Instant::now() < end => {
+                    Some(Response::Refused(Refusal::Conflict))
+                }
+                _ => Some(response),
+            });
+        }
+        let sequence = channel.get_state().sequence;
+        let mut result = (channel.sign_remote(vec![build_offer(0, HEIGHT + 100)])).await;
+        while result.as_ref().is_err_and(ClientError::is_retryable) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            result = channel.client.resume_slot(channel.slot).await.map(drop);
+        }
+        match is_refused {
+            true => assert!(
+                matches!(result, Err(ClientError::Refused(Refusal::Conflict))),
+                "{result:?}"
+            ),
+            false => assert_eq!(
+                (result.is_ok(), channel.get_state().sequence),
+                (true, sequence + 1)
+            ),
+        }
+    }
 }

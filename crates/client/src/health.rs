@@ -76,15 +76,6 @@ pub enum VoterState {
     Ready,
 }
 
-/// The evidence against one voter.
-#[derive(Default)]
-pub(crate) struct FaultRecord {
-    count: u64,
-    last_reason: Option<String>,
-    distrusted_until: Option<Instant>,
-    disputed_by: VoterSet,
-}
-
 impl LinkState {
     /// Returns the state, without telling `Slow` from `Ready`.
     fn get_voter_state(&self, now: Instant) -> VoterState {

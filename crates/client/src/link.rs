@@ -5,6 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{OutputRequest, Refusal, Request, Response, Slot, VoterIndex, VoterStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -13,7 +14,6 @@ use tokio::time::Instant;
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::fencing::LinkEpoch;
-use crate::health::FaultRecord;
 use crate::latency::LatencyEstimator;
 use crate::nonce_pool::{LARGE_JOB_COUNT, NoncePool};
 use crate::step::count_peer_signatures;
@@ -85,6 +85,15 @@ pub(crate) struct LinkState {
     pub lagging_slots: BTreeSet<Slot>,
     pub faults: FaultRecord,
     pub epoch: LinkEpoch,
+}
+
+/// The evidence against one voter.
+#[derive(Default)]
+pub(crate) struct FaultRecord {
+    pub count: u64,
+    pub last_reason: Option<String>,
+    pub distrusted_until: Option<Instant>,
+    pub disputed_by: VoterSet,
 }
 
 struct Call {

@@ -1,14 +1,13 @@
 //! The node's log. A step and its note are durable before the step is sent. Certified states and
 //! the slot pool are written later, because the voters can supply them again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
-use futures::future::{BoxFuture, join};
-use futures::stream::{self, BoxStream};
+use futures::future::join;
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::{
     Attested, CertifiedState, Channel, CoordinatorSignature, Operation, SignatureProof, SignedStep,
@@ -22,7 +21,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::statements::CheckedOffer;
+use crate::slots::CheckedOffer;
+use crate::step_log::{LogError, LogWrite, StepLog};
 
 /// How long a certified state waits for its write. Later steps in that time share the write.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
@@ -36,59 +36,6 @@ const HIGH_LOAD_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 
 const MAX_STEP_COUNT: usize = 256;
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A record's kind, then its slot in big-endian order.
-pub type LogKey = [u8; 5];
-
-/// A key with its new value; `None` deletes it.
-pub type LogWrite = (LogKey, Option<Vec<u8>>);
-
-/// A failure of the log, after which no write is attempted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the step log failed: {0}")]
-pub struct LogError(pub String);
-
-/// A durable key-value store.
-pub trait StepLog: Send + Sync {
-    /// Yields all values in key order, in chunks, so that decoding overlaps with reading.
-    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>>;
-
-    /// Applies `writes` in order and atomically, and returns once they are durable.
-    fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>>;
-}
-
-/// A [`StepLog`] in memory, for simulations.
-#[derive(Default)]
-pub struct MemoryLog(Mutex<BTreeMap<LogKey, Vec<u8>>>);
-
-impl MemoryLog {
-    /// Returns an independent copy, like a backup.
-    pub fn take_snapshot(&self) -> Self {
-        Self(Mutex::new(self.0.lock().clone()))
-    }
-}
-
-impl StepLog for MemoryLog {
-    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>> {
-        Box::pin(stream::iter([Ok(self
-            .0
-            .lock()
-            .values()
-            .cloned()
-            .collect())]))
-    }
-
-    fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {
-        let mut records = self.0.lock();
-        for (key, value) in writes {
-            match value {
-                Some(value) => records.insert(key, value),
-                None => records.remove(&key),
-            };
-        }
-        Box::pin(async { Ok(()) })
-    }
-}
 
 /// A value of the log. A new format adds a variant.
 #[derive(BorshSerialize, BorshDeserialize)]

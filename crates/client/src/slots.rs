@@ -5,17 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    CertifiedState, CloseCertificate, CloseRequest, SignedStep, Slot, SlotState, StateSource, Step,
-    StepHeader, VoterIndex,
+    CertifiedState, CloseCertificate, CloseRequest, OfferStatement, SignedStep, Slot, SlotState,
+    StateSource, Step, StepHeader, Vote, VoterIndex,
 };
 use parking_lot::{Mutex, RwLock};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::points::PointQueue;
-use crate::statements::CheckedOffer;
 
 #[derive(Default)]
 pub(crate) struct SlotTable {
@@ -48,6 +48,13 @@ pub(crate) struct SlotData {
     /// The certificate under which this client signed our commitment.
     pub close_certificate: Option<Arc<CloseCertificate>>,
     pub is_checkpoint_scheduled: bool,
+}
+
+/// A statement with the verified signatures of K devices, in index order.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CheckedOffer {
+    pub statement: OfferStatement,
+    pub votes: Arc<Vec<Vote>>,
 }
 
 impl SlotData {

@@ -2,21 +2,13 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{CryptoError, DeviceSet, PublicNonce};
 use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Vote};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::signing::SessionError;
-use crate::slots::SlotEntry;
-
-/// A statement with the verified signatures of K devices, in index order.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CheckedOffer {
-    statement: OfferStatement,
-    votes: Arc<Vec<Vote>>,
-}
+use crate::slots::{CheckedOffer, SlotEntry};
 
 impl Client {
     /// Verifies and keeps the `votes` of `signers` on `statement`, one for each in index order.

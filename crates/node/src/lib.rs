@@ -10,6 +10,7 @@ mod load;
 mod monitor;
 mod negotiation;
 mod node;
+mod node_handle;
 mod opening;
 mod payment_history;
 mod payments;
@@ -23,6 +24,6 @@ mod stored_formats;
 
 pub use append_log::{AppendLog, MemoryAppendLog};
 pub use invoices::Invoices;
-pub use node::{NodeHandle, NodeParts};
+pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;
 pub use startup::{NodeError, run_node};

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use crate::control;
 use crate::invoices::Invoices;
-use crate::node::{NodeHandle, NodeParts};
+use crate::node_handle::{NodeHandle, NodeParts};
 use crate::payment_history::PaymentHistory;
 use crate::peer::MAX_HANDSHAKE_COUNT;
 

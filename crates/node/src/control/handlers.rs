@@ -6,14 +6,14 @@ use bitcoin::{Address, Network};
 use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::ClientError;
+use lnquorum_protocol::Violation;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Approval, Violation};
 use serde::Serialize;
 use serde_json::Value;
 
 use super::closing::{force_close, negotiate_close};
-use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request};
+use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request, decode_approval};
 use crate::channel::ChannelHandle;
 use crate::node::Node;
 use crate::{opening, payments, reservations};
@@ -66,14 +66,6 @@ pub(crate) async fn handle_request(
         }
         Request::Subscribe => Ok(Value::Null),
     }
-}
-
-/// Decodes the approval in a request, which is absent if `bytes` is empty.
-pub(crate) fn decode_approval(bytes: &[u8]) -> Result<Option<Approval>, ControlError> {
-    let approval = (!bytes.is_empty())
-        .then(|| borsh::from_slice(bytes))
-        .transpose();
-    approval.map_err(|error| ControlError::Refused(format!("invalid approval: {error}")))
 }
 
 fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {

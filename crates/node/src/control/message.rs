@@ -2,8 +2,11 @@
 
 use bitcoin::Txid;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_protocol::Slot;
+use lnquorum_protocol::{Approval, Slot};
 use serde::{Deserialize, Serialize};
+
+/// The name of the token file in the node's directory.
+pub const TOKEN_FILE: &str = "control.token";
 
 /// What the operator asks of the node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -267,4 +270,12 @@ mod channel_id_text {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ChannelId, D::Error> {
         hex::deserialize(deserializer).map(ChannelId)
     }
+}
+
+/// Decodes the approval in a request, which is absent if `bytes` is empty.
+pub(crate) fn decode_approval(bytes: &[u8]) -> Result<Option<Approval>, ControlError> {
+    let approval = (!bytes.is_empty())
+        .then(|| borsh::from_slice(bytes))
+        .transpose();
+    approval.map_err(|error| ControlError::Refused(format!("invalid approval: {error}")))
 }

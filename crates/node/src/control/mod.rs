@@ -10,9 +10,6 @@ mod message;
 mod server;
 
 pub use client::ControlClient;
-pub(crate) use handlers::{decode_approval, handle_request};
+pub(crate) use handlers::handle_request;
 pub use message::*;
 pub(crate) use server::{create_token, serve_clients};
-
-/// The name of the token file in the node's directory.
-pub const TOKEN_FILE: &str = "control.token";

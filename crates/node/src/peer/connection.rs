@@ -16,8 +16,13 @@ use tokio::time::Instant;
 use tokio_util::codec::Encoder;
 use tokio_util::sync::CancellationToken;
 
-use super::PeerId;
 use super::budget::{BufferBudget, CountedBuffer};
+
+/// A peer's node id.
+pub(crate) type PeerId = [u8; 33];
+
+/// The most bytes of a peer's `error` or `warning` that are kept.
+const MAX_REASON_SIZE: usize = 256;
 
 /// A peer that leaves more than this unread is disconnected.
 const MAX_UNSENT_SIZE: usize = 16 << 20;
@@ -174,4 +179,11 @@ impl Output {
         self.unsent.release();
         Poll::Ready(Ok(()))
     }
+}
+
+/// Returns the printable text of a peer's `error` or `warning`.
+pub(crate) fn format_peer_reason(data: &[u8]) -> String {
+    data[..data.len().min(MAX_REASON_SIZE)]
+        .escape_ascii()
+        .to_string()
 }

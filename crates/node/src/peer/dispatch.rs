@@ -5,19 +5,9 @@ use std::sync::atomic::Ordering;
 
 use lnquorum_channel::wire::{ChannelId, Init, Message};
 
-use super::Connection;
+use super::{Connection, format_peer_reason};
 use crate::node::Node;
 use crate::{negotiation, opening};
-
-/// The most bytes of a peer's `error` or `warning` that are kept.
-const MAX_REASON_SIZE: usize = 256;
-
-/// Returns the printable text of a peer's `error` or `warning`.
-pub(crate) fn format_peer_reason(data: &[u8]) -> String {
-    data[..data.len().min(MAX_REASON_SIZE)]
-        .escape_ascii()
-        .to_string()
-}
 
 pub(super) fn accept_init(node: &Node, connection: &Connection, init: &Init) -> Result<(), String> {
     if let Some(bit) = init.features.find_unsupported_init_bit() {

@@ -5,9 +5,5 @@ mod connection;
 mod dispatch;
 mod server;
 
-pub(crate) use self::connection::Connection;
-pub(crate) use self::dispatch::format_peer_reason;
+pub(crate) use self::connection::{Connection, PeerId, format_peer_reason};
 pub(crate) use self::server::{MAX_HANDSHAKE_COUNT, PeerServer};
-
-/// A peer's node id.
-pub(crate) type PeerId = [u8; 33];

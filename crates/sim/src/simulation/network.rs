@@ -7,7 +7,7 @@ use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_client::{Client, ClientOptions, ResponseSender, StepLog, VoterLink};
-use lnquorum_crypto::{DeviceSet, IdentityKey, PublicIdentity};
+use lnquorum_crypto::{IdentityKey, PublicIdentity, VoterSet};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{ConnectionEpoch, Request, Response, VoterIndex};
 use lnquorum_transport::MAX_FRAME_BYTES;
@@ -61,7 +61,7 @@ impl World {
     /// Like [`Self::start_client`], for a client that has only the addresses of `voters`.
     pub async fn start_client_for(
         self: &Rc<Self>,
-        voters: DeviceSet,
+        voters: VoterSet,
         identity: &IdentityKey,
         log: Option<Arc<dyn StepLog>>,
         ledger: Arc<dyn LedgerView>,

@@ -154,7 +154,7 @@ impl System {
     ) -> Result<Process<()>, Violation> {
         let (world, token) = (&self.world, self.world.stopped.child_token());
         let ledger = Arc::new(world.ledger.clone());
-        let client = world.start_client_for(devices, key, None, ledger, &token);
+        let client = world.start_client_for(devices.into(), key, None, ledger, &token);
         Ok(Process {
             handle: (),
             client: client.await?,

@@ -1,0 +1,147 @@
+//! Starts a node's tasks, and passes it connections and requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+
+use lnquorum_chain::Follower;
+use lnquorum_channel::wire::NodeKey;
+use lnquorum_client::Client;
+use lnquorum_onchain::{OnChain, OnChainConfig};
+use lnquorum_protocol::{PAYMENT_SLOT, SlotState};
+use lnquorum_setup::NodeLimits;
+use serde_json::Value;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{broadcast, watch};
+
+use crate::channel::ChannelTask;
+use crate::control::{self, ControlError, Request};
+use crate::invoices::Invoices;
+use crate::load::StepLoad;
+use crate::monitor;
+use crate::node::Node;
+use crate::payment_history::PaymentHistory;
+use crate::payments::{self, Payments};
+use crate::peer::PeerServer;
+use crate::registry::Registry;
+use crate::reservations::Reservations;
+use crate::resumption::spawn_resumption;
+
+const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
+
+/// Everything that a node takes from its environment, apart from connections and `tokio::time`.
+pub struct NodeParts {
+    /// A client with a log.
+    pub client: Client,
+    /// A follower that tracks both accounts.
+    pub follower: Follower,
+    /// The table `[node.limits]`.
+    pub limits: NodeLimits,
+    /// The stored invoices.
+    pub invoices: Invoices,
+    /// The stored parts of the node's own payments.
+    pub payment_history: PaymentHistory,
+    /// The key of the node id.
+    pub node_key: NodeKey,
+}
+
+/// A node without sockets. [`crate::run_node`] adds them, and a simulation adds its own.
+#[derive(Clone)]
+pub struct NodeHandle {
+    pub(crate) node: Arc<Node>,
+    pub(crate) peer_server: Arc<PeerServer>,
+    /// Becomes true once the channels are rebuilt from the voters' reports.
+    pub(crate) rebuilt: watch::Receiver<bool>,
+}
+
+impl NodeHandle {
+    /// Starts the node's tasks on the current Tokio runtime.
+    pub fn start(parts: NodeParts) -> Self {
+        let (onchain, onchain_events) = OnChain::start(
+            Arc::new(parts.client.clone()),
+            parts.follower.clone(),
+            OnChainConfig::for_node(),
+        );
+        let node = Arc::new(Node {
+            client: parts.client,
+            follower: parts.follower,
+            onchain,
+            registry: Registry::default(),
+            reservations: Reservations::new(&parts.limits),
+            invoices: parts.invoices,
+            payments: Payments::default(),
+            payment_history: parts.payment_history,
+            step_load: Arc::new(StepLoad::new(&parts.limits)),
+            limits: parts.limits,
+            events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
+            ledger_changes: watch::Sender::new(()),
+            target_feerate_per_kw: AtomicU32::new(0),
+            log_failure: watch::Sender::new(None),
+            unrebuilt_slot_count: AtomicUsize::new(1),
+            unresumed_slot_count: AtomicUsize::new(0),
+        });
+        let (rebuilt_sender, rebuilt) = watch::channel(false);
+        let handle = Self {
+            node: node.clone(),
+            peer_server: Arc::new(PeerServer::new(node.clone(), parts.node_key)),
+            rebuilt,
+        };
+        tokio::spawn(async move {
+            node.client.wait_until_recovered().await;
+            node.start_channels();
+            rebuilt_sender.send_replace(true);
+            tokio::spawn(payments::resume_payments(node.clone()));
+            tokio::spawn(monitor::follow_ledger(node.clone()));
+            tokio::spawn(monitor::follow_feerate(node.clone()));
+            tokio::spawn(monitor::follow_availability(node.clone()));
+            tokio::spawn(monitor::relay_onchain_events(node, onchain_events));
+        });
+        handle
+    }
+
+    /// Waits until the channels are rebuilt from the voters' reports.
+    pub async fn wait_until_rebuilt(&self) {
+        // The sender is dropped only after it has sent true.
+        let _ = self
+            .rebuilt
+            .clone()
+            .wait_for(|is_rebuilt| *is_rebuilt)
+            .await;
+    }
+
+    /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.
+    pub async fn serve_peer(&self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+        self.wait_until_rebuilt().await;
+        self.peer_server.serve_stream(stream).await;
+    }
+
+    /// Serves one request of the operator, once the channels are rebuilt.
+    pub async fn handle_request(&self, request: Request) -> Result<Value, ControlError> {
+        self.wait_until_rebuilt().await;
+        control::handle_request(&self.node, request).await
+    }
+}
+
+impl Node {
+    /// Registers every channel before any starts, so that each finds the targets of its routes.
+    fn start_channels(self: &Arc<Self>) {
+        let states = self.client.list_states();
+        let is_reserved =
+            |state: &&Arc<SlotState>| state.channel.is_none() && state.slot != PAYMENT_SLOT;
+        for state in states.iter().filter(is_reserved) {
+            spawn_resumption(self, state.slot);
+        }
+        let handles: Vec<_> = states
+            .into_iter()
+            .filter_map(|state| self.registry.insert_channel(state, self.client.get_time()))
+            .collect();
+        tracing::info!(
+            channel_count = handles.len(),
+            "recovered the certified states"
+        );
+        self.unrebuilt_slot_count
+            .fetch_add(handles.len(), Ordering::SeqCst);
+        for handle in handles {
+            ChannelTask::spawn_restored(self.clone(), handle);
+        }
+    }
+}

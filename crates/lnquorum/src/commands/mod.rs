@@ -16,6 +16,8 @@ mod node_control;
 mod pay;
 mod recover;
 #[cfg(feature = "sim")]
+mod sim_console;
+#[cfg(feature = "sim")]
 mod sim_ledger;
 #[cfg(feature = "sim")]
 mod sim_peers;
@@ -71,6 +73,9 @@ pub enum Command {
     /// Serve the signing API over gRPC, for a node in another language.
     Gateway(gateway::Args),
     Completions(completions::Args),
+    /// Fund addresses, mine blocks and drive simulated peers, with commands from standard input.
+    #[cfg(feature = "sim")]
+    SimConsole(sim_console::Args),
     /// Run the simulated regtest ledger.
     #[cfg(feature = "sim")]
     SimLedger(sim_ledger::Args),
@@ -122,6 +127,8 @@ impl Command {
             Self::Watchtower(args) => watchtower::run(args),
             Self::Gateway(args) => gateway::run(args),
             Self::Completions(args) => completions::run(args, crate::Cli::command()),
+            #[cfg(feature = "sim")]
+            Self::SimConsole(args) => sim_console::run(args),
             #[cfg(feature = "sim")]
             Self::SimLedger(args) => sim_ledger::run(args),
             #[cfg(feature = "sim")]

@@ -54,6 +54,35 @@ fn two_clusters_run_side_by_side_until_each_is_stopped() {
 }
 
 #[test]
+fn console_opens_channels_and_forwards_payments() {
+    let root = TempDir::new().unwrap();
+    let _guard = DownOnDrop(root.path(), "cluster");
+    run_successfully(&mut build_command(root.path(), "cluster up --dir cluster"));
+    let build_console = |script: &str| {
+        let path = root.path().join("script");
+        std::fs::write(&path, script).unwrap();
+        let mut command = build_command(root.path(), "sim-console --dir cluster");
+        command.stdin(std::fs::File::open(path).unwrap());
+        command
+    };
+    let output = run_successfully(&mut build_console(
+        "open 0 1000000\nopen 1 1000000 500000  # with a push\n\n\
+         forward 0 1 20000000\nforward 0 1 3000000 --hold\nsettle 1 1\nshow 0\n",
+    ));
+    let expected_line = "channel 0: peer 977000000 msat, node 23000000 msat, 0 HTLCs";
+    assert!(output.contains(expected_line), "{output}");
+    assert_failure(
+        &mut build_console("show 0"),
+        "channel is 0, expected less than 0",
+    );
+    assert_failure(
+        &mut build_console("open 2 1000000"),
+        "peer is 2, expected less than 2",
+    );
+    assert_failure(&mut build_console("mine many"), "invalid value 'many'");
+}
+
+#[test]
 fn signal_to_the_parent_ends_every_process_even_a_paused_one() {
     let root = TempDir::new().unwrap();
     for signal in [Signal::INT, Signal::KILL] {

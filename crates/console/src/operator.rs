@@ -116,7 +116,7 @@ impl Operator {
         let index = usize::from(voter);
         let address = self.addresses.get(index).and_then(Option::as_ref);
         let address = address.ok_or_else(|| {
-            AdminError::Unavailable("it has no address, because it only dials out".into())
+            AdminError::Unavailable("it has no address, because it only dials out; set `listen` to a loopback address in its config.toml, restart it, and run this command there".into())
         })?;
         VoterConnection::connect(&self.identity, &self.cluster.voters()[index], address).await
     }

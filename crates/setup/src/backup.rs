@@ -1,4 +1,4 @@
-//! Backups. They hold no channel record, so they never need refreshing and cannot be stale.
+//! Backups. They hold no channel record, so only their configuration can be stale.
 
 use std::path::Path;
 
@@ -33,16 +33,22 @@ pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, Setup
     Ok(matches!(backup.keys, StoredKeys::Encrypted(_)))
 }
 
-/// Restores the backup at `backup_path` into `directory`, which must have no key file.
-pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<(), SetupError> {
+/// Restores the backup at `backup_path` into `directory`, which must have no key file. A
+/// configuration in `directory` is kept, because it can have later edits. Returns whether one was.
+pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<bool, SetupError> {
     refuse_existing_file(&directory.join(KEY_FILE))?;
     let backup = Backup::read(backup_path)?;
     backup.manifest.verify(backup_path)?;
     backup.verify(backup_path)?;
     create_private_directory(directory)?;
-    write_file(&directory.join(CONFIG_FILE), &backup.config, PRIVATE_MODE)?;
+    let config_path = directory.join(CONFIG_FILE);
+    let has_config = config_path.metadata().is_ok_and(|file| file.len() > 0);
+    if !has_config {
+        write_file(&config_path, &backup.config, PRIVATE_MODE)?;
+    }
     backup.manifest.write(&directory.join(MANIFEST_FILE))?;
-    backup.keys.write(&directory.join(KEY_FILE))
+    backup.keys.write(&directory.join(KEY_FILE))?;
+    Ok(has_config)
 }
 
 impl Backup {

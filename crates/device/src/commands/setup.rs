@@ -203,7 +203,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
         Step::Restore { dir, backup } => {
-            lnquorum_setup::restore_backup(&backup, &dir)?;
+            match lnquorum_setup::restore_backup(&backup, &dir)? {
+                true => println!("Kept the existing config.toml."),
+                false => {
+                    println!("config.toml is as it was at the backup. Repeat any later edits.")
+                }
+            }
             println!(
                 "Restored {}. Never run two copies of one voter.",
                 dir.display()

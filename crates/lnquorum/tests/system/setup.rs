@@ -81,6 +81,16 @@ fn encrypted_device_is_set_up_verified_backed_up_and_restored() {
     assert_failure(&mut command(backup), "wrong passphrase");
     assert!(run_with_new_passphrase(backup).contains("needs the current passphrase"));
     run_with_new_passphrase("restore --dir restored --backup backup");
+    let config_path = root.path().join("restored/config.toml");
+    let edited_config = format!(
+        "worker_count = 3\n{}",
+        fs::read_to_string(&config_path).unwrap()
+    );
+    fs::write(&config_path, &edited_config).unwrap();
+    fs::remove_file(root.path().join("restored/keys.bin")).unwrap();
+    let output = run_with_new_passphrase("restore --dir restored --backup backup");
+    assert_eq!(fs::read_to_string(&config_path).unwrap(), edited_config);
+    assert!(output.contains("Kept the existing config.toml"));
     let mut verify = command("verify --dir restored");
     assert_failure(&mut verify, "wrong passphrase");
     verify

@@ -122,6 +122,10 @@ impl Worker<'_> {
                 shared.announce_change();
                 continue;
             };
+            // Each applied block clears the error, and only failures without progress lengthen the delay.
+            if self.get_window().lock().error.is_none() {
+                failure_count = 0;
+            }
             self.postpone_first_job(error);
             shared.announce_progress();
             failure_count += 1;

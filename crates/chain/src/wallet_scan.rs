@@ -72,7 +72,12 @@ async fn search_blocks(shared: &Shared) {
         };
         let (mut replay, mut failure_count) = (Replay::new(first_height, &[]), 0);
         let scan_height = (first_height == 0).then_some(0);
+        let mut failed_height = first_height;
         while let Err(error) = merge_at_tip(shared, &mut replay, scan_height).await {
+            // Only failures without progress lengthen the delay.
+            if std::mem::replace(&mut failed_height, replay.next_height) < replay.next_height {
+                failure_count = 0;
+            }
             if matches!(error, SyncError::Reorganized) {
                 replay = Replay::new(first_height, &[]);
             }

@@ -111,9 +111,14 @@ impl ChannelTask {
             })
             .count();
         // BOLT 2 forbids a commitment without a change.
-        let probe = (change_count == dropped_htlc_ids.len())
-            .then(|| self.build_probe())
-            .flatten();
+        let mut probe = None;
+        while change_count == dropped_htlc_ids.len() && probe.is_none() {
+            probe = self.build_probe();
+            if probe.is_none() {
+                // Its expiry needs a fresh ledger view.
+                self.wait_before_retry().await?;
+            }
+        }
         let updates = probe.iter().map(|probe| probe.build_update()).collect();
         let operation = Operation::SignRemote {
             number: channel.next_remote_number - 1,

@@ -25,6 +25,8 @@ struct TestLedger {
     ledger: Ledger,
     block_read_count: AtomicU32,
     unreadable_block: Mutex<Option<BlockHash>>,
+    /// Every read of a block whose index is a multiple of this fails, unless it is 0.
+    failure_period: AtomicU32,
 }
 
 impl std::fmt::Debug for TestLedger {
@@ -38,7 +40,10 @@ impl RpcTransport for TestLedger {
         Box::pin(async move {
             let text = String::from_utf8_lossy(&request);
             if text.contains("\"getblock\"") {
-                self.block_read_count.fetch_add(1, Ordering::Relaxed);
+                let read_index = self.block_read_count.fetch_add(1, Ordering::Relaxed);
+                if read_index.checked_rem(self.failure_period.load(Ordering::Relaxed)) == Some(0) {
+                    return Err(RpcError::Unreachable("the connection was reset".into()));
+                }
                 if (self.unreadable_block.lock())
                     .is_some_and(|hash| text.contains(&hash.to_string()))
                 {
@@ -66,6 +71,7 @@ impl TestLedger {
             ledger: Ledger::new_deterministic(),
             block_read_count: AtomicU32::new(0),
             unreadable_block: Mutex::default(),
+            failure_period: AtomicU32::new(0),
         })
     }
 
@@ -221,6 +227,16 @@ async fn unreadable_block_delays_only_the_searches_that_need_it() {
     *test.unreadable_block.lock() = None;
     wait_until_synced(&follower).await;
     assert_spend(&follower, old_outpoint, &old_spend);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_makes_progress_does_not_back_off() {
+    let test = TestLedger::create();
+    let (outpoint, spend) = test.confirm_old_spend(200);
+    test.failure_period.store(3, Ordering::Relaxed);
+    let follower = test.start_follower(FollowerConfig::default(), &[outpoint]);
+    sleep(SETTLING_TIME).await;
+    assert_spend(&follower, outpoint, &spend);
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,7 +31,7 @@ pub(super) struct Checker {
     /// The lowest sequence number on which each voter that is in a ballot of a slot cannot have voted.
     ballot_sequences: BTreeMap<(VoterIndex, Slot), u64>,
     slots: BTreeMap<Slot, SlotHistory>,
-    /// The preimages of the HTLCs that a certified step or a committed ballot fulfills.
+    /// The preimages of the HTLCs that a certified step, a committed ballot or a recovery fulfills.
     pub fulfilled_preimages: Vec<[u8; 32]>,
     /// The preimages that an honest voter has stored with a lock.
     pub ballot_preimages: Vec<[u8; 32]>,
@@ -119,6 +119,11 @@ impl Checker {
             (Request::Propose { step, .. }, Response::StepVote(vote)) => {
                 check_durability(voter, step, disk)?;
                 self.count_vote(voter, step, vote)
+            }
+            (Request::AdoptRecoveryVersion(proposal), Response::Recorded) => {
+                let version = proposal.validate(&self.keys.cluster)?;
+                self.fulfilled_preimages.extend(version.preimages);
+                Ok(())
             }
             (_, Response::BallotEntry { entry, .. }) => {
                 // Behind a network, the vote on the pending step can leave after the entry.

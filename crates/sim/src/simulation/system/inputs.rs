@@ -53,9 +53,12 @@ impl System {
         );
         let _process_guard = process.drop_guard();
         let open_channel = async {
+            // One request at a time, because all would name the same outpoint.
+            let mut request_count = 0;
             while stranger.observed.borrow().funded_channels.is_empty() {
                 world.sleep_between(300..=400).await;
-                if stranger.observed.borrow().funded_channels.is_empty() {
+                if stranger.observed.borrow().failed_open_ids.len() == request_count {
+                    request_count += 1;
                     stranger.send_command(Command::OpenChannel {
                         peer_index: 0,
                         request_id: 0,

@@ -1,13 +1,65 @@
 //! SQLite configuration, and the checksums that SQLite lacks.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Row};
 
 use crate::error::{Result, WithPath};
+
+/// A connection whose errors name its file. After a failure a transaction may stay open; the
+/// poisoned store never uses it again.
+pub(crate) struct Database {
+    pub connection: Connection,
+    pub path: PathBuf,
+}
+
+impl Database {
+    /// See [`open_database`].
+    pub fn open(path: &Path, layout: &str, schema: &str) -> Result<Self> {
+        let connection = open_database(path, layout, schema)?;
+        // A killed process can leave a commit that is readable but not synced. Writes to other
+        // files are about to depend on it.
+        let log_path = path.with_extension("db-wal");
+        (File::open(&log_path).and_then(|log| log.sync_data())).with_path(&log_path)?;
+        Ok(Self {
+            connection,
+            path: path.into(),
+        })
+    }
+
+    /// See [`open_read_only_database`].
+    pub fn open_read_only(path: &Path) -> Result<Self> {
+        Ok(Self {
+            connection: open_read_only_database(path)?,
+            path: path.into(),
+        })
+    }
+
+    pub fn execute(&self, sql: &str, parameters: impl Params) -> Result<()> {
+        self.connection
+            .prepare_cached(sql)
+            .and_then(|mut statement| statement.execute(parameters))
+            .map(drop)
+            .with_path(&self.path)
+    }
+
+    /// Returns the first row of a query, if it has one.
+    pub fn query_row<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        decode: impl FnOnce(&Row) -> rusqlite::Result<T>,
+    ) -> Result<Option<T>> {
+        self.connection
+            .prepare_cached(sql)
+            .and_then(|mut select| select.query_row(parameters, decode).optional())
+            .with_path(&self.path)
+    }
+}
 
 /// Opens a database whose commits are synced. `layout` sets the locking mode, the checkpoint
 /// interval and the pragmas that must precede the first write, and `schema` creates the tables.
@@ -33,7 +85,7 @@ pub(crate) fn open_database(path: &Path, layout: &str, schema: &str) -> Result<C
 }
 
 /// Opens a database that no process writes to, without creating or changing a file.
-pub(crate) fn open_read_only_database(path: &Path) -> Result<Connection> {
+fn open_read_only_database(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY
         | OpenFlags::SQLITE_OPEN_URI
         | OpenFlags::SQLITE_OPEN_NO_MUTEX;

@@ -10,9 +10,9 @@ use crate::error::{Result, StorageError, WithPath};
 
 const FORMAT_FILE: &str = "FORMAT";
 const WATERMARK_FILE: &str = "WATERMARK";
-const FORMAT: &str = "lnquorum-storage 2";
-/// Its files are valid in the current format, so an upgrade only replaces the marker.
-const PREVIOUS_FORMAT: &str = "lnquorum-storage 1";
+const FORMAT: &str = "lnquorum-storage 3";
+/// Their files are valid in the current format, so an upgrade only replaces the marker.
+const PREVIOUS_FORMATS: [&str; 2] = ["lnquorum-storage 1", "lnquorum-storage 2"];
 
 /// Reads a file once from start to end, so that reading all of its pages in another order does not
 /// wait for the disk at each. Those reads report any error. The process must not have the file open
@@ -65,7 +65,7 @@ fn lock_and_check_format(
     file.read_to_string(&mut found).with_path(&path)?;
     match found.trim_end() {
         FORMAT => Ok(true),
-        "" | PREVIOUS_FORMAT => Ok(false),
+        marker if marker.is_empty() || PREVIOUS_FORMATS.contains(&marker) => Ok(false),
         _ => Err(StorageError::UnsupportedFormat {
             path,
             found,

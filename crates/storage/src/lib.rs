@@ -9,15 +9,17 @@
 
 mod background_thread;
 mod batch;
-mod checkpointer;
 mod database;
 mod directory;
 mod error;
 mod history;
+mod journal;
 mod reader;
 mod records;
+mod segment;
 mod snapshot_file;
 mod store;
+mod table;
 
 pub use batch::{Batch, Table};
 pub use error::StorageError;

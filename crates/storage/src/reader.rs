@@ -1,21 +1,24 @@
 //! Reading the records of a stopped store without changing any of its files.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use parking_lot::Mutex;
 
-use crate::batch::{Batch, RecordChange, RecordWrite, Table, encode_key};
+use crate::batch::{Batch, Table, encode_key};
+use crate::database::Database;
 use crate::directory::{DirectoryLock, Watermark, lock_directory_for_reading};
 use crate::error::{Result, StorageError};
-use crate::records::RecordDatabase;
+use crate::journal::Overlay;
+use crate::records::{list_segment_paths, order_segments};
+use crate::segment::Segment;
+use crate::table::{RecordTable, scan_pages};
 
 /// The records of a data directory of any supported format, also after a crash. It keeps a
 /// [`Store`](crate::Store) from opening the directory.
 pub struct RecordReader {
-    database: Mutex<RecordDatabase>,
-    /// The writes that the table lacks, by key with its prefix; `None` for a deletion.
-    overlay: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    database: Mutex<RecordTable>,
+    /// The writes that the table lacks.
+    overlay: Overlay,
     _lock: DirectoryLock,
 }
 
@@ -25,59 +28,52 @@ impl RecordReader {
         let directory = directory.as_ref();
         let lock = lock_directory_for_reading(directory)?;
         let synced_count = Watermark::read_commit_count(directory)?;
-        let mut database = RecordDatabase::open_read_only(directory, synced_count)?;
-        let writes = database.take_unapplied_writes()?;
-        let mut reader = Self {
-            database: Mutex::new(database),
-            overlay: BTreeMap::new(),
+        let table = RecordTable::open_read_only(directory)?;
+        let mut segments = Vec::new();
+        // Formats 1 and 2 have no segments.
+        for path in list_segment_paths(directory) {
+            if path.exists() {
+                segments.push(Segment::new(Database::open_read_only(&path)?)?);
+            }
+        }
+        order_segments(directory, &table, &mut segments, synced_count)?;
+        let (_, mut overlay) = table.read_journal()?;
+        for segment in segments {
+            for commit_count in segment.rows.start.max(table.retired_count + 1)..segment.rows.end {
+                overlay.add_writes(segment.read_row(commit_count)?.1);
+            }
+        }
+        Ok(Self {
+            database: Mutex::new(table),
+            overlay,
             _lock: lock,
-        };
-        reader.overlay_writes(writes);
-        Ok(reader)
+        })
     }
 
     /// Makes later reads see the record writes of `batch`, which stay in memory.
     pub fn overlay_batch(&mut self, batch: Batch) {
-        self.overlay_writes(batch.record_writes.into_iter().flatten());
+        self.overlay
+            .add_writes(batch.record_writes.into_iter().flatten());
     }
 
     /// Reads one record.
     pub fn get(&self, table: Table, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
         let key = encode_key(table, key.as_ref());
-        match self.overlay.get(&key) {
+        match self.overlay.0.get(&key) {
             Some(value) => Ok(value.clone()),
             None => self.database.lock().read_record(&key),
         }
     }
 
-    /// Calls `visit` with the key and value of each record of `table`, in no particular order.
+    /// Calls `visit` with the key and value of each record of `table`, in key order.
     pub fn scan<E: From<StorageError>>(
         &self,
         table: Table,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+        visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         let read_page = |first_key: &[u8]| self.database.lock().read_records(table, first_key);
-        crate::records::scan_pages(table, read_page, |key, value| {
-            match self.overlay.contains_key(&encode_key(table, key)) {
-                true => Ok(()),
-                false => visit(key, value),
-            }
-        })?;
-        for (key, value) in &self.overlay {
-            if let (Some(key), Some(value)) = (key.strip_prefix(&[table.0]), value) {
-                visit(key, value)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn overlay_writes(&mut self, writes: impl IntoIterator<Item = RecordWrite>) {
-        for RecordWrite { key, change } in writes {
-            match change {
-                RecordChange::Put(value) => self.overlay.insert(key, Some(value)),
-                RecordChange::Delete => self.overlay.insert(key, None),
-                RecordChange::Stored => self.overlay.remove(&key),
-            };
-        }
+        let writes = (self.overlay.0.iter()).filter(|(key, _)| key.first() == Some(&table.0));
+        let writes = writes.map(|(key, value)| (key, value.as_ref()));
+        scan_pages(table, read_page, writes, visit)
     }
 }

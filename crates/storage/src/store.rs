@@ -1,4 +1,4 @@
-//! The public handle, and the threads that checkpoint the records and flush the history.
+//! The public handle, and the threads that retire the journal's segments and flush the history.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 
 use crate::background_thread::BackgroundThread;
 use crate::batch::{Batch, HistoryOperation, Table, encode_key};
-use crate::checkpointer::Checkpointer;
 use crate::directory::{DirectoryLock, Watermark, lock_directory, sync_directory};
 use crate::error::{Result, StorageError, WithPath};
 use crate::history::{HashedChunk, History, HistorySummary};
-use crate::records::{RecordDatabase, scan_pages};
+use crate::records::{Records, SEGMENT_BYTES};
+use crate::table::scan_pages;
 
 /// The period of the background thread, which syncs the watermark.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,11 +38,14 @@ const MAX_FLUSH_CHUNK_COUNT: usize = 256;
 /// the background thread cannot keep up.
 const MAX_QUEUED_OPERATION_COUNT: usize = 65_536;
 
+/// The size of the active segment at which a commit rotates the segments itself, for the same reason.
+const MAX_SEGMENT_BYTES: usize = 4 * SEGMENT_BYTES;
+
 /// An open data directory. Clones share it, and dropping the last one releases the lock.
 #[derive(Clone)]
 pub struct Store {
     state: Arc<StoreState>,
-    checkpoint_thread: Arc<BackgroundThread>,
+    rotation_thread: Arc<BackgroundThread>,
     _maintenance_thread: Arc<BackgroundThread>,
 }
 
@@ -52,16 +55,16 @@ impl Store {
         let directory = directory.as_ref();
         let lock = lock_directory(directory)?;
         let (watermark, synced_count) = Watermark::open(directory)?;
-        let (records, operations) = RecordDatabase::open(directory, synced_count)?;
+        let (records, operations) = Records::open(directory, synced_count)?;
+        let commit_count = records.lock_active_segment()?.get_commit_count();
         let history = History::open(&directory.join("history"))?;
         sync_directory(directory)?;
         let state = Arc::new(StoreState {
             queue: Mutex::new(OperationQueue {
                 operations,
-                commit_count: records.get_commit_count(),
+                commit_count,
             }),
-            checkpointer: Mutex::new(records.open_checkpointer()?),
-            records: Mutex::new(records),
+            records,
             history: Mutex::new(history),
             applied_count: AtomicI64::new(0),
             watermark,
@@ -75,7 +78,7 @@ impl Store {
                 .with_path(directory)
         };
         Ok(Self {
-            checkpoint_thread: spawn_thread("checkpoint", StoreState::run_checkpoints)?,
+            rotation_thread: spawn_thread("journal", StoreState::run_rotations)?,
             _maintenance_thread: spawn_thread("storage", StoreState::run_maintenance)?,
             state,
         })
@@ -88,34 +91,33 @@ impl Store {
             return Ok(());
         }
         let state = &self.state;
-        let mut records = state.records.lock();
+        let mut segment = state.poison_on_error(|| state.records.lock_active_segment())?;
         let operations = state.poison_on_error(|| {
-            let applied_count = state.applied_count.load(Ordering::Acquire);
-            let operations = records.commit_batch(batch, applied_count)?;
-            let commit_count = records.get_commit_count();
-            state.watermark.write_commit_count(commit_count)?;
+            let operations = segment.commit_batch(batch)?;
+            (state.watermark).write_commit_count(segment.get_commit_count())?;
             Ok(operations)
         })?;
-        if records.take_checkpoint_due() {
-            self.checkpoint_thread.wake();
-        }
+        let segment_bytes = segment.size_bytes;
         let mut queue = state.queue.lock();
-        queue.commit_count = records.get_commit_count();
+        queue.commit_count = segment.get_commit_count();
         queue.operations.extend(operations);
         let is_queue_full = queue.operations.len() >= MAX_QUEUED_OPERATION_COUNT;
-        drop((queue, records));
+        drop((queue, segment));
+        if segment_bytes >= MAX_SEGMENT_BYTES {
+            state.rotate_segments()?;
+        } else if segment_bytes >= SEGMENT_BYTES {
+            self.rotation_thread.wake();
+        }
         if is_queue_full {
             self.flush_history()?;
         }
         Ok(())
     }
 
-    /// Reads one record. Like a scan, it first moves the journaled records into their table, so
-    /// reads between commits are slow.
+    /// Reads one record. It waits while a segment is being retired.
     pub fn get(&self, table: Table, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
         let key = encode_key(table, key.as_ref());
-        let mut records = self.state.records.lock();
-        self.state.poison_on_error(|| records.read_record(&key))
+        (self.state).poison_on_error(|| self.state.records.read_record(&key))
     }
 
     /// Calls `visit` with the key and value of each record of `table`, in key order. The scan is
@@ -125,12 +127,12 @@ impl Store {
         table: Table,
         visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
+        let state = &self.state;
+        let overlay = state.poison_on_error(|| state.records.read_overlay(table))?;
         let read_page = |first_key: &[u8]| {
-            let mut records = self.state.records.lock();
-            self.state
-                .poison_on_error(|| records.read_records(table, first_key))
+            state.poison_on_error(|| state.records.read_records(table, first_key))
         };
-        scan_pages(table, read_page, visit)
+        scan_pages(table, read_page, overlay.0, visit)
     }
 
     /// Reads secret `number` of `slot`. Returns `None` if it is not stored or is corrupt; as in
@@ -229,11 +231,9 @@ impl Store {
     }
 }
 
-/// Locks are taken in the order `checkpointer`, `records`, `history`, `queue`.
+/// Locks are taken in the order `records`, `history`, `queue`.
 struct StoreState {
-    records: Mutex<RecordDatabase>,
-    /// Declared after `records`, which it must outlive.
-    checkpointer: Mutex<Checkpointer>,
+    records: Records,
     history: Mutex<History>,
     queue: Mutex<OperationQueue>,
     /// The history has durably applied the operations of this many commits.
@@ -336,11 +336,13 @@ impl StoreState {
         Ok(())
     }
 
-    fn run_checkpoints(&self, requests: &mpsc::Receiver<()>) -> Result<()> {
-        let checkpointer = self.checkpointer.lock();
-        requests.iter().try_for_each(|()| {
-            self.poison_on_error(|| checkpointer.run_checkpoint(|| self.records.lock()))
-        })
+    fn rotate_segments(&self) -> Result<()> {
+        let applied_count = self.applied_count.load(Ordering::Acquire);
+        self.poison_on_error(|| self.records.rotate_segments(applied_count))
+    }
+
+    fn run_rotations(&self, requests: &mpsc::Receiver<()>) -> Result<()> {
+        requests.iter().try_for_each(|()| self.rotate_segments())
     }
 
     fn run_maintenance(&self, stop: &mpsc::Receiver<()>) -> Result<()> {
@@ -355,9 +357,9 @@ impl StoreState {
             }
         }
         // No handle remains, so no commit can intervene.
-        let mut records = self.records.lock();
-        self.access_history(|_| records.clear_journal())?;
+        self.access_history(|_| Ok(()))?;
+        (self.records).flush_segments(self.applied_count.load(Ordering::Acquire))?;
         self.watermark.sync_file()?;
-        records.compact_file()
+        self.records.compact_table()
     }
 }

@@ -1,5 +1,7 @@
 //! Generated histories and file manipulation.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -121,13 +123,26 @@ pub fn list_gap_ranges(store: &Store) -> Vec<Range<u64>> {
     gaps.map(|gap| gap.range.start..gap.range.end).collect()
 }
 
-/// Copies the files of an open, idle store, as a crash would leave them.
+/// Copies the files of an open store without its history, as a crash would leave them.
 pub fn copy_crash_image(source: &Path) -> TempDir {
     let image = tempfile::tempdir().unwrap();
-    for name in ["FORMAT", "WATERMARK", "records.db", "records.db-wal"] {
-        std::fs::copy(source.join(name), image.path().join(name)).unwrap();
+    // A background thread may be retiring a segment, so the copy counts only if it is repeatable.
+    let mut files = read_files(source);
+    while let Some(newer) = Some(read_files(source)).filter(|newer| *newer != files) {
+        files = newer;
+    }
+    for (name, bytes) in files {
+        std::fs::write(image.path().join(name), bytes).unwrap();
     }
     image
+}
+
+/// Reads the files of `directory`, without its subdirectories.
+fn read_files(directory: &Path) -> BTreeMap<OsString, Vec<u8>> {
+    let entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+    entries
+        .filter_map(|entry| Some((entry.file_name(), std::fs::read(entry.path()).ok()?)))
+        .collect()
 }
 
 /// Flips one bit in every occurrence of `pattern` in the file.

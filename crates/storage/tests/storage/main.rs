@@ -5,3 +5,5 @@ mod fixtures;
 mod history;
 mod model;
 mod records;
+#[cfg(target_os = "linux")]
+mod writes;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_storage::{Batch, StorageError, Store, Table};
+use lnquorum_storage::{Batch, RecordReader, StorageError, Store, Table};
 use rand::prelude::*;
 
 use crate::fixtures::*;
@@ -15,9 +15,9 @@ fn put_record(store: &Store, key: &[u8], value: &[u8]) {
     store.commit(batch).unwrap();
 }
 
-/// Commits more than the journal keeps of rows that the history has applied.
+/// Commits more than a segment of the journal holds.
 fn fill_journal(store: &Store) {
-    for _ in 0..20 {
+    for _ in 0..33 {
         let mut batch = Batch::default();
         (0..256).for_each(|_| batch.put(Table(9), b"filler", [0; 4096]));
         store.commit(batch).unwrap();
@@ -72,7 +72,7 @@ fn directory_is_locked_until_the_last_clone_is_dropped() {
 #[test]
 fn unknown_format_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 3\n").unwrap();
+    std::fs::write(directory.path().join("FORMAT"), "lnquorum-storage 4\n").unwrap();
     let result = Store::open(directory.path());
     assert!(matches!(
         result,
@@ -106,7 +106,7 @@ fn torn_commit_is_discarded_whole() {
 
     let image = copy_crash_image(directory.path());
     std::fs::write(image.path().join("WATERMARK"), watermark).unwrap();
-    let log_path = image.path().join("records.db-wal");
+    let log_path = image.path().join("journal-1.db-wal");
     let log = std::fs::read(&log_path).unwrap();
     std::fs::write(&log_path, &log[..log.len() - 100]).unwrap();
     let recovered = Store::open(image.path()).unwrap();
@@ -121,11 +121,74 @@ fn corruption_in_the_synced_log_is_fatal_at_every_start() {
         put_record(&store, b"key", value);
     }
     let image = copy_crash_image(directory.path());
-    corrupt_pattern(&image.path().join("records.db-wal"), b"other value");
+    corrupt_pattern(&image.path().join("journal-1.db-wal"), b"other value");
     for _ in 0..2 {
         let error = Store::open(image.path()).err().unwrap().to_string();
         assert!(error.contains("holds 1 commits, but 3 were"), "{error}");
     }
+}
+
+#[test]
+fn lost_segment_is_fatal() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"value");
+    fill_journal(&store);
+    // A commit reaches the second segment once the background thread has swapped them.
+    let second_log = directory.path().join("journal-0.db-wal");
+    while std::fs::metadata(&second_log).unwrap().len() < 20_000 {
+        put_record(&store, b"other key", b"value");
+    }
+    for name in ["journal-0.db", "journal-1.db"] {
+        let image = copy_crash_image(directory.path());
+        std::fs::remove_file(image.path().join(name)).unwrap();
+        let result = RecordReader::open(image.path());
+        assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+        let result = Store::open(image.path());
+        assert!(matches!(result, Err(StorageError::Corrupt { .. })));
+    }
+}
+
+/// The table is durable before the segment is emptied, so a crash in between leaves both.
+#[test]
+fn segment_that_is_already_retired_is_ignored() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"old value");
+    let before = copy_crash_image(directory.path());
+    put_record(&store, b"key", b"new value");
+    drop(store);
+    let image = copy_crash_image(directory.path());
+    for name in ["journal-1.db", "journal-1.db-wal"] {
+        std::fs::copy(before.path().join(name), image.path().join(name)).unwrap();
+    }
+    let value = RecordReader::open(image.path()).unwrap().get(TABLE, b"key");
+    assert_eq!(value.unwrap().unwrap(), b"new value");
+    let recovered = Store::open(image.path()).unwrap();
+    assert_eq!(recovered.get(TABLE, b"key").unwrap().unwrap(), b"new value");
+    put_record(&recovered, b"other key", b"value");
+    drop(recovered);
+    let records = scan_records(&Store::open(image.path()).unwrap(), TABLE);
+    assert_eq!(records.unwrap().len(), 2);
+}
+
+/// The panic stands for any failure in the middle of a commit, such as a full disk.
+#[test]
+fn unfinished_commit_never_reaches_the_table() {
+    let (directory, store) = create_store();
+    put_record(&store, b"key", b"synced");
+    let mut batch = Batch::default();
+    batch.put(TABLE, b"key", vec![1; 100_000]);
+    batch.put_all(TABLE, std::iter::from_fn(|| panic!("the commit fails")));
+    let clone = store.clone();
+    assert!(
+        std::thread::spawn(move || clone.commit(batch))
+            .join()
+            .is_err()
+    );
+    let result = scan_records(&store, TABLE);
+    assert!(matches!(result, Err(StorageError::Poisoned(_))));
+    drop(store);
+    let store = Store::open(directory.path()).unwrap();
+    assert_eq!(store.get(TABLE, b"key").unwrap().unwrap(), b"synced");
 }
 
 #[test]
@@ -183,7 +246,8 @@ fn journal_keeps_unapplied_operations_when_trimmed() {
     for number in 300..600 {
         reference.append_range(&store, number..number + 1);
     }
-    fill_journal(&store);
+    // The last commit of so many retires a segment itself, if the background thread has not.
+    (0..9).for_each(|_| fill_journal(&store));
     // The image has no history directory, so it shows what the journal alone holds.
     let image = copy_crash_image(directory.path());
     let recovered = Store::open(image.path()).unwrap();
@@ -203,7 +267,6 @@ fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
         let mut batch = Batch::default();
         for _ in 0..rng.random_range(1..8) {
             let key = vec![rng.random_range(0..12)];
-            // The larger size bypasses the journal.
             match [Some(10), Some(5000), None][rng.random_range(0..3)] {
                 Some(size_bytes) => {
                     let value = vec![rng.random(); size_bytes];
@@ -222,8 +285,19 @@ fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
                 store.flush_history().unwrap();
                 fill_journal(&store);
             }
+            6 => {
+                drop(store);
+                store = Store::open(directory.path()).unwrap();
+            }
             1..=2 => {
                 let image = copy_crash_image(directory.path());
+                let mut records = BTreeMap::new();
+                let visit = |key: &[u8], value: &[u8]| {
+                    records.insert(key.to_vec(), value.to_vec());
+                    Ok::<_, StorageError>(())
+                };
+                (RecordReader::open(image.path()).unwrap().scan(TABLE, visit)).unwrap();
+                assert_eq!(records, expected);
                 store = Store::open(image.path()).unwrap();
                 directory = image;
             }
@@ -232,6 +306,9 @@ fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
                 Vec::from_iter(expected.clone())
             ),
             _ => {}
+        }
+        for key in (0..12).map(|key| vec![key]) {
+            assert_eq!(store.get(TABLE, &key).unwrap().as_ref(), expected.get(&key));
         }
     }
     drop(store);
@@ -246,14 +323,16 @@ fn newest_write_of_a_key_wins_across_the_journal_the_table_and_crashes() {
 fn log_stays_bounded_and_complete_under_uninterrupted_commits() {
     let (directory, store) = create_store();
     let build_value = |index: u16| index.to_be_bytes().repeat(50_000);
-    for index in 0..1500 {
+    for index in 0..3000 {
         put_record(&store, &[index as u8], &build_value(index));
     }
-    let log = std::fs::metadata(directory.path().join("records.db-wal")).unwrap();
-    assert!(log.len() < 100 << 20, "{} of 150 MB", log.len());
+    for name in ["records.db-wal", "journal-0.db-wal", "journal-1.db-wal"] {
+        let log = std::fs::metadata(directory.path().join(name)).unwrap();
+        assert!(log.len() < 160 << 20, "{name}: {} of 300 MB", log.len());
+    }
     drop(store);
     let store = Store::open(directory.path()).unwrap();
-    for index in 1500 - 256..1500 {
+    for index in 3000 - 256..3000 {
         assert!(store.get(TABLE, [index as u8]).unwrap() == Some(build_value(index)));
     }
 }

@@ -15,7 +15,7 @@ use crate::{Certificate, CertifiedState, Operation, RuleSet, Slot, StateSource, 
 
 /// A slot's state is written once the voter has logged this many steps since that slot's oldest.
 /// It bounds the replay after a crash.
-const MAX_STEP_AGE: u64 = 2048;
+const MAX_STEP_AGE: u64 = 8192;
 
 /// A slot's state is also written once it has this many stored steps, whose replay is slow if the
 /// state has many HTLCs.

@@ -124,7 +124,6 @@ impl Client {
     /// A step that `is_large` is a high load by itself.
     /// Returns `None` if the step goes to all voters.
     pub(crate) fn plan_standby(&self, signers: DeviceSet, is_large: bool) -> Option<Standby> {
-        self.sample_backlog();
         if !is_large && !self.is_load_high() {
             return None;
         }

@@ -31,7 +31,7 @@ use crate::step_rate::StepRate;
 use crate::takeover::Takeover;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
-pub(crate) const MAX_ACTIVE_STEP_COUNT: usize = 4096;
+const MAX_ACTIVE_STEP_COUNT: usize = 4096;
 
 /// The most curve operations, of about 50 us each, that run on a runtime thread.
 const MAX_INLINE_OPERATION_COUNT: usize = 16;

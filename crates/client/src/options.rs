@@ -32,8 +32,7 @@ pub struct ClientOptions {
     /// the fallback is used. See `journal/vote-locked-outputs.md`.
     pub vote_locked_outputs: bool,
     /// The step rate from which only one quorum validates each step, which saves device CPU time
-    /// and costs a timeout when a voter stalls. A backlog of steps has the same effect at any rate.
-    /// See `journal/standby-devices.md`.
+    /// and costs a timeout when a voter stalls. See `journal/standby-devices.md`.
     pub standby_steps_per_s: f64,
     /// How long a request to a voter, and a call that logs nothing, may take.
     pub request_timeout: Duration,

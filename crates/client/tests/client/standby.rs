@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
 use lnquorum_client::ClientOptions;
 use lnquorum_protocol::Request;
 use tokio::time::sleep;
@@ -27,11 +26,6 @@ async fn start_with_standby() -> (TestCluster, TestChannel, Arc<AtomicUsize>) {
     wait_until(|| client.is_available()).await;
     let channel = TestChannel::open(&cluster, &client).await;
     sleep(Duration::from_secs(1)).await;
-    let proposal_count = count_proposals(&cluster);
-    (cluster, channel, proposal_count)
-}
-
-fn count_proposals(cluster: &TestCluster) -> Arc<AtomicUsize> {
     let proposal_count = Arc::new(AtomicUsize::new(0));
     for voter in 0..7 {
         let proposal_count = proposal_count.clone();
@@ -41,7 +35,7 @@ fn count_proposals(cluster: &TestCluster) -> Arc<AtomicUsize> {
             Some(response)
         });
     }
-    proposal_count
+    (cluster, channel, proposal_count)
 }
 
 fn set_round_trips(cluster: &TestCluster, round_trip: Duration) {
@@ -55,45 +49,6 @@ async fn one_quorum_votes_and_all_voters_record_the_steps() {
     assert_eq!(proposal_count.load(Ordering::Relaxed), 5 * STEPS_PER_UPDATE);
     let sequence = Some(channel.get_state().sequence);
     wait_until(|| (0..7).all(|voter| cluster.get_sequence(voter, channel.slot) == sequence)).await;
-}
-
-/// Saturated voters complete few steps a second, while many are active.
-#[tokio::test(start_paused = true)]
-async fn backlog_starts_standby_at_a_low_step_rate() {
-    const CHANNEL_COUNT: usize = 64;
-    let cluster = TestCluster::new(2);
-    let options = ClientOptions {
-        slot_pool_size: 2 * CHANNEL_COUNT,
-        nonce_pool_size: 2304,
-        ..cluster.build_options(&cluster.node_key, Some(Arc::default()))
-    };
-    let client = cluster.start_client(options).await;
-    wait_until(|| client.is_available()).await;
-    let mut channels = Vec::new();
-    for _ in 0..CHANNEL_COUNT {
-        channels.push(TestChannel::open(&cluster, &client).await);
-    }
-    set_round_trips(&cluster, 10 * ROUND_TRIP);
-    let proposal_count = count_proposals(&cluster);
-    let count_asked_voters = async || {
-        sleep(Duration::from_secs(1)).await;
-        proposal_count.store(0, Ordering::Relaxed);
-        channels[0].run_update().await;
-        sleep(20 * ROUND_TRIP).await;
-        proposal_count.load(Ordering::Relaxed) / STEPS_PER_UPDATE
-    };
-    assert_eq!(count_asked_voters().await, 7);
-
-    let run_updates = async |(index, channel): (u32, &TestChannel)| {
-        sleep(Duration::from_millis(3) * index).await;
-        for _ in 0..3 {
-            channel.run_update().await;
-        }
-    };
-    join_all((0..).zip(&channels).map(run_updates)).await;
-    assert_eq!(count_asked_voters().await, 5);
-    sleep(Duration::from_secs(10)).await;
-    assert_eq!(count_asked_voters().await, 7);
 }
 
 #[tokio::test(start_paused = true)]

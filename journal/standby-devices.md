@@ -51,3 +51,23 @@ Pacing added 5 to 7 ms to the median latency there, so the shorter interval stay
 
 Safety does not change. A certificate still has K devices that ran every check, and a device on
 standby casts no vote. The deterministic simulation turns standby on in about two seeds of five.
+
+## Merged steps, and a backlog as the trigger
+
+Merged steps cut the reference load from 1,100 to 680 steps a second, so the threshold fell from 1,600 to 1,100.
+
+The achieved rate falls when CPUs are saturated. "Start standby on a backlog of steps, at any rate" therefore also
+started it once 48 steps had been active for 250 ms, and for five seconds after that. Separate machines, each voter
+on one core, 20 ms round trips, 2,000 channels, one run in each cell on each of two clusters:
+
+| Arrivals/s | Rate only: p99, ms | With the backlog rule | Device cores, second cluster |
+|---|---|---|---|
+| 400 | 632, 729 | 586, 725 | 0.94; 0.87 |
+| 600 | 2,357, 3,977 | 3,225, 3,309 | 0.94; 0.94 |
+
+That is no gain, and the rule kept standby on into the first seconds after a burst, where a stall then costs a
+timeout. It was reverted. Why standby saves so little on a saturated core was not found; late votes that call in the
+other devices are the first suspect.
+
+Standby at every rate was not built. Any two voters may stall, and with two spare votes in flight that costs nothing.
+Each device that stands by takes one of them away.

@@ -88,7 +88,8 @@ pub struct NodeLimits {
     /// this on average, and so is a forward that waits this long for admission. It must exceed the
     /// round trip and sync of the slowest needed voter.
     pub max_mean_step_ms: u64,
-    /// How long a step waits for a message that the peer owes and that could share the step.
+    /// How long a step waits, beyond the peer's measured round trip, for a message that the peer
+    /// owes and that could share the step. With 0 it never waits.
     pub merge_timeout_ms: u64,
     /// The most HTLCs that the peer of a new channel may offer at a time. Each adds 43 vB to the
     /// commitment that we pay for to claim any of them.

@@ -76,7 +76,7 @@ impl ChannelTask {
             .unwrap_or_default();
         for input in self.handle.take_inputs() {
             match input {
-                Input::Message(connection, message)
+                Input::Message(connection, message, _)
                     if matches!(*message, Message::ChannelReestablish(_)) =>
                 {
                     connection.send_error(self.handle.id, &reason);

@@ -36,7 +36,7 @@ pub(crate) enum Input {
     /// The peer has connected.
     Connected(Arc<Connection>),
     /// The peer has sent a message.
-    Message(Arc<Connection>, Box<Message>),
+    Message(Arc<Connection>, Box<Message>, Instant),
     /// Offer this HTLC, or release its ticket, and report the outcome. It can be repeated.
     Offer(Box<Offer>),
     /// The forward or the invoice of an incoming HTLC has ended.
@@ -132,7 +132,7 @@ impl ChannelHandle {
     /// Announces a new connection, and discards what the closed ones have left unprocessed.
     pub fn receive_connection(&self, connection: &Arc<Connection>) {
         self.shared.lock().mailbox.retain(|input| {
-            !matches!(input, Input::Connected(earlier) | Input::Message(earlier, _) if earlier.id < connection.id)
+            !matches!(input, Input::Connected(earlier) | Input::Message(earlier, ..) if earlier.id < connection.id)
         });
         self.send_input(Input::Connected(connection.clone()));
     }
@@ -170,7 +170,11 @@ impl ChannelHandle {
                 &format!("more than {MAX_MAILBOX_LENGTH} messages are unprocessed"),
             );
         }
-        self.send_input(Input::Message(connection.clone(), Box::new(message)));
+        self.send_input(Input::Message(
+            connection.clone(),
+            Box::new(message),
+            Instant::now(),
+        ));
     }
 
     /// Fails the channel as soon as our commitment is of any use. A peer answers our

@@ -11,6 +11,7 @@ mod forwarding;
 mod handle;
 mod messages;
 pub(crate) mod note;
+mod peer_timing;
 mod plan;
 mod planner;
 #[cfg(test)]
@@ -111,7 +112,7 @@ impl ChannelTask {
         is_funding_broadcast: bool,
     ) {
         let mut task = Self::new(node, handle, note);
-        task.session = Some(Box::new(Session::new(connection, true)));
+        task.session = Some(Box::new(Session::new(connection, true, &task.node.limits)));
         task.is_funding_broadcast = is_funding_broadcast;
         tokio::spawn(task.run());
     }
@@ -194,7 +195,7 @@ impl ChannelTask {
         for input in self.handle.take_inputs() {
             match input {
                 Input::Connected(connection) => self.attach_connection(&connection),
-                Input::Message(connection, message) => {
+                Input::Message(connection, message, received_at) => {
                     self.attach_connection(&connection);
                     if result.is_ok()
                         && self
@@ -202,7 +203,7 @@ impl ChannelTask {
                             .as_ref()
                             .is_some_and(|session| session.connection.id == connection.id)
                     {
-                        result = self.receive_message(*message);
+                        result = self.receive_message(*message, received_at);
                     }
                 }
                 Input::Offer(offer) => self.receive_offer(*offer),
@@ -224,7 +225,11 @@ impl ChannelTask {
                 .as_ref()
                 .is_none_or(|session| session.connection.id < connection.id)
         {
-            self.session = Some(Box::new(Session::new(connection.clone(), false)));
+            self.session = Some(Box::new(Session::new(
+                connection.clone(),
+                false,
+                &self.node.limits,
+            )));
         }
     }
 

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::fees::{FeeBudget, select_feerate};
 use super::note::Instruction;
+use super::peer_timing::{ExpectedMessage, PeerTiming};
 use super::plan::{Item, Plan, Rejections};
 use super::queues::{Offer, QueuedMessage, QueuedOffer, Resolution};
 
@@ -33,9 +34,7 @@ pub(super) struct PeerMessages<'a> {
     pub queue: &'a VecDeque<QueuedMessage>,
     /// Whether the peer has sent updates after its last `commitment_signed`.
     pub has_unsigned_updates: bool,
-    pub is_removal_expected: bool,
-    /// The end of the wait for a further message.
-    pub merge_deadline: Instant,
+    pub timing: &'a PeerTiming,
 }
 
 /// The planner's input from the channel's own queues.
@@ -77,22 +76,33 @@ impl<'a> Planner<'a> {
         self.is_revoking = true;
     }
 
-    /// Tells whether to wait for a message that the peer is about to send, and that would
+    /// Returns until when to wait for a message that the peer is about to send, and that would
     /// otherwise need a step of its own.
-    pub fn is_awaiting_message(&self, messages: &PeerMessages, now: Instant) -> bool {
+    pub fn get_merge_deadline(&self, messages: &PeerMessages, now: Instant) -> Option<Instant> {
         // Signing now would cross the peer's commitment, which delays the updates of both sides.
-        let is_message_owed = match (messages.queue.len(), messages.queue.front()) {
-            (0, _) => messages.has_unsigned_updates || messages.is_removal_expected,
-            (1, Some(QueuedMessage::Revocation { .. })) => {
-                messages.has_unsigned_updates
-                    || (self.channel.list_updates()).any(|(sender, stage)| {
-                        sender == Side::Local && stage <= Stage::Acknowledged
-                    })
-            }
-            (1, Some(QueuedMessage::Commitment { .. })) => self.channel.is_awaiting_revocation(),
-            _ => false,
+        let is_commitment_owed = |min_stage: Stage| {
+            let stages = min_stage..=Stage::Acknowledged;
+            messages.has_unsigned_updates
+                || (self.channel.list_updates())
+                    .any(|(sender, stage)| sender == Side::Local && stages.contains(&stage))
         };
-        is_message_owed && now < messages.merge_deadline
+        let (message, is_owed) = match (messages.queue.len(), messages.queue.front()) {
+            (0, _) => (
+                ExpectedMessage::Commitment,
+                is_commitment_owed(Stage::Acknowledged) || messages.timing.is_removal_expected(),
+            ),
+            (1, Some(QueuedMessage::Revocation { .. })) => (
+                ExpectedMessage::Commitment,
+                is_commitment_owed(Stage::Proposed),
+            ),
+            (1, Some(QueuedMessage::Commitment { .. })) => (
+                ExpectedMessage::Revocation,
+                self.channel.is_awaiting_revocation(),
+            ),
+            _ => return None,
+        };
+        let deadline = messages.timing.compute_deadline(message);
+        (is_owed && now < deadline).then_some(deadline)
     }
 
     /// Adds at most one revocation and one commitment of the peer, and puts the routing

@@ -15,6 +15,7 @@ use lnquorum_protocol::{
 use tokio::time::Instant;
 
 use super::note::Instruction;
+use super::peer_timing::PeerTiming;
 use super::plan::{Item, Rejections};
 use super::planner::{OwnUpdates, PeerMessages, Planner};
 use super::queues::{Offer, QueuedMessage, QueuedOffer, Resolution, UpdateBatch};
@@ -41,11 +42,13 @@ struct Fixture {
     rejections: Rejections,
     cleanup_operations: Vec<Operation>,
     now: Instant,
+    timing: PeerTiming,
     wake_at: Option<Instant>,
 }
 
 impl Fixture {
     fn new() -> Self {
+        let now = Instant::now();
         Self {
             channel: build_channel(),
             allows_merged_steps: true,
@@ -58,7 +61,8 @@ impl Fixture {
             is_shutting_down: false,
             rejections: Rejections::default(),
             cleanup_operations: Vec::new(),
-            now: Instant::now(),
+            now,
+            timing: PeerTiming::new(TIMEOUT, now),
             wake_at: None,
         }
     }
@@ -67,8 +71,7 @@ impl Fixture {
         PeerMessages {
             queue: &self.queue,
             has_unsigned_updates: false,
-            is_removal_expected: false,
-            merge_deadline: self.now + TIMEOUT,
+            timing: &self.timing,
         }
     }
 
@@ -323,7 +326,8 @@ fn owed_message_is_awaited_until_the_merge_deadline() {
             ..fixture.get_peer_messages()
         };
         Planner::new(&fixture.channel, 1, true)
-            .is_awaiting_message(&messages, fixture.now + elapsed)
+            .get_merge_deadline(&messages, fixture.now + elapsed)
+            .is_some()
     };
     assert!(!is_awaiting(&fixture, false, Duration::ZERO));
     assert!(is_awaiting(&fixture, true, Duration::ZERO));
@@ -335,6 +339,21 @@ fn owed_message_is_awaited_until_the_merge_deadline() {
     assert!(is_awaiting(&fixture, false, Duration::ZERO));
     fixture.queue_revocation();
     assert!(!is_awaiting(&fixture, true, Duration::ZERO));
+}
+
+#[test]
+fn crossing_commitment_waits_for_a_distant_peers_revocation() {
+    let (mut fixture, round_trip) = (Fixture::new(), Duration::from_millis(40));
+    let sent_at = fixture.now + round_trip;
+    fixture.timing.record_sent_commitment(fixture.now);
+    fixture.timing.record_received_revocation(sent_at);
+    fixture.timing.record_sent_commitment(sent_at);
+    fixture.close_window();
+    fixture.queue_commitment();
+    let planner = Planner::new(&fixture.channel, 1, true);
+    let get_deadline = |now| planner.get_merge_deadline(&fixture.get_peer_messages(), now);
+    let deadline = get_deadline(sent_at + round_trip + TIMEOUT).unwrap();
+    assert_eq!(get_deadline(deadline), None);
 }
 
 #[test]

@@ -44,7 +44,7 @@ impl ChannelTask {
                 session.is_reestablished,
                 session.has_sent_ready,
             ) = (None, true, is_ready);
-            session.last_exchange_at = Instant::now();
+            session.timing.record_reestablish(Instant::now());
         }
         Ok(true)
     }

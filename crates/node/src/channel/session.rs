@@ -11,10 +11,12 @@ use lnquorum_channel::wire::{
 };
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{RemoteSecret, RemoteUpdate, Update};
+use lnquorum_setup::NodeLimits;
 use tokio::time::Instant;
 
 use super::admission::Admission;
 use super::note::Instruction;
+use super::peer_timing::PeerTiming;
 use super::planner::PeerMessages;
 use super::queues::{QueuedMessage, UpdateBatch};
 use super::shutdown::Negotiation;
@@ -41,12 +43,7 @@ pub(super) struct Session {
     pub queue: VecDeque<QueuedMessage>,
     /// The peer's updates after its last `commitment_signed`.
     pub unsigned: UpdateBatch,
-    /// When we last sent a commitment or a revocation, or received a revocation. Each has a prompt
-    /// sequel.
-    pub last_exchange_at: Instant,
-    /// Whether our last step made an offered HTLC irrevocable and signed nothing. The payee
-    /// answers such a revocation with a commitment that removes the HTLC.
-    pub is_removal_expected: bool,
+    pub timing: PeerTiming,
     pub negotiation: Negotiation,
     pub admission: Admission,
     /// The id of the peer's next HTLC, once it has added one on this connection.
@@ -55,7 +52,7 @@ pub(super) struct Session {
 
 impl Session {
     /// `is_new_channel` is set for the connection that opened the channel, which needs no reestablish.
-    pub fn new(connection: Arc<Connection>, is_new_channel: bool) -> Self {
+    pub fn new(connection: Arc<Connection>, is_new_channel: bool, limits: &NodeLimits) -> Self {
         Self {
             connection,
             has_sent_reestablish: is_new_channel,
@@ -67,8 +64,10 @@ impl Session {
             peer_nonce: None,
             queue: VecDeque::new(),
             unsigned: UpdateBatch::default(),
-            last_exchange_at: Instant::now(),
-            is_removal_expected: false,
+            timing: PeerTiming::new(
+                Duration::from_millis(limits.merge_timeout_ms),
+                Instant::now(),
+            ),
             negotiation: Negotiation::default(),
             admission: Admission::default(),
             next_htlc_id: None,
@@ -80,13 +79,12 @@ impl Session {
         self.next_htlc_id.unwrap_or(certified_next_id)
     }
 
-    /// Returns the planner's input, with a wait of at most `merge_timeout` for a further message.
-    pub fn get_peer_messages(&self, merge_timeout: Duration) -> PeerMessages<'_> {
+    /// Returns the planner's input.
+    pub fn get_peer_messages(&self) -> PeerMessages<'_> {
         PeerMessages {
             queue: &self.queue,
             has_unsigned_updates: !self.unsigned.updates.is_empty(),
-            is_removal_expected: self.is_removal_expected,
-            merge_deadline: self.last_exchange_at + merge_timeout,
+            timing: &self.timing,
         }
     }
 
@@ -138,7 +136,11 @@ impl Session {
 
 impl ChannelTask {
     /// Parses and queues a message. The rules of BOLT 2 are applied by the step that covers it.
-    pub(super) fn receive_message(&mut self, message: Message) -> Result<(), Interruption> {
+    pub(super) fn receive_message(
+        &mut self,
+        message: Message,
+        received_at: Instant,
+    ) -> Result<(), Interruption> {
         let channel = get_channel(&self.state);
         let Some(session) = &mut self.session else {
             return Ok(());
@@ -192,13 +194,14 @@ impl ChannelTask {
             }),
             Message::CommitmentSigned(signed) => {
                 let signatures = parse_peer_signatures(&signed.signature, signed.htlc_signatures)?;
+                session.timing.record_received_commitment(received_at);
                 session.queue.push_back(QueuedMessage::Commitment {
                     batch: mem::take(&mut session.unsigned),
                     signatures,
                 });
             }
             Message::RevokeAndAck(revocation) => {
-                session.last_exchange_at = Instant::now();
+                session.timing.record_received_revocation(received_at);
                 session.queue.push_back(QueuedMessage::Revocation {
                     secret: RemoteSecret(revocation.per_commitment_secret),
                     next_point: revocation.next_per_commitment_point,

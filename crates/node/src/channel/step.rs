@@ -2,7 +2,6 @@
 
 use std::mem;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use lnquorum_channel::Side;
 use lnquorum_client::{Action, CertifiedStep, ClientError, Origin, StepRequest};
@@ -43,8 +42,7 @@ impl ChannelTask {
         };
         session.queue.drain(..plan.message_count);
         session.peer_nonce = plan.next_peer_nonce.or(session.peer_nonce);
-        session.is_removal_expected =
-            has_committed_offer && step.secret.is_some() && step.signatures.is_none();
+        let (is_revoking, is_signing) = (step.secret.is_some(), step.signatures.is_some());
         let connection = session.connection.clone();
         // Without its outputs the step cannot be followed on this connection, but reestablish recovers it.
         let send_outputs = async {
@@ -61,8 +59,14 @@ impl ChannelTask {
             }
             if !messages.is_empty() {
                 connection.send_messages(messages);
-                if let Some(session) = &mut self.session {
-                    session.last_exchange_at = Instant::now();
+            }
+            if let Some(timing) = self.session.as_mut().map(|session| &mut session.timing) {
+                if is_revoking {
+                    timing
+                        .record_sent_revocation(has_committed_offer && !is_signing, Instant::now());
+                }
+                if is_signing {
+                    timing.record_sent_commitment(Instant::now());
                 }
             }
             Ok(true)
@@ -81,12 +85,11 @@ impl ChannelTask {
             client.cluster().quorums().allows_merged_steps,
         );
         if let Some(session) = self.session.as_ref().filter(|session| session.is_usable) {
-            let merge_timeout = Duration::from_millis(self.node.limits.merge_timeout_ms);
-            let messages = session.get_peer_messages(merge_timeout);
+            let messages = session.get_peer_messages();
             if planner.needs_revocation() {
                 planner.add_revocation(client.prepare_revocation(self.handle.slot).await?);
-            } else if planner.is_awaiting_message(&messages, Instant::now()) {
-                self.schedule_wakeup(messages.merge_deadline);
+            } else if let Some(deadline) = planner.get_merge_deadline(&messages, Instant::now()) {
+                self.schedule_wakeup(deadline);
                 return Ok(None);
             }
             planner.add_peer_messages(&messages, &mut self.note.instructions);

@@ -22,12 +22,13 @@ use crate::vote_lock::LockedOutputs;
 
 impl Client {
     /// Returns K votes on a `step` that only format 2 allowed, with which the voters that have not
-    /// stored it vote for it too.
+    /// stored it vote for it too. Returns `None` only once an update quorum has refused: a voter that
+    /// does not respond may have stored the step, and with K locked on it no other can be certified.
     pub(crate) async fn collect_stored_votes(
         &self,
         step: &Arc<SignedStep>,
         statements: &Arc<Vec<Vote>>,
-    ) -> Option<Arc<Vec<Vote>>> {
+    ) -> Result<Option<Arc<Vec<Vote>>>> {
         let request = Request::Propose {
             step: step.clone(),
             outputs: None,
@@ -37,15 +38,20 @@ impl Client {
         let digest = self.cluster().hash_statement(&step.step.header);
         let mut votes = VoteCollector::new(digest, self.get_signer_count());
         let deadline = self.compute_deadline();
-        for _ in self.list_voters().iter() {
-            if let (voter, Response::StepVote(response)) = exchange.receive(deadline).await? {
-                votes.add_vote(self.cluster(), voter, &response.vote);
+        let expected = "K votes on a step of format 2, or the refusals of an update quorum";
+        let mut refusal_count = 0;
+        while refusal_count < self.cluster().quorums().update {
+            match exchange.require_response(deadline, expected).await? {
+                (voter, Response::StepVote(response)) => {
+                    votes.add_vote(self.cluster(), voter, &response.vote);
+                }
+                _ => refusal_count += 1,
             }
             if votes.has_quorum() {
-                return Some(Arc::new(votes.into_votes()));
+                return Ok(Some(Arc::new(votes.into_votes())));
             }
         }
-        None
+        Ok(None)
     }
 
     /// Proposes `step` until it is certified, then stores `state` and queues the certificate for

@@ -315,7 +315,7 @@ impl Client {
             let signature = self.sign_request(&header);
             let signed = Arc::new(SignedStep { step, signature });
             if rules == RuleSet::Format2
-                && let Some(votes) = self.collect_stored_votes(&signed, &statements).await
+                && let Some(votes) = self.collect_stored_votes(&signed, &statements).await?
             {
                 statements = votes;
             }

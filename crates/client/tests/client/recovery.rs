@@ -67,12 +67,21 @@ async fn logged_step_is_finished_after_a_crash_with_its_note() {
 #[tokio::test(start_paused = true)]
 async fn channel_continues_however_many_voters_have_a_pending_step_of_format_2() {
     for voter_count in 0..=7 {
-        resume_after_step_of_format_2(voter_count).await;
+        resume_after_step_of_format_2(voter_count, Duration::ZERO).await;
+    }
+}
+
+/// Without voter 0, the node cannot tell whether two or three voters have stored the step.
+#[tokio::test(start_paused = true)]
+async fn pending_step_of_format_2_is_kept_while_a_voter_that_may_have_it_is_down() {
+    for voter_count in 0..=7 {
+        resume_after_step_of_format_2(voter_count, Duration::from_secs(120)).await;
     }
 }
 
 /// Format 2 recorded no peak of the peer's fee, so the step has another digest than it would now.
-async fn resume_after_step_of_format_2(voter_count: u8) {
+/// Voter 0 drops all requests for `outage` after the node's start.
+async fn resume_after_step_of_format_2(voter_count: u8, outage: Duration) {
     let (cluster, log, channel) = start_with_channel(2).await;
     let updates = vec![Update::Fee {
         feerate_per_kw: 40_000,
@@ -118,10 +127,14 @@ async fn resume_after_step_of_format_2(voter_count: u8) {
         Some(borsh::to_vec(&record).unwrap()),
     );
     log.commit(vec![write]).await.unwrap();
+    cluster.lock_host(0).drops_requests = !outage.is_zero();
     let channel = TestChannel {
         client: cluster.start_node(&log).await,
         ..channel
     };
+    sleep(outage).await;
+    cluster.lock_host(0).drops_requests = false;
+    sleep(outage).await;
     let resumed = channel.client.resume_slot(channel.slot).await.unwrap();
     if voter_count < 3 {
         assert_eq!(resumed.state.sequence + 1, header.sequence);

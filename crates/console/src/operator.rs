@@ -116,7 +116,7 @@ impl Operator {
         let index = usize::from(voter);
         let address = self.addresses.get(index).and_then(Option::as_ref);
         let address = address.ok_or_else(|| {
-            AdminError::Unavailable("it has no address, because it only dials out; set `listen` to a loopback address in its config.toml, restart it, and run this command there".into())
+            AdminError::Unavailable("it has no address, because it only dials out".into())
         })?;
         VoterConnection::connect(&self.identity, &self.cluster.voters()[index], address).await
     }
@@ -257,6 +257,14 @@ impl Operator {
         voter: VoterIndex,
         file: &ProposalFile,
     ) -> Result<(), AdminError> {
+        // A node or a watchtower relays an amendment, but not the acts of a recovery.
+        if self.addresses.get(usize::from(voter)) == Some(&None)
+            && !matches!(file.act(), Act::Amend(_))
+        {
+            return Err(AdminError::Unavailable(
+                "it only dials out; add `listen` on loopback to its config.toml, restart it, and submit there".into(),
+            ));
+        }
         let mut link = self.connect_voter(voter).await?;
         let version = link.read_status().await?.settings_version;
         // The earlier amendments may have expired. If too few voters answer, the voter decides.

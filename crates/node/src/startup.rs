@@ -26,20 +26,21 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 512;
 
 /// Why the node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
-#[error("{context}: {source}")]
+#[error("{context}: {cause}")]
 pub struct NodeError {
     context: String,
-    source: Box<dyn std::error::Error + Send + Sync>,
+    /// Not named `source`: a report of the error chain would print it twice.
+    cause: Box<dyn std::error::Error + Send + Sync>,
 }
 
 impl NodeError {
     pub(crate) fn new(
         context: impl ToString,
-        source: impl Into<Box<dyn std::error::Error + Send + Sync>>,
+        cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
     ) -> Self {
         Self {
             context: context.to_string(),
-            source: source.into(),
+            cause: cause.into(),
         }
     }
 }

@@ -214,7 +214,8 @@ impl Console {
                     resolution: Resolution::Fulfill,
                 };
                 self.send_action(channel, action).await?;
-                self.wait_for_payment(payment, false).await
+                self.wait_for_payment(payment, Side::Remote, HtlcChange::Fulfilled)
+                    .await
             }
             ConsoleCommand::Invoice { peer } => {
                 let peer_id = self.seed.derive_node_id(self.check_peer(peer)?).0;
@@ -286,21 +287,36 @@ impl Console {
         };
         self.send_action(channel, ChannelAction::AddHtlc(payment))
             .await?;
-        self.wait_for_payment(payment_id, is_held).await
+        match is_held {
+            true => {
+                self.wait_for_payment(payment_id, Side::Remote, HtlcChange::Added)
+                    .await
+            }
+            false => {
+                self.wait_for_payment(payment_id, Side::Local, HtlcChange::Fulfilled)
+                    .await
+            }
+        }
     }
 
-    /// Waits until the sender's HTLC is resolved or, if `is_held`, until the recipient has one.
-    async fn wait_for_payment(&mut self, expected_id: u64, is_held: bool) -> anyhow::Result<()> {
+    /// Waits for `expected_change` of the HTLC that `expected_offerer` offered, or for the payment's
+    /// failure. [`Side::Local`] is a peer.
+    async fn wait_for_payment(
+        &mut self,
+        expected_id: u64,
+        expected_offerer: Side,
+        expected_change: HtlcChange,
+    ) -> anyhow::Result<()> {
         self.wait_for_channel(|event| match *event {
             ChannelEvent::HtlcCommitted {
                 payment_id,
                 offerer,
                 change,
                 ..
-            } if payment_id == expected_id => match change {
-                HtlcChange::Added => is_held && offerer == Side::Remote,
-                HtlcChange::Fulfilled | HtlcChange::Failed => offerer == Side::Local,
-            },
+            } if payment_id == expected_id => {
+                (offerer, change) == (expected_offerer, expected_change)
+                    || (offerer, change) == (Side::Local, HtlcChange::Failed)
+            }
             _ => false,
         })
         .await

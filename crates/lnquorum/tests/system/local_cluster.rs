@@ -67,9 +67,9 @@ fn console_opens_channels_and_forwards_payments() {
     };
     let output = run_successfully(&mut build_console(
         "open 0 1000000\nopen 1 1000000 500000  # with a push\n\n\
-         forward 0 1 20000000\nforward 0 1 3000000 --hold\nsettle 1 1\nshow 0\n",
+         forward 0 1 20000000\nforward 0 1 3000000 --hold\nsettle 1 1\nshow 1\n",
     ));
-    let expected_line = "channel 0: peer 977000000 msat, node 23000000 msat, 0 HTLCs";
+    let expected_line = "channel 1: peer 523000000 msat, node 477000000 msat, 0 HTLCs";
     assert!(output.contains(expected_line), "{output}");
     assert_failure(
         &mut build_console("show 0"),

@@ -16,7 +16,7 @@ use crate::error::{ClientError, Result};
 use crate::fencing::LinkEpoch;
 use crate::latency::LatencyEstimator;
 use crate::nonce_pool::{LARGE_JOB_COUNT, NoncePool};
-use crate::step::count_peer_signatures;
+use crate::step_request::count_peer_signatures;
 
 /// Unanswered requests for one voter. A further one fails at once.
 const MAX_CALL_COUNT: usize = 32_768;

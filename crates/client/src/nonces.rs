@@ -5,7 +5,6 @@ use lnquorum_protocol::{Request, Response, VoterIndex};
 use tokio::time::Instant;
 
 use crate::Client;
-pub(crate) use crate::nonce_pool::LARGE_JOB_COUNT;
 use crate::nonce_pool::{CHUNK_NONCE_COUNT, Nonces};
 
 impl Client {

@@ -68,10 +68,6 @@ impl Standby {
         })
     }
 
-    pub fn new_empty() -> Self {
-        Self::default()
-    }
-
     pub fn get_expected_voters(&self) -> VoterSet {
         self.expected_voters
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join;
-use lnquorum_crypto::{DeviceSet, PublicNonce};
+use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{
     CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, RuleSet, Settings,
     SignedStep, Slot, SlotState, Statement, Step, Transition,
@@ -13,29 +13,16 @@ use tokio::time::Instant;
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::nonces::LARGE_JOB_COUNT;
+use crate::nonce_pool::LARGE_JOB_COUNT;
 use crate::outputs::count_commitment_jobs;
 use crate::slots::SlotEntry;
 use crate::standby::Standby;
+use crate::step_request::{StepRequest, count_peer_signatures};
 use crate::vote_lock::PlannedSession;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
 
 /// The largest note.
 const MAX_NOTE_BYTES: usize = 16 << 20;
-
-/// A step to certify.
-#[derive(Clone, Debug)]
-pub struct StepRequest {
-    /// The slot.
-    pub slot: Slot,
-    /// The operations.
-    pub operations: Vec<Operation>,
-    /// What the node needs after a restart, such as the peer messages behind the step. It is
-    /// logged with the step, and replaces the slot's previous note.
-    pub note: Vec<u8>,
-    /// If present, the peer's newest commitment in the resulting state is signed for this nonce.
-    pub peer_nonce: Option<PublicNonce>,
-}
 
 /// A step that an update quorum has durably recorded.
 #[derive(Debug)]
@@ -258,8 +245,7 @@ impl Client {
     fn plan_step_standby(&self, step: &Step, planned: Option<&PlannedSession>) -> Standby {
         let signers = planned.map_or(DeviceSet::EMPTY, PlannedSession::signers);
         let is_large = count_peer_signatures(&step.operations) >= LARGE_JOB_COUNT;
-        self.plan_standby(signers, is_large)
-            .unwrap_or_else(Standby::new_empty)
+        self.plan_standby(signers, is_large).unwrap_or_default()
     }
 
     /// Certifies the steps that the log or the voters hold, and returns whether there were any.
@@ -327,7 +313,7 @@ impl Client {
                     &state,
                     statements,
                     BTreeMap::new(),
-                    Standby::new_empty(),
+                    Standby::default(),
                 )
                 .await
             {
@@ -397,13 +383,4 @@ impl Client {
         let parent = parent.map(|parent| (&*parent.state, parent.certificate.header.state));
         Transition::compute(self.cluster(), settings, slot, parent, operations)
     }
-}
-
-/// Counts the signatures of the peer that devices verify for `operations`.
-pub(crate) fn count_peer_signatures(operations: &[Operation]) -> usize {
-    let count_signatures = |operation: &Operation| match operation {
-        Operation::HoldLocal { signatures, .. } => signatures.htlc_signatures.len() + 1,
-        _ => 0,
-    };
-    operations.iter().map(count_signatures).sum()
 }

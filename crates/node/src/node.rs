@@ -7,6 +7,7 @@ use bitcoin::constants::ChainHash;
 use lnquorum_chain::Follower;
 use lnquorum_client::{Client, LogError};
 use lnquorum_onchain::OnChain;
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Backing, Slot, Source, Ticket};
 use lnquorum_setup::NodeLimits;
 use tokio::sync::{broadcast, watch};
@@ -19,6 +20,10 @@ use crate::payment_history::PaymentHistory;
 use crate::payments::Payments;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
+
+/// How far the node stays from the devices' limits on a new HTLC's expiry, so that a device on
+/// another block still signs.
+const EXTRA_EXPIRY_MARGIN_BLOCKS: u32 = 10;
 
 pub(crate) struct Node {
     pub client: Client,
@@ -98,4 +103,28 @@ impl Node {
             Backing::Probe => {}
         }
     }
+}
+
+/// Checks with the node's wider margins what the devices check before they sign a new HTLC.
+pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), &'static str> {
+    let settings = node.client.get_settings();
+    if settings.suspended {
+        return Err("new HTLCs are suspended");
+    }
+    let height = node
+        .follower
+        .get_height()
+        .ok_or("the ledger view is stale")?;
+    let min_distance = settings
+        .limits
+        .min_expiry_margin_blocks
+        .saturating_add(EXTRA_EXPIRY_MARGIN_BLOCKS);
+    let max_distance = settings
+        .limits
+        .max_expiry_distance_blocks
+        .saturating_sub(EXTRA_EXPIRY_MARGIN_BLOCKS);
+    if !(min_distance..=max_distance).contains(&cltv_expiry.saturating_sub(height)) {
+        return Err("cltv_expiry is too near or too far");
+    }
+    Ok(())
 }

@@ -17,11 +17,9 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use crate::channel::{
-    ChannelHandle, Input, Offer, Outcome, check_offer_expiry, compute_spendable_msat,
-};
+use crate::channel::{ChannelHandle, Input, Offer, Outcome, compute_spendable_msat};
 use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
-use crate::node::Node;
+use crate::node::{Node, check_offer_expiry};
 use crate::payment_history::RepeatedPayment;
 
 /// Blocks from the tip to the expiry of a part.

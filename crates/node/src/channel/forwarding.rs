@@ -18,13 +18,10 @@ use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
 use super::{ChannelTask, Input, Offer, Outcome, get_channel};
-use crate::node::Node;
+use crate::node::check_offer_expiry;
 
 /// What the node adds to the devices' `min_expiry_gap_blocks`.
 const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
-/// How far the node stays from the devices' limits on a new HTLC's expiry, so that a device on
-/// another block still signs.
-const EXTRA_EXPIRY_MARGIN_BLOCKS: u32 = 10;
 /// Blocks from the tip to the expiry of a probe.
 const PROBE_EXPIRY_BLOCKS: u32 = 144;
 
@@ -34,30 +31,6 @@ pub(super) struct RouteEntry {
     route: Option<Route>,
     /// Whether the outgoing channel, or the invoice, has been told.
     is_dispatched: bool,
-}
-
-/// Checks with the node's wider margins what the devices check before they sign a new HTLC.
-pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), &'static str> {
-    let settings = node.client.get_settings();
-    if settings.suspended {
-        return Err("new HTLCs are suspended");
-    }
-    let height = node
-        .follower
-        .get_height()
-        .ok_or("the ledger view is stale")?;
-    let min_distance = settings
-        .limits
-        .min_expiry_margin_blocks
-        .saturating_add(EXTRA_EXPIRY_MARGIN_BLOCKS);
-    let max_distance = settings
-        .limits
-        .max_expiry_distance_blocks
-        .saturating_sub(EXTRA_EXPIRY_MARGIN_BLOCKS);
-    if !(min_distance..=max_distance).contains(&cltv_expiry.saturating_sub(height)) {
-        return Err("cltv_expiry is too near or too far");
-    }
-    Ok(())
 }
 
 /// The incoming half.

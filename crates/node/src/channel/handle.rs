@@ -9,7 +9,9 @@ use bitcoin::Txid;
 use lnquorum_channel::wire::{ChannelId, Message};
 use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{ChannelSetup, Evidence, Generation, Phase, Slot, SlotState, Ticket};
+use lnquorum_protocol::{
+    Channel, ChannelSetup, Evidence, Generation, Phase, Slot, SlotState, Ticket,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
@@ -182,7 +184,7 @@ impl ChannelHandle {
     /// broadcast a mutual close.
     fn receive_error(self: &Arc<Self>, node: &Arc<Node>, data: &[u8]) {
         let reason = format!("the peer sent error: {}", format_peer_reason(data));
-        if super::get_channel(&self.get_state()).phase != Phase::Shutdown
+        if get_channel(&self.get_state()).phase != Phase::Shutdown
             && !self.is_awaiting_peer_funding(node)
         {
             return self.fail_channel(node, &reason);
@@ -206,7 +208,7 @@ impl ChannelHandle {
     fn is_awaiting_peer_funding(&self, node: &Node) -> bool {
         let parameters = self.setup.context.parameters();
         parameters.funder == Side::Remote
-            && super::get_channel(&self.get_state()).phase == Phase::Opening
+            && get_channel(&self.get_state()).phase == Phase::Opening
             && (node
                 .follower
                 .get_unspent_output(&parameters.funding_outpoint))
@@ -369,4 +371,11 @@ impl Shared {
             Some(Phase::Opening) | None => ChannelPhase::Opening,
         }
     }
+}
+
+pub(super) fn get_channel(state: &SlotState) -> &Channel {
+    state
+        .channel
+        .as_ref()
+        .expect("a channel's task starts after Open, and no step removes the channel")
 }

@@ -36,7 +36,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::fees::{compute_affordable_feerate, compute_spendable_msat};
 use self::forwarding::RouteEntry;
-pub(crate) use self::forwarding::check_offer_expiry;
+use self::handle::get_channel;
 pub(crate) use self::handle::{ChannelHandle, Input};
 pub(crate) use self::messages::{build_wire_signature, parse_nonce, parse_peer_signatures};
 pub(crate) use self::note::Note;
@@ -355,11 +355,4 @@ fn describe_failure(error: &ClientError) -> String {
         }
         other => other.to_string(),
     }
-}
-
-fn get_channel(state: &SlotState) -> &Channel {
-    state
-        .channel
-        .as_ref()
-        .expect("a channel's task starts after Open, and no step removes the channel")
 }

@@ -9,7 +9,6 @@ use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{Evidence, Operation, Stage};
 use tokio::time::{Instant, sleep};
 
-use super::forwarding::check_offer_expiry;
 use super::plan::{Item, Plan};
 use super::planner::{OwnUpdates, Planner};
 use super::queues::{Offer, Resolution};
@@ -17,6 +16,7 @@ use super::{
     ChannelTask, Interruption, LONG_RETRY_DELAY, RETRY_DELAY, describe_failure, get_channel,
 };
 use crate::control::Event;
+use crate::node::check_offer_expiry;
 
 impl ChannelTask {
     pub(super) async fn advance_updates(&mut self) -> Result<bool, Interruption> {

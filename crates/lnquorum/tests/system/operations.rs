@@ -221,8 +221,8 @@ async fn status_names_a_lying_voter() {
         ["sim-voter", "--behavior-file", path.to_str().unwrap()],
     );
     cluster.restart(Process::Voter(2)).unwrap();
-    // With the witnesses down, every quorum needs the liar, so its responses are checked.
-    (5..7).for_each(|voter| cluster.kill(Process::Voter(voter)));
+    // With two devices down, every signature needs the shares of the byzantine device.
+    (3..5).for_each(|voter| cluster.kill(Process::Voter(voter)));
     operator.send_forwards(1).await;
     let status = operator
         .wait_for_status("a fault", |status| status["voters"][2]["fault_count"] != 0)

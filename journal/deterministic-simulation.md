@@ -164,8 +164,14 @@ checker now tests the rule itself on the wire, and the seeds find that.
   did not recognize it: 5 of 600 seeds, all with steps in flight, lost up to our whole balance. A review
   found it at the same time, and `f0aedd0` fixed it.
 - **K reports of a conflict failed a channel.** After a takeover one honest voter held the old process's
-  step, a restarted one had adopted it, and a liar claimed the same, while five could still vote. A conflict
-  now counts only once the honest voters alone must block the step, or after 30 s.
+  step, a restarted one had adopted it, and liars can claim the same while a quorum can still vote. A conflict
+  now counts only once the honest voters alone must block the step, or after 30 s. The seed that led there
+  still fails, so the guess that its vote was not really split was wrong; see below.
+- **A block search backed off after progress.** With up to one call in five lost, its delay grew to 5 s, and
+  a restarted process found a close after its HTLCs had expired: 4 of 6,000 seeds lost one. Progress now
+  resets the delay, also in the wallet's search. A simulated block takes 3 s, so real losses need a larger window.
+- **A commitment without an update.** The replacement of a refused commitment left out its probe while the
+  ledger view was stale, and the peer failed the channel: 1 of 6,000 seeds. The node now waits for the view.
 
 These reports were faults of the checks. Each was replaced by the exact condition:
 
@@ -175,6 +181,18 @@ These reports were faults of the checks. Each was replaced by the exact conditio
 | a failed channel, on a false outpoint | That peer is not honest. Only its channel may be closed. |
 | 1 sat missing | A pending probe of 1 msat rounds our balance down. It counts as a fee, only where the last state has one. |
 | a channel that never became usable | The run mined once, before the node's second broadcast. It now requires the funding transaction first, and opens another channel only if the one log with that transaction is lost. |
+| a payment missing from the account | A recovery signed a pending version that fulfills it. Such a version now counts as a ballot's does. |
 | a lost forward, with an empty wallet and no watchtower | Only a watchtower can spend the fee reserve, so such a run has one. |
 
 The simulated peer also ignored an `error` with the temporary channel id, and waited for good.
+
+### Still open
+
+Seeds 0 to 23,999 ran once each, on the successive fixes above. Two still fail, and neither is excused.
+Both follow a failover in the middle of a step. By the rules each costs a channel and no funds, but a run
+ends at its first violation, so neither shows that.
+
+| Seed at `fea508a` | Report | Cause |
+|---|---|---|
+| 3344 | P4: a force close | A split vote. Most likely one voter keeps a step of the old process that the new one never saw, and voters that restart adopt it. The new process could finish a step that a late report shows; releasing locks needs votes that name their epoch. |
+| 16507 | Convergence: an incoming HTLC is never failed back | After two failovers its certified route names a ticket that the outgoing channel no longer records. Unconfirmed: one process raised the ticket floor, and the next finished a route that the first had not seen. |

@@ -188,7 +188,7 @@ The simulated peer also ignored an `error` with the temporary channel id, and wa
 
 ### Still open
 
-Seeds 0 to 23,999 ran once each, on the successive fixes above. Two still fail, and neither is excused.
+Seeds 0 to 23,999 ran once each, on the successive fixes above. Two failed, and neither is excused.
 Both follow a failover in the middle of a step. By the rules each costs a channel and no funds, but a run
 ends at its first violation, so neither shows that.
 
@@ -196,3 +196,8 @@ ends at its first violation, so neither shows that.
 |---|---|---|
 | 3344 | P4: a force close | A split vote. Most likely one voter keeps a step of the old process that the new one never saw, and voters that restart adopt it. The new process could finish a step that a late report shows; releasing locks needs votes that name their epoch. |
 | 16507 | Convergence: an incoming HTLC is never failed back | After two failovers its certified route names a ticket that the outgoing channel no longer records. Unconfirmed: one process raised the ticket floor, and the next finished a route that the first had not seen. |
+
+16507 is fixed. A fail-back needed the ticket in the list of releases, and a ticket that the floor passes never
+enters it. The node could not avoid that, since a later process must finish a route on which voters are locked.
+Voters now also accept a used ticket with neither an HTLC nor a preimage. That holds only for forwards, whose
+preimage stays until the incoming HTLC is finished; a payment still needs the list.

@@ -121,9 +121,8 @@ impl ChannelTask {
                     .entry(htlc_id)
                     .or_insert(Resolution::Fail(evidence)),
             ),
-            Outcome::Forgotten => {
-                tracing::error!(channel_id = %self.handle.id, htlc_id, "the outgoing channel has no record of the forward")
-            }
+            // Only a payment has this outcome.
+            Outcome::Forgotten => {}
         }
     }
 
@@ -287,7 +286,9 @@ impl ChannelTask {
             .find(|fulfillment| fulfillment.ticket == ticket)
         {
             Outcome::Fulfilled(fulfillment.preimage)
-        } else if channel.tickets.released.contains(&ticket) {
+        } else if channel.tickets.released.contains(&ticket)
+            || matches!(offer.backing, Backing::Forward(_))
+        {
             Outcome::Released(Evidence::Certified)
         } else {
             Outcome::Forgotten

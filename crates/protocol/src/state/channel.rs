@@ -200,6 +200,14 @@ impl Channel {
             .find(|live| matches!(live.link, Link::Offered { ticket: used, .. } if used == ticket))
     }
 
+    /// Tells whether `ticket` can never pay a forward. A preimage stays in the state for as long as
+    /// its incoming HTLC can be failed, so a used ticket with no HTLC and no preimage is unpaid.
+    pub fn is_forward_released(&self, ticket: Ticket) -> bool {
+        !self.tickets.is_unused(ticket)
+            && self.find_offered_htlc(ticket).is_none()
+            && (self.tickets.fulfilled.iter()).all(|fulfillment| fulfillment.ticket != ticket)
+    }
+
     /// Tells whether every commitment that can still confirm has `live`, or its removal.
     pub fn is_irrevocable(&self, live: &LiveHtlc) -> bool {
         live.stage == Stage::Committed

@@ -32,6 +32,8 @@ pub(super) enum LinkCheck {
         route: Route,
         payment_hash: [u8; 32],
         evidence: Evidence,
+        /// The state keeps the preimage of a forward, but not that of a payment.
+        is_forward: bool,
     },
     /// `source` needs its preimage no longer.
     Settlement { source: Source, evidence: Evidence },
@@ -66,7 +68,8 @@ impl Transition {
                     route,
                     payment_hash,
                     evidence,
-                } => check_release(facts, route, payment_hash, evidence),
+                    is_forward,
+                } => check_release(facts, route, payment_hash, evidence, is_forward),
                 LinkCheck::Settlement { source, evidence } => {
                     check_settlement(facts, source, evidence)
                 }
@@ -98,6 +101,7 @@ fn check_release(
     route: Route,
     payment_hash: [u8; 32],
     evidence: Evidence,
+    is_forward: bool,
 ) -> Result<(), Refusal> {
     let state = facts.get_state(route.slot)?;
     let channel = state.get_channel()?;
@@ -105,11 +109,9 @@ fn check_release(
         per_commitment_point,
     } = evidence
     else {
-        require_evidence(
-            Rule::FailBack,
-            channel.tickets.released.contains(&route.ticket),
-            route.slot,
-        )?;
+        let is_released = channel.tickets.released.contains(&route.ticket)
+            || (is_forward && channel.is_forward_released(route.ticket));
+        require_evidence(Rule::FailBack, is_released, route.slot)?;
         return check_unclaimed(facts, channel, &payment_hash);
     };
     // A commitment also lacks an HTLC that was fulfilled earlier. An update quorum voted for that

@@ -70,6 +70,7 @@ impl Draft<'_> {
             route,
             payment_hash: live.htlc.payment_hash,
             evidence,
+            is_forward: true,
         });
         Ok(())
     }
@@ -160,6 +161,7 @@ impl Draft<'_> {
             route,
             payment_hash: *payment_hash,
             evidence: Evidence::Certified,
+            is_forward: false,
         });
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lnquorum_crypto::CryptoError;
-use lnquorum_protocol::{Refusal, Rule, Slot, Violation};
+use lnquorum_protocol::{InvalidRequest, Refusal, Rule, Slot, Violation};
 use tokio::time::Instant;
 
 use crate::LogError;
@@ -104,6 +104,12 @@ impl ErrorPolicy {
 
 pub(crate) type Result<T, E = ClientError> = std::result::Result<T, E>;
 
+impl From<InvalidRequest> for ClientError {
+    fn from(cause: InvalidRequest) -> Self {
+        Self::Rejected(cause.into())
+    }
+}
+
 impl ClientError {
     /// Returns [`Self::get_action_for`] an update of ours.
     pub fn get_action(&self) -> Action {
@@ -161,10 +167,6 @@ impl ClientError {
 
     pub(crate) fn from_unavailable(reason: impl ToString) -> Self {
         Self::Unavailable(reason.to_string())
-    }
-
-    pub(crate) fn from_invalid(reason: impl ToString) -> Self {
-        Self::Rejected(Refusal::from_invalid(reason))
     }
 
     pub(crate) fn from_shutdown() -> Self {

@@ -9,7 +9,7 @@ use futures::future::{Either, select, try_join};
 use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{
+use lnquorum_protocol::{InvalidRequest, 
     CloseAuthority, CloseCertificate, CloseRequest, ClosingVersion, LocalCommitment, Refusal,
     Request, Response, Slot, Subject, VoterIndex,
 };
@@ -142,7 +142,7 @@ impl Client {
         }
         let commitment = self.require_state(slot)?.get_local_commitment(number);
         let commitment = commitment.ok_or_else(|| {
-            ClientError::from_invalid(format_args!("commitment {number} is revoked or not held"))
+            ClientError::from(InvalidRequest::CommitmentNotHeld { number })
         })?;
         self.collect_close_votes(commitment, None).await
     }

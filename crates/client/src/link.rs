@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::{OutputRequest, Refusal, Request, Response, Slot, VoterIndex, VoterStatus};
+use lnquorum_protocol::{InvalidRequest, OutputRequest, Refusal, Request, Response, Slot, VoterIndex, VoterStatus};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
@@ -316,9 +316,7 @@ impl Client {
     /// Sends one request to `voter`, and returns its response unverified.
     pub async fn request(&self, voter: VoterIndex, request: Request) -> Result<Response> {
         if !self.list_voters().contains(voter) {
-            return Err(ClientError::from_invalid(format_args!(
-                "voter {voter} is not in the roster"
-            )));
+            return Err(ClientError::from(InvalidRequest::UnknownVoter { voter }));
         }
         while !self.lock_link(voter).is_connected()
             && self.shared.started_at.elapsed() < CONNECTION_GRACE_PERIOD

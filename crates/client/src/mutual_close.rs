@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_channel::{ClosingTransaction, Side};
 use lnquorum_crypto::{DeviceSet, JobSignature, PartialSignature, PublicNonce, SigningJob};
-use lnquorum_protocol::{Closing, Request, Response, SigningPlan, Slot, Subject};
+use lnquorum_protocol::{InvalidRequest, Closing, Request, Response, SigningPlan, Slot, Subject};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
@@ -89,9 +89,7 @@ impl Client {
     ) -> Result<ClosingSignature> {
         self.check_availability()?;
         if nonce.is_some() != (closing.proposal.closer == Side::Remote) {
-            return Err(ClientError::from_invalid(
-                "a closing nonce is required exactly if the peer is the closer",
-            ));
+            return Err(ClientError::from(InvalidRequest::ClosingNonce));
         }
         let (transaction, job) =
             self.with_facts(&self.get_settings(), |facts| closing.build_job(facts))?;

@@ -9,7 +9,7 @@ use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{
     CryptoError, JobSignature, PartialSignature, PublicNonce, SchnorrSignature, SigningJob, Terms,
 };
-use lnquorum_protocol::{
+use lnquorum_protocol::{InvalidRequest, 
     OfferStatement, Refusal, Request, Response, Rule, Slot, SlotState, Subject, VoterIndex,
 };
 use tokio::task::JoinHandle;
@@ -114,7 +114,7 @@ impl Client {
     pub(crate) async fn collect_secret(&self, state: &SlotState) -> Result<RevocationSecret> {
         let number = state.revoked_count.checked_sub(1);
         let number =
-            number.ok_or_else(|| ClientError::from_invalid("no commitment has been revoked"))?;
+            number.ok_or_else(|| ClientError::from(InvalidRequest::NoRevocation))?;
         let mut exchange = Exchange::start(
             self,
             self.list_devices(),
@@ -174,7 +174,7 @@ impl Client {
         let number = state.revoked_count - 1;
         let point = state
             .get_point(number)
-            .ok_or_else(|| ClientError::from_invalid("the state lacks the revoked point"))?;
+            .ok_or_else(|| ClientError::from(InvalidRequest::NoRevokedPoint))?;
         let pairs = terms.iter().map(|(device, terms)| (*device, terms));
         let (secret, culprits) =
             match point.assemble_secret(self.cluster().threshold(), state.slot, pairs) {
@@ -277,5 +277,5 @@ fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> 
     let content = state.channel.as_ref().and_then(|channel| {
         channel.get_remote_commitment(channel.next_remote_number.checked_sub(1)?)
     });
-    content.ok_or_else(|| ClientError::from_invalid("the peer has no commitment to sign"))
+    content.ok_or_else(|| ClientError::from(InvalidRequest::NoRemoteCommitment))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::{Refusal, Response, VoterIndex};
+use lnquorum_protocol::{InvalidRequest, Refusal, Response, VoterIndex};
 
 use crate::error::{ClientError, Result};
 
@@ -16,7 +16,7 @@ impl Refusals {
     pub fn insert(&mut self, voter: VoterIndex, response: Response) {
         let refusal = match response {
             Response::Refused(refusal) => refusal,
-            _ => Refusal::from_invalid("the voter sent an invalid response"),
+            _ => Refusal::Invalid(InvalidRequest::UnexpectedResponse),
         };
         self.0.insert(voter, refusal);
     }

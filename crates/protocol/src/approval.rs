@@ -8,7 +8,7 @@ use lnquorum_channel::borsh_adapter;
 use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity, VoterSet};
 
 use crate::spend::{Account, WalletInput, compute_wallet_spend_weight};
-use crate::{
+use crate::{InvalidRequest, 
     Attested, Cluster, Refusal, Report, Rule, Settings, Slot, Statement, Violation, Vote,
     VoterIndex,
 };
@@ -268,9 +268,7 @@ impl Settings {
             current = match amendment.verify(cluster)? {
                 Act::Amend(settings) if settings.version == version => settings,
                 _ => {
-                    return Err(Refusal::Invalid(format!(
-                        "expected the amendment to settings version {version}"
-                    )));
+                    return Err(Refusal::Invalid(InvalidRequest::AmendmentOrder { version }));
                 }
             };
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, hash_tagged};
 
-use crate::{
+use crate::{InvalidRequest, 
     Act, Approval, Attested, CertifiedState, Cluster, CommitmentId, LocalCommitment,
     MAX_STEP_BYTES, Operation, Refusal, Settings, Slot, SlotReport, SlotState, Statement, Step,
     Transition, Update, Vote, check_size,
@@ -177,15 +177,13 @@ impl Hold {
         {
             None => &cluster.manifest().settings,
             Some(Act::Amend(settings)) => settings,
-            Some(_) => return Err(Refusal::from_invalid("the hold's approval is no amendment")),
+            Some(_) => return Err(Refusal::Invalid(InvalidRequest::HoldApproval)),
         };
         check_size("hold", self, 2 * MAX_STEP_BYTES)?;
         let is_hold = find_hold(&self.operations).is_some_and(|hold| *hold == self.operations);
         let Some(Operation::HoldLocal { updates, .. }) = self.operations.last().filter(|_| is_hold)
         else {
-            return Err(Refusal::from_invalid(
-                "expected HoldLocal, alone or after StoreRemoteSecret",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::HoldOperations));
         };
         let (state, digest) = (&*parent.state, parent.certificate.header.state);
         let parent = Some((state, digest));
@@ -210,7 +208,7 @@ impl ClosingVersion {
     /// Returns the newest commitment that `state` holds.
     pub fn from_state(state: &SlotState) -> Result<Self, Refusal> {
         let commitment = (state.get_newest_local_commitment())
-            .ok_or_else(|| Refusal::from_invalid("the slot holds no commitment of ours"))?;
+            .ok_or_else(|| Refusal::Invalid(InvalidRequest::NoLocalCommitment))?;
         Ok(Self {
             commitment,
             preimages: Vec::new(),
@@ -348,9 +346,7 @@ impl Cluster {
             && (entries.iter().map(|entry| &entry.statement))
                 .all(|entry| entry.slot == slot && entry.locks.len() <= MAX_LOCK_COUNT);
         if !is_well_formed {
-            return Err(Refusal::Invalid(format!(
-                "expected ballot entries for slot {slot} of distinct voters in index order"
-            )));
+            return Err(Refusal::Invalid(InvalidRequest::BallotEntries { slot }));
         }
         entries
             .iter()

@@ -9,7 +9,7 @@ use lnquorum_crypto::{
 };
 
 use crate::spend::Account;
-use crate::{Manifest, Quorums, Refusal, TooManyWitnesses, VoterIndex};
+use crate::{InvalidRequest, Manifest, Quorums, Refusal, TooManyWitnesses, VoterIndex};
 
 /// Verified batch signatures to remember, which covers several seconds of peak traffic.
 const VERIFIED_SIGNATURE_CAPACITY: usize = 16_384;
@@ -179,10 +179,7 @@ impl Cluster {
             .filter(|identity| self.verifier.verify(identity, digest, &vote.attestation))
             .map(drop)
             .ok_or_else(|| {
-                Refusal::Invalid(format!(
-                    "the signature of voter {} does not verify",
-                    vote.voter
-                ))
+                Refusal::Invalid(InvalidRequest::VoterSignature(vote.voter))
             })
     }
 
@@ -199,10 +196,7 @@ impl Cluster {
         quorum: usize,
     ) -> Result<(), Refusal> {
         if votes.len() < quorum || !votes.is_sorted_by(|left, right| left.voter < right.voter) {
-            return Err(Refusal::Invalid(format!(
-                "expected votes of {quorum} distinct voters in index order, got {} votes",
-                votes.len()
-            )));
+            return Err(Refusal::Invalid(InvalidRequest::Quorum { quorum, vote_count: votes.len() }));
         }
         votes
             .iter()

@@ -10,7 +10,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attested, Cluster, Refusal, Statement, VoterIndex};
+use crate::{InvalidRequest, Attested, Cluster, Refusal, Statement, VoterIndex};
 
 /// The most entries that [`HistoryRequest::ReadRange`] returns.
 pub const MAX_CHUNK_ENTRY_COUNT: usize = 2_000;
@@ -187,9 +187,7 @@ impl Cluster {
         statements: &[Attested<StoredPrefixes>],
     ) -> Result<BTreeMap<u32, u64>, Refusal> {
         if !statements.is_sorted_by(|left, right| left.vote.voter < right.vote.voter) {
-            return Err(Refusal::from_invalid(
-                "expected statements of distinct voters in index order",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::StatementOrder));
         }
         let mut claimed_ends: BTreeMap<u32, Vec<u64>> = BTreeMap::new();
         for attested in statements

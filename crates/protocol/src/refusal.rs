@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use bitcoin::sighash::TaprootError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::ChannelError;
 use lnquorum_crypto::CryptoError;
 
-use crate::{CertifiedState, Rule, Slot, Violation};
+use crate::{InvalidRequest, CertifiedState, Rule, Slot, Violation};
 
 /// A voter's refusal. Only [`Refusal::NotYet`] can go away for the same request.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -48,7 +49,7 @@ pub enum Refusal {
     Unauthorized,
     /// The request is malformed, or a signature in it does not verify.
     #[error("invalid request: {0}")]
-    Invalid(String),
+    Invalid(#[from] InvalidRequest),
     /// The voter could not send this again within one frame, so it does not record it.
     #[error("the {name} has {size_bytes} bytes, above the limit of {limit_bytes}")]
     TooLarge {
@@ -98,13 +99,19 @@ impl From<Missing> for Refusal {
 
 impl From<ChannelError> for Refusal {
     fn from(error: ChannelError) -> Self {
-        Self::from_invalid(error)
+        InvalidRequest::Transaction(error.to_string()).into()
+    }
+}
+
+impl From<TaprootError> for Refusal {
+    fn from(error: TaprootError) -> Self {
+        InvalidRequest::Transaction(error.to_string()).into()
     }
 }
 
 impl From<CryptoError> for Refusal {
     fn from(error: CryptoError) -> Self {
-        Self::from_invalid(error)
+        InvalidRequest::Cryptography(error.to_string()).into()
     }
 }
 
@@ -118,9 +125,3 @@ impl Missing {
     }
 }
 
-impl Refusal {
-    /// Builds [`Refusal::Invalid`].
-    pub fn from_invalid(reason: impl ToString) -> Self {
-        Self::Invalid(reason.to_string())
-    }
-}

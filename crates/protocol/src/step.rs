@@ -10,7 +10,7 @@ use lnquorum_crypto::{
     hash_tagged,
 };
 
-use crate::{
+use crate::{InvalidRequest, 
     AllowanceUpdate, Approval, Attested, Backing, Cluster, PeerSignatures, PointProposal, Refusal,
     Route, Slot, Statement, Ticket, Vote,
 };
@@ -77,9 +77,7 @@ impl CoordinatorSignature {
             &cluster.hash_request(statement),
             &self.attestation,
         ) {
-            return Err(Refusal::from_invalid(
-                "the coordinator's signature does not verify",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::CoordinatorSignature));
         }
         Ok(())
     }

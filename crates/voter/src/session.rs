@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Refusal, Request, Response};
+use lnquorum_protocol::{InvalidRequest, Refusal, Request, Response};
 use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveError, SendError};
 use tokio::sync::Semaphore;
 
@@ -128,7 +128,7 @@ impl ResponseFrame {
             self.flush(sender);
             return self.push_response(id, response, sender);
         }
-        let reason = format!("the response exceeds {MAX_FRAME_BYTES} bytes");
+        let reason = InvalidRequest::ResponseSize { limit_bytes: MAX_FRAME_BYTES };
         tracing::error!(id, "{reason}");
         self.push_response(id, &Response::Refused(Refusal::Invalid(reason)), sender);
     }

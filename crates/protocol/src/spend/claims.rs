@@ -11,7 +11,7 @@ use lnquorum_channel::{
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
 use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
-use crate::{
+use crate::{InvalidRequest, 
     Channel, CloseCertificate, Facts, Limits, LiveHtlc, Refusal, RemoteSecret, Rule, Slot,
     SlotState,
 };
@@ -123,7 +123,7 @@ impl ChannelClaims {
             let mut plan = input
                 .claim
                 .resolve(context, point)
-                .map_err(Refusal::from_invalid)?;
+                .map_err(Refusal::from)?;
             // A hostile node could otherwise pin a penalty with a large unconfirmed parent.
             if !is_anchor(&input.claim) && !plan.sequence.is_relative_lock_time() {
                 plan.sequence = Sequence::from_height(1);
@@ -181,7 +181,7 @@ impl CommitmentKey {
             Self::Unknown | Self::RemoteCommitment(_) => None,
             Self::Point(point) => Some(*point),
             Self::Secret(secret) => {
-                Some(Point::from_secret(&secret.0).map_err(Refusal::from_invalid)?)
+                Some(Point::from_secret(&secret.0).map_err(Refusal::from)?)
             }
             Self::Close(certificate) => Some(certificate.commitment.content.per_commitment_point),
         })
@@ -206,7 +206,7 @@ impl CommitmentKey {
         let build_local = |content| {
             context
                 .build_commitment(content)
-                .map_err(Refusal::from_invalid)
+                .map_err(Refusal::from)
         };
         Ok(match self {
             Self::Close(certificate) => {
@@ -245,7 +245,7 @@ impl CommitmentKey {
                 Derivation::Revocation(secret.0)
             }
             (KeyDerivation::Revocation { .. }, _) => {
-                return Err(Refusal::from_invalid("a penalty needs the peer's secret"));
+                return Err(Refusal::Invalid(InvalidRequest::PenaltyWithoutSecret));
             }
         };
         let key = SigningKey::from_slot(keys, kind).with_derivation(derivation);

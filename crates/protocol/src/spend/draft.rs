@@ -11,7 +11,7 @@ use lnquorum_channel::SpendPlan;
 use lnquorum_crypto::{SigningJob, SigningKey, SigningMode};
 
 use super::{Account, WalletInput};
-use crate::{Cluster, Refusal};
+use crate::{InvalidRequest, Cluster, Refusal};
 
 /// The weight of a signed key path input.
 pub const WALLET_INPUT_WEIGHT: u64 = 230;
@@ -164,9 +164,7 @@ impl Draft {
             .checked_sub(spent_sat)
             .and_then(|remainder| u64::try_from(remainder).ok()))
         .ok_or_else(|| {
-            Refusal::Invalid(format!(
-                "inputs of {input_sat} sat do not fit outputs and fee of {spent_sat} sat"
-            ))
+            Refusal::Invalid(InvalidRequest::InsufficientInputs { input_sat, spent_sat })
         })?;
         if remainder_sat > 0 {
             let script_pubkey = destination.unwrap_or(wallet_script).clone();
@@ -204,14 +202,14 @@ impl Draft {
             let message = match &plans[index] {
                 Some(plan) => plan
                     .compute_sighash_cached(&mut cache, index, &prevouts)
-                    .map_err(Refusal::from_invalid)?,
+                    .map_err(Refusal::from)?,
                 None => cache
                     .taproot_key_spend_signature_hash(
                         index,
                         &Prevouts::All(&prevouts),
                         TapSighashType::Default,
                     )
-                    .map_err(Refusal::from_invalid)?
+                    .map_err(Refusal::from)?
                     .to_byte_array(),
             };
             jobs.push(SigningJob {

@@ -17,7 +17,7 @@ pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{Approval, Facts, Refusal, Rule, Slot, Violation, check_funding};
+use crate::{InvalidRequest, Approval, Facts, Refusal, Rule, Slot, Violation, check_funding};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
@@ -158,9 +158,7 @@ impl SpendRequest {
     pub fn prepare(&self, facts: &Facts) -> Result<PreparedSpend, Refusal> {
         let input_count = self.count_jobs();
         if !(1..=MAX_SPEND_INPUT_COUNT).contains(&input_count) {
-            return Err(Refusal::Invalid(format!(
-                "expected 1 to {MAX_SPEND_INPUT_COUNT} inputs, got {input_count}"
-            )));
+            return Err(Refusal::Invalid(InvalidRequest::InputCount { input_count }));
         }
         self.check_account()?;
         let draft: Draft = match &self.purpose {

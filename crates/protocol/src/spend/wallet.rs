@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxOut};
 use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
-use crate::{Act, Approval, Cluster, Facts, Missing, Refusal, Rule, Slot, check_expiry};
+use crate::{InvalidRequest, Act, Approval, Cluster, Facts, Missing, Refusal, Rule, Slot, check_expiry};
 
 /// The most channels that one transaction funds.
 const MAX_FUNDED_CHANNEL_COUNT: usize = 1024;
@@ -152,7 +152,7 @@ pub(super) fn draft_withdrawal(
         "other inputs",
     )?;
     let part = (withdrawal.parts.get(index.unwrap_or_default()))
-        .ok_or_else(|| Refusal::from_invalid("the withdrawal has no transaction"))?;
+        .ok_or_else(|| Refusal::Invalid(InvalidRequest::EmptyWithdrawal))?;
     Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, part.max_fee_sat)?;
     let mut draft = Draft::new();
     draft

@@ -17,7 +17,7 @@ pub use channel::*;
 pub use charge::*;
 pub use htlc::*;
 
-use crate::{Certificate, Cluster, CommitmentPoint, Payment, Refusal};
+use crate::{InvalidRequest, Certificate, Cluster, CommitmentPoint, Payment, Refusal};
 
 /// A key slot, which is a channel's identity inside the cluster.
 pub type Slot = u32;
@@ -147,9 +147,7 @@ impl CertifiedState {
     pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
         self.certificate.verify(cluster)?;
         if self.certificate.header.state != self.state.compute_digest() {
-            return Err(Refusal::from_invalid(
-                "the state is not the one that the certificate names",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::UncertifiedState));
         }
         Ok(())
     }

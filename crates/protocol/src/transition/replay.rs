@@ -3,7 +3,7 @@
 use lnquorum_crypto::Digest;
 
 use super::Transition;
-use crate::{Cluster, Refusal, Settings, SlotState, Step};
+use crate::{InvalidRequest, Cluster, Refusal, Settings, SlotState, Step};
 
 /// The rules under which operations are applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ impl Transition {
             };
         }
         Err(first_refusal.flatten().unwrap_or_else(|| {
-            Refusal::from_invalid("the header does not follow from the parent and the operations")
+            Refusal::Invalid(InvalidRequest::Header)
         }))
     }
 }

@@ -8,7 +8,7 @@ use lnquorum_crypto::PublicIdentity;
 use super::Voter;
 use super::records::{RecordKey, Records};
 use crate::history::HistoryRequest;
-use crate::{
+use crate::{InvalidRequest, 
     Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, MAX_AMENDMENTS_BYTES, Missing,
     RecoveryPlan, Refusal, Report, Request, Response, Rule, Settings, Statement, Subject,
     check_expiry, check_size, list_recorded_amendments,
@@ -279,9 +279,7 @@ impl Voter {
             Act::Freeze(_) => orders.freezes.record_proposal(proposal),
             Act::Recover(_) => orders.recovery_plans.record_proposal(proposal),
             Act::Pay(_) | Act::Push { .. } | Act::Withdraw(_) | Act::ObsoleteWithdrawal(_) => {
-                return Err(Refusal::from_invalid(
-                    "this approval belongs in the step or the transaction that it allows",
-                ));
+                return Err(Refusal::Invalid(InvalidRequest::ApprovalWithoutStep));
             }
         }
         (records.dirty_keys).extend([RecordKey::Administration, RecordKey::ApprovalOrders]);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::Records;
 use super::{Context, Reply, VoteRecord, Voter};
-use crate::{
+use crate::{InvalidRequest, 
     Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal, CloseRequest,
     ClosingVersion, Missing, Refusal, Response, Slot, find_ballot, insert_lock,
 };
@@ -174,9 +174,7 @@ impl Voter {
             .iter()
             .filter(|entry| proposal.is_justified_by(&prepare, &entry.statement));
         if justifying.count() < self.cluster.quorums().update {
-            return Err(Refusal::from_invalid(
-                "the entries of an update quorum do not justify the proposal",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::UnjustifiedProposal));
         }
         let mut records = self.lock_for_ballot(slot)?;
         (records.modify_votes(slot).votes.modify_ballots()).record_prepare(prepare)?;
@@ -213,9 +211,7 @@ impl Voter {
     /// A frozen device takes no part in ballots, so that a recovery sees every lock.
     fn lock_for_ballot(&self, slot: Slot) -> Result<parking_lot::MutexGuard<'_, Records>, Refusal> {
         if !self.cluster.quorums().allows_merged_steps {
-            return Err(Refusal::from_invalid(
-                "the cluster has too few voters for ballots",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::NoBallots));
         }
         let records = self.lock_for_update()?;
         if !records.holds_commitment(slot) {

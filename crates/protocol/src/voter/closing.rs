@@ -8,7 +8,7 @@ use super::pending_holds::PendingHolds;
 use super::records::Records;
 use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, Voter};
-use crate::{
+use crate::{InvalidRequest, 
     CloseAuthority, CloseCertificate, CloseRequest, Missing, Refusal, Response, Slot, StateSource,
 };
 
@@ -34,9 +34,7 @@ impl Voter {
             return Err(Refusal::NeedsBallot);
         }
         if held_id.ok_or(Missing::State(id.slot))? != id {
-            return Err(Refusal::from_invalid(
-                "the version is not the certified one",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::UncertifiedVersion));
         }
         records.check_unfrozen(&self.cluster)?;
         records
@@ -90,9 +88,7 @@ impl Voter {
         let commitment = &certificate.commitment;
         match &certificate.authority {
             CloseAuthority::Votes(votes) if votes.len() < self.cluster.quorums().close_votes => {
-                Err(Refusal::from_invalid(
-                    "the close certificate has fewer votes than an update quorum",
-                ))
+                Err(Refusal::Invalid(InvalidRequest::CloseVoteCount))
             }
             CloseAuthority::Votes(_) | CloseAuthority::Ballot { .. } => Ok(()),
             // An operator cannot check a digest, so the device compares the plan with its records.

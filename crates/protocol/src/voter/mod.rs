@@ -41,7 +41,7 @@ use self::records::Records;
 use self::restart::Restart;
 use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
-use crate::{
+use crate::{InvalidRequest, 
     CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, Slot, SlotState,
     StateSource, VoterIndex, VoterStatus,
 };
@@ -321,9 +321,7 @@ impl Voter {
             Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
             Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
             Request::History(_) => {
-                return Err(Refusal::from_invalid(
-                    "history requests are served from disk",
-                ));
+                return Err(Refusal::Invalid(InvalidRequest::HistoryRequest));
             }
         };
         Ok(Reply::from(response).into())
@@ -363,7 +361,7 @@ impl Voter {
         self.keys
             .group_keys
             .as_ref()
-            .ok_or_else(|| Refusal::from_invalid("a witness holds no key share"))
+            .ok_or_else(|| Refusal::Invalid(InvalidRequest::NoKeyShare))
     }
 
     /// Locks the records for an update: the voter has caught up and is not frozen.

@@ -6,7 +6,7 @@ use lnquorum_crypto::{DeviceSet, PublicIdentity, SecretNonce};
 use rand::CryptoRng;
 
 use super::{Context, Voter};
-use crate::{
+use crate::{InvalidRequest, 
     MAX_NONCE_COUNT, Missing, NONCE_LIFETIME_S, NONCE_POOL_CAPACITY, Refusal, Response, Slot,
     StateSource,
 };
@@ -71,9 +71,7 @@ impl Voter {
     ) -> Result<Response, Refusal> {
         self.get_group_keys()?;
         if count > MAX_NONCE_COUNT {
-            return Err(Refusal::Invalid(format!(
-                "nonce count {count} exceeds {MAX_NONCE_COUNT}"
-            )));
+            return Err(Refusal::Invalid(InvalidRequest::NonceCount { count }));
         }
         let (secrets, nonces): (Vec<_>, Vec<_>) = (0..count)
             .map(|_| SecretNonce::generate(&mut context.rng))

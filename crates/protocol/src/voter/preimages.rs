@@ -9,7 +9,7 @@ use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::Voter;
 use super::records::RecordKey;
-use crate::{
+use crate::{InvalidRequest, 
     Channel, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Response, Slot,
 };
 
@@ -67,9 +67,7 @@ impl Voter {
 
 fn check_count(name: &str, count: usize, max_count: usize) -> Result<(), Refusal> {
     if count > max_count {
-        return Err(Refusal::from_invalid(format_args!(
-            "the request has {count} {name}, above the limit of {max_count}"
-        )));
+        return Err(Refusal::Invalid(InvalidRequest::ItemCount { name: name.into(), count, max_count }));
     }
     Ok(())
 }

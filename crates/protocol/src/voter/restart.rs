@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use super::reported_votes::{ReportedVotes, SlotVotes};
 use super::slot_record::{VoterSlot, abridge_steps};
 use super::{Context, Reply, Voter};
-use crate::{
+use crate::{InvalidRequest, 
     Act, Approval, Attested, Cluster, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal, Report,
     ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
     count_encoded_bytes,
@@ -304,9 +304,7 @@ impl Voter {
                 .zip(&request.step_counts)
                 .all(|(slot, &count)| count <= records.count_steps(slot));
         if !is_truthful {
-            return Err(Refusal::from_invalid(
-                "the report does not answer this voter's request",
-            ));
+            return Err(Refusal::Invalid(InvalidRequest::UnrequestedReport));
         }
         Ok(records.restart.is_starting(&self.cluster)
             && records.restart.get_next_slot(reporter) == Some(request.first_slot))

@@ -5,7 +5,7 @@ use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
 use rayon::prelude::*;
 
 use super::{Context, Reply, Voter};
-use crate::{
+use crate::{InvalidRequest, 
     Charge, Missing, Refusal, Response, SigningPlan, SlotState, StateSource, Subject,
     run_sign_checks,
 };
@@ -124,10 +124,7 @@ impl Voter {
     ) -> Result<Vec<SignatureShare>, Refusal> {
         let keys = self.get_group_keys()?;
         if nonces.len() != jobs.len() || plan.aggregate_nonces.len() != jobs.len() {
-            return Err(Refusal::Invalid(format!(
-                "the plan does not have one nonce for each of {} jobs",
-                jobs.len()
-            )));
+            return Err(Refusal::Invalid(InvalidRequest::PlanNonceCount { job_count: jobs.len() }));
         }
         let inputs = jobs
             .iter()

@@ -45,6 +45,9 @@ pub enum ScriptError {
     Refused(Vec<(VoterIndex, Refusal)>),
     /// The script cannot build the request, or a result does not verify.
     #[error("{0}")]
+    Script(String),
+    /// The script's own copy of a rule refuses the request.
+    #[error("{0}")]
     Local(#[from] Refusal),
 }
 
@@ -64,7 +67,7 @@ impl ScriptError {
     }
 
     pub(crate) fn from_reason(reason: impl ToString) -> Self {
-        Self::Local(Refusal::from_invalid(reason))
+        Self::Script(reason.to_string())
     }
 }
 

@@ -18,7 +18,7 @@ use lnquorum_protocol::{
     Facts, Limits, Operation, Request, Response, StoredRecord, Transition, run_sign_checks,
 };
 use lnquorum_setup::{CoordinatorConfig, Fingerprint, Name, ProposalFile, VoterConfig};
-use lnquorum_sim::workload::Workload;
+use lnquorum_bench::workload::Workload;
 use lnquorum_transport::decode_frame;
 use tokio::runtime::{Builder, Runtime};
 

@@ -6,7 +6,7 @@ use lnquorum_protocol::{
     Backing, BallotProposal, Operation, Request, Response, Route, SlotState, Source, Transition,
     Update, VoterIndex,
 };
-use lnquorum_sim::script::{
+use lnquorum_testkit::script::{
     ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, VoterLinks,
     build_add, build_preimage,
 };
@@ -52,7 +52,7 @@ fn close_after_split_vote(channel: &mut ScriptedChannel, node: &mut Coordinator)
 
 pub fn record_channel() -> Recording {
     let cluster = InProcessCluster::start(
-        ClusterKeys::generate((3, 5, 2), lnquorum_sim::build_test_limits(), 1).unwrap(),
+        ClusterKeys::generate((3, 5, 2), lnquorum_testkit::build_test_limits(), 1).unwrap(),
     );
     let exchanges = Arc::default();
     let node = &mut cluster.connect_node();

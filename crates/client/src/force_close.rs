@@ -9,9 +9,9 @@ use futures::future::{Either, select, try_join};
 use lnquorum_channel::attach_funding_signature;
 use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{InvalidRequest, 
-    CloseAuthority, CloseCertificate, CloseRequest, ClosingVersion, LocalCommitment, Refusal,
-    Request, Response, Slot, Subject, VoterIndex,
+use lnquorum_protocol::{
+    CloseAuthority, CloseCertificate, CloseRequest, ClosingVersion, InvalidRequest,
+    LocalCommitment, Refusal, Request, Response, Slot, Subject, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -141,9 +141,8 @@ impl Client {
             return Ok(certificate);
         }
         let commitment = self.require_state(slot)?.get_local_commitment(number);
-        let commitment = commitment.ok_or_else(|| {
-            ClientError::from(InvalidRequest::CommitmentNotHeld { number })
-        })?;
+        let commitment = commitment
+            .ok_or_else(|| ClientError::from(InvalidRequest::CommitmentNotHeld { number }))?;
         self.collect_close_votes(commitment, None).await
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::{InvalidRequest, OutputRequest, Refusal, Request, Response, Slot, VoterIndex, VoterStatus};
+use lnquorum_protocol::{
+    InvalidRequest, OutputRequest, Refusal, Request, Response, Slot, VoterIndex, VoterStatus,
+};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;

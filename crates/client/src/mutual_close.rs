@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_channel::{ClosingTransaction, Side};
 use lnquorum_crypto::{DeviceSet, JobSignature, PartialSignature, PublicNonce, SigningJob};
-use lnquorum_protocol::{InvalidRequest, Closing, Request, Response, SigningPlan, Slot, Subject};
+use lnquorum_protocol::{Closing, InvalidRequest, Request, Response, SigningPlan, Slot, Subject};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;

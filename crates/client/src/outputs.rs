@@ -9,8 +9,9 @@ use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{
     CryptoError, JobSignature, PartialSignature, PublicNonce, SchnorrSignature, SigningJob, Terms,
 };
-use lnquorum_protocol::{InvalidRequest, 
-    OfferStatement, Refusal, Request, Response, Rule, Slot, SlotState, Subject, VoterIndex,
+use lnquorum_protocol::{
+    InvalidRequest, OfferStatement, Refusal, Request, Response, Rule, Slot, SlotState, Subject,
+    VoterIndex,
 };
 use tokio::task::JoinHandle;
 use zeroize::Zeroize;
@@ -113,8 +114,7 @@ impl Client {
     /// Collects terms until they give the last secret that `state` revokes.
     pub(crate) async fn collect_secret(&self, state: &SlotState) -> Result<RevocationSecret> {
         let number = state.revoked_count.checked_sub(1);
-        let number =
-            number.ok_or_else(|| ClientError::from(InvalidRequest::NoRevocation))?;
+        let number = number.ok_or_else(|| ClientError::from(InvalidRequest::NoRevocation))?;
         let mut exchange = Exchange::start(
             self,
             self.list_devices(),

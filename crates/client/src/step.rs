@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::future::join;
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{InvalidRequest, 
-    CertifiedState, CoordinatorSignature, Effects, Missing, Operation, Refusal, RuleSet, Settings,
-    SignedStep, Slot, SlotState, Statement, Step, Transition,
+use lnquorum_protocol::{
+    CertifiedState, CoordinatorSignature, Effects, InvalidRequest, Missing, Operation, Refusal,
+    RuleSet, Settings, SignedStep, Slot, SlotState, Statement, Step, Transition,
 };
 use tokio::time::Instant;
 
@@ -68,7 +68,10 @@ impl Client {
         self.check_proposing()?;
         if request.note.len() > MAX_NOTE_BYTES {
             let length = request.note.len();
-            return Err(ClientError::from(InvalidRequest::NoteLength { length, limit_bytes: MAX_NOTE_BYTES }));
+            return Err(ClientError::from(InvalidRequest::NoteLength {
+                length,
+                limit_bytes: MAX_NOTE_BYTES,
+            }));
         }
         let entry = self.require_entry(request.slot)?;
         let step_guard = entry.step_lock.clone().lock_owned().await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{InvalidRequest, Cluster, MAX_REPORT_BYTES, Request, VoterIndex};
+use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, Request, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{
     Connection, Endpoint, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES,
@@ -127,7 +127,8 @@ impl Client {
 }
 
 fn build_options(directory: &CoordinatorDirectory) -> Result<ClientOptions> {
-    let cluster = Cluster::new(directory.manifest.clone()).map_err(|error| InvalidRequest::Manifest(error.to_string()))?;
+    let cluster = Cluster::new(directory.manifest.clone())
+        .map_err(|error| InvalidRequest::Manifest(error.to_string()))?;
     Ok(ClientOptions::new(
         Arc::new(cluster),
         directory.identity.clone(),

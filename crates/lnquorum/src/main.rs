@@ -26,7 +26,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     #[cfg(feature = "sim")]
-    lnquorum_sim::cluster::bind_to_parent_process();
+    lnquorum_testkit::cluster::bind_to_parent_process();
     let cli = Cli::parse();
     cli.process.initialize_process();
     report_result(cli.command.run(), |error| {

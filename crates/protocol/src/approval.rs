@@ -8,9 +8,9 @@ use lnquorum_channel::borsh_adapter;
 use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity, VoterSet};
 
 use crate::spend::{Account, WalletInput, compute_wallet_spend_weight};
-use crate::{InvalidRequest, 
-    Attested, Cluster, Refusal, Report, Rule, Settings, Slot, Statement, Violation, Vote,
-    VoterIndex,
+use crate::{
+    Attested, Cluster, InvalidRequest, Refusal, Report, Rule, Settings, Slot, Statement, Violation,
+    Vote, VoterIndex,
 };
 
 /// An act that the operator is asked to approve.

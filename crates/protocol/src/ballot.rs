@@ -10,10 +10,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, hash_tagged};
 
-use crate::{InvalidRequest, 
-    Act, Approval, Attested, CertifiedState, Cluster, CommitmentId, LocalCommitment,
-    MAX_STEP_BYTES, Operation, Refusal, Settings, Slot, SlotReport, SlotState, Statement, Step,
-    Transition, Update, Vote, check_size,
+use crate::{
+    Act, Approval, Attested, CertifiedState, Cluster, CommitmentId, InvalidRequest,
+    LocalCommitment, MAX_STEP_BYTES, Operation, Refusal, Settings, Slot, SlotReport, SlotState,
+    Statement, Step, Transition, Update, Vote, check_size,
 };
 
 /// The most commitment numbers with a lock. Once a quorum has entered a ballot, at most one

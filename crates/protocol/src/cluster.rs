@@ -178,9 +178,7 @@ impl Cluster {
             .get(usize::from(vote.voter))
             .filter(|identity| self.verifier.verify(identity, digest, &vote.attestation))
             .map(drop)
-            .ok_or_else(|| {
-                Refusal::Invalid(InvalidRequest::VoterSignature(vote.voter))
-            })
+            .ok_or_else(|| Refusal::Invalid(InvalidRequest::VoterSignature(vote.voter)))
     }
 
     /// Checks the signature of an attested statement.
@@ -196,7 +194,10 @@ impl Cluster {
         quorum: usize,
     ) -> Result<(), Refusal> {
         if votes.len() < quorum || !votes.is_sorted_by(|left, right| left.voter < right.voter) {
-            return Err(Refusal::Invalid(InvalidRequest::Quorum { quorum, vote_count: votes.len() }));
+            return Err(Refusal::Invalid(InvalidRequest::Quorum {
+                quorum,
+                vote_count: votes.len(),
+            }));
         }
         votes
             .iter()

@@ -10,7 +10,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{InvalidRequest, Attested, Cluster, Refusal, Statement, VoterIndex};
+use crate::{Attested, Cluster, InvalidRequest, Refusal, Statement, VoterIndex};
 
 /// The most entries that [`HistoryRequest::ReadRange`] returns.
 pub const MAX_CHUNK_ENTRY_COUNT: usize = 2_000;

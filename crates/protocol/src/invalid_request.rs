@@ -76,13 +76,22 @@ pub enum InvalidRequest {
     #[error("claim count {count} exceeds {MAX_CLAIM_COUNT}")]
     ClaimCount { count: usize },
     #[error("the request has {count} {name}, above the limit of {max_count}")]
-    ItemCount { name: String, count: usize, max_count: usize },
+    ItemCount {
+        name: String,
+        count: usize,
+        max_count: usize,
+    },
     #[error("the report does not answer this voter's request")]
     UnrequestedReport,
     #[error("the plan does not have one nonce for each of {job_count} jobs")]
     PlanNonceCount { job_count: usize },
-    #[error("expected at most {MAX_BATCH_GAP_COUNT} chunks and {MAX_BATCH_ITEM_COUNT} items, got {chunk_count} and {item_count}")]
-    HistoryBatch { chunk_count: usize, item_count: usize },
+    #[error(
+        "expected at most {MAX_BATCH_GAP_COUNT} chunks and {MAX_BATCH_ITEM_COUNT} items, got {chunk_count} and {item_count}"
+    )]
+    HistoryBatch {
+        chunk_count: usize,
+        item_count: usize,
+    },
     #[error("the response exceeds {limit_bytes} bytes")]
     ResponseSize { limit_bytes: usize },
     /// The text of a [`lnquorum_channel::ChannelError`] or a sighash error, which have no encoding.

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::ChannelError;
 use lnquorum_crypto::CryptoError;
 
-use crate::{InvalidRequest, CertifiedState, Rule, Slot, Violation};
+use crate::{CertifiedState, InvalidRequest, Rule, Slot, Violation};
 
 /// A voter's refusal. Only [`Refusal::NotYet`] can go away for the same request.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -124,4 +124,3 @@ impl Missing {
         }
     }
 }
-

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 
-use crate::{InvalidRequest, Act, Attested, Cluster, Refusal, Report, ReportRequest, SignedStep, Step, Transition};
+use crate::{
+    Act, Attested, Cluster, InvalidRequest, Refusal, Report, ReportRequest, SignedStep, Step,
+    Transition,
+};
 
 /// The largest encoding of a step. A step with 966 HTLCs in both commitments has a third of it.
 pub const MAX_STEP_BYTES: usize = 512 << 10;
@@ -100,7 +103,9 @@ impl Cluster {
             || !slots.is_empty()
             || !are_consecutive
         {
-            return Err(Refusal::Invalid(InvalidRequest::AmendmentReport { version }));
+            return Err(Refusal::Invalid(InvalidRequest::AmendmentReport {
+                version,
+            }));
         }
         self.verify_attested(report)
     }

@@ -10,9 +10,9 @@ use lnquorum_crypto::{
     hash_tagged,
 };
 
-use crate::{InvalidRequest, 
-    AllowanceUpdate, Approval, Attested, Backing, Cluster, PeerSignatures, PointProposal, Refusal,
-    Route, Slot, Statement, Ticket, Vote,
+use crate::{
+    AllowanceUpdate, Approval, Attested, Backing, Cluster, InvalidRequest, PeerSignatures,
+    PointProposal, Refusal, Route, Slot, Statement, Ticket, Vote,
 };
 
 /// What a vote is on.

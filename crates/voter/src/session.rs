@@ -128,7 +128,9 @@ impl ResponseFrame {
             self.flush(sender);
             return self.push_response(id, response, sender);
         }
-        let reason = InvalidRequest::ResponseSize { limit_bytes: MAX_FRAME_BYTES };
+        let reason = InvalidRequest::ResponseSize {
+            limit_bytes: MAX_FRAME_BYTES,
+        };
         tracing::error!(id, "{reason}");
         self.push_response(id, &Response::Refused(Refusal::Invalid(reason)), sender);
     }

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use lnquorum_sim::bench::{BenchOptions, ProgressSink, Report, TargetOptions, run_benchmark};
-use lnquorum_sim::workload::Workload;
+use lnquorum_bench::run::{BenchOptions, ProgressSink, Report, TargetOptions, run_benchmark};
+use lnquorum_bench::workload::Workload;
 
 /// Arguments of `lnquorum bench`.
 #[derive(clap::Args)]

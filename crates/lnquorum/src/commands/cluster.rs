@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, stop_cluster_owner};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, stop_cluster_owner};
 
 const READY_LINE: &str = "The cluster is running.";
 const BLOCK_INTERVAL: Duration = Duration::from_secs(10);

@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lnquorum_sim::bench::{Report, TargetOptions};
-use lnquorum_sim::workload::Workload;
+use lnquorum_bench::run::{Report, TargetOptions};
+use lnquorum_bench::workload::Workload;
 
 const WORKLOAD: &str = include_str!("demo.toml");
 const NODE_BALANCE_SAT: u64 = 40_000_000;

@@ -11,8 +11,8 @@ use bitcoin::{Address, Amount, Network, TxOut};
 use clap::Parser;
 use lnquorum_channel::Side;
 use lnquorum_channel::wire::{ChannelId, NodeKey};
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::peers::{
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, Command, CommitmentChoice, Dialer, Event, EventKind, Forward,
     HtlcChange, Instruction, Payment, PeerOptions, PeerSeed, Peers, PeersConfig, Resolution,
 };

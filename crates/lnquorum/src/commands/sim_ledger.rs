@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use lnquorum_sim::ledger::{Ledger, LedgerServer, ServerOptions};
+use lnquorum_testkit::ledger::{Ledger, LedgerServer, ServerOptions};
 
 /// Arguments of `lnquorum sim-ledger`.
 #[derive(clap::Args)]

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use lnquorum_bench::workload::PeerProfile;
 use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::Point;
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::peers::{Dialer, PeerOptions, PeersConfig, serve_control_socket};
-use lnquorum_sim::workload::PeerProfile;
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::peers::{Dialer, PeerOptions, PeersConfig, serve_control_socket};
 use tokio::net::TcpListener;
 
 /// Arguments of `lnquorum sim-peers`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lnquorum_setup::VoterDirectory;
-use lnquorum_sim::faulty_voter::FaultyVoter;
+use lnquorum_testkit::faulty_voter::FaultyVoter;
 
 /// Arguments of `lnquorum sim-voter`.
 #[derive(clap::Args)]

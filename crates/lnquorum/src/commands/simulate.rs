@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::ensure;
-use lnquorum_sim::simulation::run_seeds;
+use lnquorum_sim::run_seeds;
 
 /// Runs the voter and client state machines under seeded faults and attacks, and checks the promises.
 #[derive(clap::Args)]

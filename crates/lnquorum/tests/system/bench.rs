@@ -2,7 +2,7 @@
 
 use std::process::{Command, Output};
 
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 

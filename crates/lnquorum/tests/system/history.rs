@@ -9,9 +9,9 @@ use lnquorum_protocol::history::{
 };
 use lnquorum_protocol::{Attested, Operation, Refusal, Request, Response, Slot, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::script::{ChannelTerms, Coordinator, ScriptedChannel, build_add};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::script::{ChannelTerms, Coordinator, ScriptedChannel, build_add};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 

@@ -6,8 +6,8 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use lnquorum_setup::{Name, RosterFile};
-use lnquorum_sim::cluster::{Process, ReservedPort};
-use lnquorum_sim::peers::Resolution;
+use lnquorum_testkit::cluster::{Process, ReservedPort};
+use lnquorum_testkit::peers::Resolution;
 use serde_json::Value;
 
 use crate::command::{build_command, run_successfully};

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
 use lnquorum_transport::Endpoint;
 use tempfile::TempDir;
 

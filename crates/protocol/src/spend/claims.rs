@@ -11,9 +11,9 @@ use lnquorum_channel::{
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
 use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
-use crate::{InvalidRequest, 
-    Channel, CloseCertificate, Facts, Limits, LiveHtlc, Refusal, RemoteSecret, Rule, Slot,
-    SlotState,
+use crate::{
+    Channel, CloseCertificate, Facts, InvalidRequest, Limits, LiveHtlc, Refusal, RemoteSecret,
+    Rule, Slot, SlotState,
 };
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
@@ -120,10 +120,7 @@ impl ChannelClaims {
                 "the commitment exactly for our anchors and our HTLC transactions",
                 format_args!("a mismatch at input {}", input.outpoint),
             )?;
-            let mut plan = input
-                .claim
-                .resolve(context, point)
-                .map_err(Refusal::from)?;
+            let mut plan = input.claim.resolve(context, point).map_err(Refusal::from)?;
             // A hostile node could otherwise pin a penalty with a large unconfirmed parent.
             if !is_anchor(&input.claim) && !plan.sequence.is_relative_lock_time() {
                 plan.sequence = Sequence::from_height(1);
@@ -180,9 +177,7 @@ impl CommitmentKey {
         Ok(match self {
             Self::Unknown | Self::RemoteCommitment(_) => None,
             Self::Point(point) => Some(*point),
-            Self::Secret(secret) => {
-                Some(Point::from_secret(&secret.0).map_err(Refusal::from)?)
-            }
+            Self::Secret(secret) => Some(Point::from_secret(&secret.0).map_err(Refusal::from)?),
             Self::Close(certificate) => Some(certificate.commitment.content.per_commitment_point),
         })
     }
@@ -203,11 +198,7 @@ impl CommitmentKey {
     /// Returns the commitment, if the wallet pays for the claims of its outputs.
     fn build_commitment(&self, state: &SlotState) -> Result<Option<Transaction>, Refusal> {
         let context = &state.get_channel()?.setup.context;
-        let build_local = |content| {
-            context
-                .build_commitment(content)
-                .map_err(Refusal::from)
-        };
+        let build_local = |content| context.build_commitment(content).map_err(Refusal::from);
         Ok(match self {
             Self::Close(certificate) => {
                 Some(build_local(&certificate.commitment.content)?.transaction)

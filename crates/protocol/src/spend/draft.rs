@@ -11,7 +11,7 @@ use lnquorum_channel::SpendPlan;
 use lnquorum_crypto::{SigningJob, SigningKey, SigningMode};
 
 use super::{Account, WalletInput};
-use crate::{InvalidRequest, Cluster, Refusal};
+use crate::{Cluster, InvalidRequest, Refusal};
 
 /// The weight of a signed key path input.
 pub const WALLET_INPUT_WEIGHT: u64 = 230;
@@ -164,7 +164,10 @@ impl Draft {
             .checked_sub(spent_sat)
             .and_then(|remainder| u64::try_from(remainder).ok()))
         .ok_or_else(|| {
-            Refusal::Invalid(InvalidRequest::InsufficientInputs { input_sat, spent_sat })
+            Refusal::Invalid(InvalidRequest::InsufficientInputs {
+                input_sat,
+                spent_sat,
+            })
         })?;
         if remainder_sat > 0 {
             let script_pubkey = destination.unwrap_or(wallet_script).clone();

@@ -17,7 +17,7 @@ pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{InvalidRequest, Approval, Facts, Refusal, Rule, Slot, Violation, check_funding};
+use crate::{Approval, Facts, InvalidRequest, Refusal, Rule, Slot, Violation, check_funding};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;

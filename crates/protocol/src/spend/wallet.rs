@@ -4,7 +4,9 @@ use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxOut};
 use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
-use crate::{InvalidRequest, Act, Approval, Cluster, Facts, Missing, Refusal, Rule, Slot, check_expiry};
+use crate::{
+    Act, Approval, Cluster, Facts, InvalidRequest, Missing, Refusal, Rule, Slot, check_expiry,
+};
 
 /// The most channels that one transaction funds.
 const MAX_FUNDED_CHANNEL_COUNT: usize = 1024;

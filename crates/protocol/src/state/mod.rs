@@ -17,7 +17,7 @@ pub use channel::*;
 pub use charge::*;
 pub use htlc::*;
 
-use crate::{InvalidRequest, Certificate, Cluster, CommitmentPoint, Payment, Refusal};
+use crate::{Certificate, Cluster, CommitmentPoint, InvalidRequest, Payment, Refusal};
 
 /// A key slot, which is a channel's identity inside the cluster.
 pub type Slot = u32;

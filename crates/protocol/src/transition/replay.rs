@@ -3,7 +3,7 @@
 use lnquorum_crypto::Digest;
 
 use super::Transition;
-use crate::{InvalidRequest, Cluster, Refusal, Settings, SlotState, Step};
+use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step};
 
 /// The rules under which operations are applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,8 +38,8 @@ impl Transition {
                 Err(refusal) => first_refusal.get_or_insert(Some(refusal)),
             };
         }
-        Err(first_refusal.flatten().unwrap_or_else(|| {
-            Refusal::Invalid(InvalidRequest::Header)
-        }))
+        Err(first_refusal
+            .flatten()
+            .unwrap_or_else(|| Refusal::Invalid(InvalidRequest::Header)))
     }
 }

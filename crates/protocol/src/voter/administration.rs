@@ -8,10 +8,10 @@ use lnquorum_crypto::PublicIdentity;
 use super::Voter;
 use super::records::{RecordKey, Records};
 use crate::history::HistoryRequest;
-use crate::{InvalidRequest, 
-    Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, MAX_AMENDMENTS_BYTES, Missing,
-    RecoveryPlan, Refusal, Report, Request, Response, Rule, Settings, Statement, Subject,
-    check_expiry, check_size, list_recorded_amendments,
+use crate::{
+    Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, InvalidRequest,
+    MAX_AMENDMENTS_BYTES, Missing, RecoveryPlan, Refusal, Report, Request, Response, Rule,
+    Settings, Statement, Subject, check_expiry, check_size, list_recorded_amendments,
 };
 
 /// What a key may do. Each role includes the ones before it.

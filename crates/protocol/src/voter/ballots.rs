@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::Records;
 use super::{Context, Reply, VoteRecord, Voter};
-use crate::{InvalidRequest, 
+use crate::{
     Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal, CloseRequest,
-    ClosingVersion, Missing, Refusal, Response, Slot, find_ballot, insert_lock,
+    ClosingVersion, InvalidRequest, Missing, Refusal, Response, Slot, find_ballot, insert_lock,
 };
 
 /// What a voter has promised in the ballots of one slot.

@@ -8,8 +8,9 @@ use super::pending_holds::PendingHolds;
 use super::records::Records;
 use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, Voter};
-use crate::{InvalidRequest, 
-    CloseAuthority, CloseCertificate, CloseRequest, Missing, Refusal, Response, Slot, StateSource,
+use crate::{
+    CloseAuthority, CloseCertificate, CloseRequest, InvalidRequest, Missing, Refusal, Response,
+    Slot, StateSource,
 };
 
 impl Voter {

@@ -41,9 +41,9 @@ use self::records::Records;
 use self::restart::Restart;
 use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
-use crate::{InvalidRequest, 
-    CertifiedState, Cluster, Facts, Missing, Refusal, Request, Response, Settings, Slot, SlotState,
-    StateSource, VoterIndex, VoterStatus,
+use crate::{
+    CertifiedState, Cluster, Facts, InvalidRequest, Missing, Refusal, Request, Response, Settings,
+    Slot, SlotState, StateSource, VoterIndex, VoterStatus,
 };
 
 pub use self::archive::RecordReader;

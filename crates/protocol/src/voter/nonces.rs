@@ -6,9 +6,9 @@ use lnquorum_crypto::{DeviceSet, PublicIdentity, SecretNonce};
 use rand::CryptoRng;
 
 use super::{Context, Voter};
-use crate::{InvalidRequest, 
-    MAX_NONCE_COUNT, Missing, NONCE_LIFETIME_S, NONCE_POOL_CAPACITY, Refusal, Response, Slot,
-    StateSource,
+use crate::{
+    InvalidRequest, MAX_NONCE_COUNT, Missing, NONCE_LIFETIME_S, NONCE_POOL_CAPACITY, Refusal,
+    Response, Slot, StateSource,
 };
 
 pub(super) struct NoncePools {

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use lnquorum_crypto::{Digest, PointId};
 
 use super::{Reply, Voter};
-use crate::{InvalidRequest, 
-    MAX_CLAIM_COUNT, MAX_POINT_COUNT, MAX_SLOT_POINT_COUNT, Refusal, Response, Rule, SecretClaim,
-    Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
+use crate::{
+    InvalidRequest, MAX_CLAIM_COUNT, MAX_POINT_COUNT, MAX_SLOT_POINT_COUNT, Refusal, Response,
+    Rule, SecretClaim, Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
 };
 
 /// The most digests that are cached for later votes. A miss costs only the points' computation.
@@ -66,7 +66,9 @@ impl Voter {
     pub(super) fn check_secrets(&self, claims: &[SecretClaim]) -> Result<Vec<Verdict>, Refusal> {
         drop(self.lock_for_update()?);
         if claims.len() > MAX_CLAIM_COUNT {
-            return Err(Refusal::Invalid(InvalidRequest::ClaimCount { count: claims.len() }));
+            return Err(Refusal::Invalid(InvalidRequest::ClaimCount {
+                count: claims.len(),
+            }));
         }
         let check_claim = |claim: &SecretClaim| {
             self.get_certified(claim.slot)

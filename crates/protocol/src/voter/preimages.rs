@@ -9,8 +9,9 @@ use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::Voter;
 use super::records::RecordKey;
-use crate::{InvalidRequest, 
-    Channel, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Response, Slot,
+use crate::{
+    Channel, InvalidRequest, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal,
+    Response, Slot,
 };
 
 impl Channel {
@@ -67,7 +68,11 @@ impl Voter {
 
 fn check_count(name: &str, count: usize, max_count: usize) -> Result<(), Refusal> {
     if count > max_count {
-        return Err(Refusal::Invalid(InvalidRequest::ItemCount { name: name.into(), count, max_count }));
+        return Err(Refusal::Invalid(InvalidRequest::ItemCount {
+            name: name.into(),
+            count,
+            max_count,
+        }));
     }
     Ok(())
 }

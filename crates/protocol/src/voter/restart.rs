@@ -10,9 +10,9 @@ use rayon::prelude::*;
 use super::reported_votes::{ReportedVotes, SlotVotes};
 use super::slot_record::{VoterSlot, abridge_steps};
 use super::{Context, Reply, Voter};
-use crate::{InvalidRequest, 
-    Act, Approval, Attested, Cluster, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal, Report,
-    ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
+use crate::{
+    Act, Approval, Attested, Cluster, InvalidRequest, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal,
+    Report, ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
     count_encoded_bytes,
 };
 

@@ -5,9 +5,9 @@ use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
 use rayon::prelude::*;
 
 use super::{Context, Reply, Voter};
-use crate::{InvalidRequest, 
-    Charge, Missing, Refusal, Response, SigningPlan, SlotState, StateSource, Subject,
-    run_sign_checks,
+use crate::{
+    Charge, InvalidRequest, Missing, Refusal, Response, SigningPlan, SlotState, StateSource,
+    Subject, run_sign_checks,
 };
 
 /// Jobs that are worth a task of their own.
@@ -124,7 +124,9 @@ impl Voter {
     ) -> Result<Vec<SignatureShare>, Refusal> {
         let keys = self.get_group_keys()?;
         if nonces.len() != jobs.len() || plan.aggregate_nonces.len() != jobs.len() {
-            return Err(Refusal::Invalid(InvalidRequest::PlanNonceCount { job_count: jobs.len() }));
+            return Err(Refusal::Invalid(InvalidRequest::PlanNonceCount {
+                job_count: jobs.len(),
+            }));
         }
         let inputs = jobs
             .iter()

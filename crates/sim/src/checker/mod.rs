@@ -1,352 +1,329 @@
-//! The history checker: tests the promises against three independent records of a run.
-//!
-//! The peers report what they were told, the voters what they have on disk, and the ledger what
-//! was broadcast. [`check_history`] is a pure function of those records.
+//! The checkers. They read no voter's memory: only its responses, and its disk as they leave.
 
-mod records;
-#[cfg(test)]
-mod tests;
+mod balance;
+mod outputs;
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use serde::Serialize;
+use lnquorum_crypto::{Digest, Point};
+use lnquorum_protocol::{
+    CommitmentId, LocalCommitment, Operation, RecordKey, Request, Response, SignedStep, Slot,
+    SlotState, StepHeader, StepVote, StoredRecord, Transition, Update, VoterIndex,
+};
 
-pub use records::{ChannelQuery, RecordError, RecordReader};
+pub(super) use self::balance::BalanceChecker;
+use self::outputs::CapturedOutput;
+use super::plan::{Mode, Plan};
+use super::{Property, Violation};
+use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk};
 
-use crate::clock::Timestamp;
-use crate::load::{Arrival, ForwardRecord, History, Outcome};
-use crate::peers::ChannelSnapshot;
-
-/// Outstanding arrivals with no completion for this long mean that updates have stopped.
-const MAX_STALL: Duration = Duration::from_secs(10);
-
-/// Everything that is known about a run when it has ended.
-#[derive(Clone, Debug)]
-pub struct Evidence {
-    /// K.
-    pub threshold: usize,
-    pub history: History,
-    /// Indexed by channel.
-    pub channels: Vec<ChannelEvidence>,
-    /// The intervals in which the node was down or more voters were faulty than updates survive.
-    pub outages: Vec<(Timestamp, Timestamp)>,
+pub(super) struct Checker {
+    keys: ClusterKeys,
+    liars: Vec<Arc<Colluder>>,
+    /// Whether the liars' votes exist for every step, without crossing the wire.
+    are_liars_colluding: bool,
+    unreliable_voters: Vec<VoterIndex>,
+    /// The votes on each step, by the digest that they sign.
+    ballots: BTreeMap<Digest, BTreeMap<VoterIndex, StepVote>>,
+    /// The step that each voter voted for at each slot and sequence number.
+    locks: BTreeMap<(VoterIndex, Slot, u64), StepHeader>,
+    /// The lowest sequence number on which each voter that is in a ballot of a slot cannot have voted.
+    ballot_sequences: BTreeMap<(VoterIndex, Slot), u64>,
+    slots: BTreeMap<Slot, SlotHistory>,
+    /// The preimages of the HTLCs that a certified step, a committed ballot or a recovery fulfills.
+    pub fulfilled_preimages: Vec<[u8; 32]>,
+    /// The preimages that an honest voter has stored with a lock.
+    pub ballot_preimages: Vec<[u8; 32]>,
 }
 
-/// The three records of one channel.
-#[derive(Clone, Debug)]
-pub struct ChannelEvidence {
-    pub expected_ending: Ending,
-    /// The first sign that the node or the peer failed the channel.
-    pub failure: Option<String>,
-    pub initial_node_balance_msat: u64,
-    pub peer: ChannelSnapshot,
-    /// The highest certified state on any voter's disk.
-    pub record: Option<ChannelRecord>,
-    /// Whether the ledger has a transaction that spends the funding output.
-    pub is_spent: bool,
-    /// Whether that transaction is so deep that voters may have deleted the peer's secrets.
-    pub is_resolved: bool,
-    /// After a breach: the revocable outputs whose value has not reached the node's wallet.
-    pub unpunished_output_count: usize,
+/// What has crossed the wire for one slot.
+#[derive(Default)]
+struct SlotHistory {
+    /// Every step that has a quorum of votes, whether or not anybody has seen them, with its state.
+    certified: Vec<(StepHeader, Arc<SlotState>)>,
+    /// The peer's points by commitment number, from those steps.
+    peer_points: Vec<Point>,
+    /// The commitment that each base nonce pair has signed.
+    base_sessions: [Option<CommitmentId>; 2],
+    /// Those commitments, which a ballot may have chosen from uncertified steps.
+    signed_commitments: Vec<LocalCommitment>,
+    outputs: BTreeMap<VoterIndex, Vec<CapturedOutput>>,
 }
 
-/// What the workload asked to happen to a channel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    StaysOpen,
-    ForceClose,
-    Breach,
-}
-
-/// A summary of the voters' records of one channel.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ChannelRecord {
-    /// The node's commitments that are revoked.
-    pub revoked_count: u64,
-    /// The peer's secrets that the state covers.
-    pub peer_secret_count: u64,
-    pub node_balance_msat: u64,
-    pub htlc_count: usize,
-    /// Devices that have the state, or their vote for it, on disk.
-    pub device_count: usize,
-    /// Voters hold different certified states with one sequence number.
-    pub has_conflict: bool,
-    /// The number in the transaction that spends the funding output, if that is a commitment.
-    pub spent_commitment_number: Option<u64>,
-    /// Voters that returned the peer's secrets, all correct. Reading stops at K.
-    pub secret_holder_count: usize,
-    /// Voters that returned a secret that the peer did not send.
-    pub wrong_secret_count: usize,
-}
-
-/// One broken promise.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Finding {
-    /// As in `docs/security.md`.
-    pub promise: &'static str,
-    pub category: Category,
-    pub channel: Option<u32>,
-    pub description: String,
-}
-
-/// The count of the report that a [`Finding`] adds to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Category {
-    FailedChannel,
-    LostUpdates(u64),
-    Violation,
-    UnpunishedBreach,
-}
-
-impl std::fmt::Display for Finding {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let channel = self
-            .channel
-            .map_or(String::new(), |channel| format!(" on channel {channel}"));
-        write!(
-            formatter,
-            "{} is broken{channel}: {}",
-            self.promise, self.description
-        )
-    }
-}
-
-/// Returns every broken promise. A channel has at most one finding of each category.
-pub fn check_history(evidence: &Evidence) -> Vec<Finding> {
-    let arrivals = evidence.history.list_arrivals();
-    let mut stuck_counts = vec![0; evidence.channels.len()];
-    for arrival in arrivals
-        .iter()
-        .filter(|arrival| arrival.outcome == Outcome::Stuck)
-    {
-        stuck_counts[arrival.channel as usize] += 1;
-    }
-    let balance_changes_msat = evidence.history.compute_balance_changes_msat();
-    let mut findings = Vec::new();
-    for (index, channel) in evidence.channels.iter().enumerate() {
-        let failure = check_ending(channel, stuck_counts[index]);
-        let is_settled = failure.is_none() && channel.expected_ending == Ending::StaysOpen;
-        let results = [
-            failure,
-            check_durability(channel, evidence.threshold),
-            check_broadcast(channel).or_else(|| {
-                is_settled.then(|| check_balances(channel, balance_changes_msat[index]))?
-            }),
-            check_penalty(channel),
-        ];
-        findings.extend(
-            results
-                .into_iter()
-                .flatten()
-                .map(|(promise, category, description)| Finding {
-                    promise,
-                    category,
-                    channel: Some(index as u32),
-                    description,
-                }),
-        );
-    }
-    findings.extend(check_forwards(&evidence.history));
-    findings.extend(check_progress(&arrivals, &evidence.outages));
-    findings
-}
-
-type CheckResult = Option<(&'static str, Category, String)>;
-
-/// P2 and P4: a channel closes if, and only if, the workload asks for it.
-fn check_ending(channel: &ChannelEvidence, stuck_count: usize) -> CheckResult {
-    let (promise, description) = match (channel.expected_ending, &channel.failure) {
-        (_, Some(reason)) => ("P4", reason.clone()),
-        (Ending::ForceClose, _) if !channel.is_spent => {
-            ("P2", "the force close did not reach the ledger".into())
-        }
-        (Ending::Breach, _) if !channel.is_spent => (
-            "P4",
-            "the peer could not broadcast a revoked commitment".into(),
-        ),
-        (Ending::ForceClose | Ending::Breach, _) => return None,
-        _ if channel.is_spent => (
-            "P4",
-            "the funding output was spent without a request".into(),
-        ),
-        _ if !channel.peer.is_usable => (
-            "P4",
-            "the channel is unusable after all faults ended".into(),
-        ),
-        _ if stuck_count > 0 || !channel.peer.is_idle => (
-            "P8",
-            format!("the channel is stuck, with {stuck_count} unfinished arrivals"),
-        ),
-        _ => return None,
-    };
-    Some((promise, Category::FailedChannel, description))
-}
-
-/// P3 and P5: whatever the node told the peer is on the disks of K devices.
-fn check_durability(channel: &ChannelEvidence, threshold: usize) -> CheckResult {
-    let peer = &channel.peer;
-    let Some(record) = &channel.record else {
-        return Some((
-            "P3",
-            Category::LostUpdates(peer.remote_number.max(1)),
-            "no voter has the channel".into(),
-        ));
-    };
-    // A new commitment acknowledges the secret before the previous one. An idle open channel has
-    // had time to store the last secret too.
-    let is_quiescent =
-        peer.is_idle && peer.is_usable && channel.expected_ending == Ending::StaysOpen;
-    let acknowledged_count = peer.local_number.saturating_sub(u64::from(!is_quiescent));
-    let (promise, lost_count, description) = if record.revoked_count < peer.remote_number {
-        let description = format!(
-            "the peer has {} secrets, but the voters record {} revocations",
-            peer.remote_number, record.revoked_count
-        );
-        ("P3", peer.remote_number - record.revoked_count, description)
-    } else if record.peer_secret_count < acknowledged_count {
-        let description = format!(
-            "the node acknowledged {acknowledged_count} secrets, but the voters record {}",
-            record.peer_secret_count
-        );
-        (
-            "P5",
-            acknowledged_count - record.peer_secret_count,
-            description,
-        )
-    } else if record.device_count < threshold {
-        (
-            "P3",
-            1,
-            format!("only {} devices have the latest state", record.device_count),
-        )
-    } else if record.wrong_secret_count > 0 {
-        (
-            "P5",
-            1,
-            format!(
-                "{} voters store a secret that the peer did not send",
-                record.wrong_secret_count
-            ),
-        )
-    } else if record.secret_holder_count < threshold && !channel.is_resolved {
-        (
-            "P5",
-            1,
-            format!(
-                "only {} voters have the peer's secrets",
-                record.secret_holder_count
-            ),
-        )
-    } else {
-        return None;
-    };
-    Some((promise, Category::LostUpdates(lost_count), description))
-}
-
-/// P1: the voters agree, and the node never broadcasts a commitment whose secret it released.
-fn check_broadcast(channel: &ChannelEvidence) -> CheckResult {
-    let record = channel.record.as_ref()?;
-    if record.has_conflict {
-        return Some((
-            "P1",
-            Category::Violation,
-            "two certified states have one sequence number".into(),
-        ));
-    }
-    let number = record
-        .spent_commitment_number
-        .filter(|_| channel.expected_ending != Ending::Breach)?;
-    let revoked_count = channel.peer.remote_number.max(record.revoked_count);
-    (number < revoked_count).then(|| {
-        (
-            "P1",
-            Category::Violation,
-            format!("commitment {number} was broadcast, but {revoked_count} are revoked"),
-        )
-    })
-}
-
-/// P6: the peer and the voters have the balance that the committed forwards imply.
-fn check_balances(channel: &ChannelEvidence, change_msat: i64) -> CheckResult {
-    let (record, peer) = (channel.record.as_ref()?, &channel.peer);
-    let expected_msat = channel
-        .initial_node_balance_msat
-        .saturating_add_signed(change_msat);
-    let is_consistent = record.node_balance_msat == expected_msat
-        && peer.remote_balance_msat == expected_msat
-        && record.htlc_count == peer.htlcs.len();
-    (!is_consistent).then(|| {
-        let description = format!(
-            "the node's balance should be {expected_msat} msat; the voters have {} msat and {} HTLCs, the peer {} msat and {} HTLCs",
-            record.node_balance_msat, record.htlc_count, peer.remote_balance_msat, peer.htlcs.len()
-        );
-        ("P6", Category::Violation, description)
-    })
-}
-
-/// P6: a breach costs the peer every revocable output.
-fn check_penalty(channel: &ChannelEvidence) -> CheckResult {
-    (channel.unpunished_output_count > 0).then(|| {
-        let description = format!(
-            "{} revoked outputs did not reach the wallet",
-            channel.unpunished_output_count
-        );
-        ("P6", Category::UnpunishedBreach, description)
-    })
-}
-
-/// P6: the node never pays an outgoing HTLC and fails the incoming one.
-fn check_forwards(history: &History) -> impl Iterator<Item = Finding> {
-    let is_loss =
-        |forward: &&ForwardRecord| forward.get_fulfillments() == (Some(false), Some(true));
-    history
-        .forwards
-        .iter()
-        .filter(is_loss)
-        .map(|forward| Finding {
-            promise: "P6",
-            category: Category::Violation,
-            channel: Some(forward.incoming_channel),
-            description: format!(
-                "an HTLC was failed although its forward on channel {} was fulfilled",
-                forward.outgoing_channel
-            ),
+impl Checker {
+    pub fn new(plan: &Plan, keys: &ClusterKeys) -> Result<Self, Violation> {
+        let liars = plan
+            .liars
+            .iter()
+            .map(|&voter| keys.create_colluder(voter).map(Arc::new));
+        Ok(Self {
+            keys: keys.clone(),
+            liars: liars.collect::<Result<_, _>>()?,
+            are_liars_colluding: plan.mode == Mode::Hostile,
+            unreliable_voters: plan.unreliable_voters.clone(),
+            ballots: BTreeMap::new(),
+            locks: BTreeMap::new(),
+            ballot_sequences: BTreeMap::new(),
+            slots: BTreeMap::new(),
+            fulfilled_preimages: Vec::new(),
+            ballot_preimages: Vec::new(),
         })
+    }
+
+    pub fn list_liars(&self) -> Vec<Arc<Colluder>> {
+        self.liars.clone()
+    }
+
+    pub fn find_liar(&self, voter: VoterIndex) -> Option<&Colluder> {
+        self.liars
+            .iter()
+            .map(Arc::as_ref)
+            .find(|liar| liar.index == voter)
+    }
+
+    fn list_colluders(&self) -> &[Arc<Colluder>] {
+        if self.are_liars_colluding {
+            &self.liars
+        } else {
+            &[]
+        }
+    }
+
+    /// Returns the latest state of `slot` that has a quorum of votes.
+    pub fn get_state(&self, slot: Slot) -> Result<Arc<SlotState>, Violation> {
+        let latest = self
+            .slots
+            .get(&slot)
+            .and_then(|history| history.certified.last());
+        let (_, state) = latest.ok_or_else(|| {
+            Property::P3.build_violation(format_args!("slot {slot} has no certified step"))
+        })?;
+        Ok(state.clone())
+    }
+
+    /// Lists our commitments of `slot` of which a device has given a signature share.
+    pub fn list_signed_commitments(&self, slot: Slot) -> &[LocalCommitment] {
+        (self.slots.get(&slot)).map_or(&[], |history| &history.signed_commitments)
+    }
+
+    pub fn check_response(
+        &mut self,
+        voter: VoterIndex,
+        request: &Request,
+        response: &Response,
+        disk: &Disk,
+    ) -> Result<(), Violation> {
+        self.capture_output(voter, request, response)?;
+        match (request, response) {
+            (Request::Propose { step, .. }, Response::StepVote(vote)) => {
+                check_durability(voter, step, disk)?;
+                self.count_vote(voter, step, vote)
+            }
+            (Request::AdoptRecoveryVersion(proposal), Response::Recorded) => {
+                let version = proposal.validate(&self.keys.cluster)?;
+                self.fulfilled_preimages.extend(version.preimages);
+                Ok(())
+            }
+            (_, Response::BallotEntry { entry, .. }) => {
+                // Behind a network, the vote on the pending step can leave after the entry.
+                let step_count = entry.statement.rank / 2;
+                let sequence = step_count + u64::from(!self.are_liars_colluding);
+                let key = (voter, entry.statement.slot);
+                self.ballot_sequences.entry(key).or_insert(sequence);
+                Ok(())
+            }
+            (Request::CommitBallot(lock), Response::CloseVote(_)) => {
+                let slot = lock.version.commitment.slot;
+                self.ballot_preimages.extend(&lock.version.preimages);
+                self.fulfilled_preimages.extend(&lock.version.preimages);
+                let locks = read_votes(slot, disk)
+                    .and_then(|votes| Some(votes.get_ballots()?.locks.clone()));
+                Property::P3.require(
+                    (locks.iter().flatten()).any(|stored| {
+                        stored.version.get_number() == lock.version.get_number()
+                            && stored.ballot >= lock.ballot
+                    }),
+                    format_args!(
+                        "voter {voter} committed in a ballot of slot {slot} before its sync"
+                    ),
+                )
+            }
+            (Request::VoteClose(request), Response::CloseVote(_)) => {
+                let CommitmentId { slot, number, .. } = request.commitment;
+                let is_durable = matches!(read_votes(slot, disk), Some(votes) if votes.sign_watermark.is_some_and(|watermark| watermark <= number));
+                Property::P3.require(
+                    is_durable,
+                    format_args!("voter {voter} voted to close slot {slot} before its sync"),
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks a step that the client reports as done: a quorum with K devices has voted for it.
+    pub fn check_done(&self, state: &SlotState) -> Result<(), Violation> {
+        let (slot, sequence) = (state.slot, state.sequence);
+        let certified = self
+            .slots
+            .get(&slot)
+            .and_then(|history| history.certified.get(sequence as usize));
+        let threshold = self.keys.cluster.threshold();
+        let device_count = certified
+            .filter(|(_, certified)| **certified == *state)
+            .map_or(0, |(header, _)| {
+                let ballot = &self.ballots[&self.keys.cluster.hash_statement(header)];
+                ballot.range(..threshold.n()).count()
+            });
+        Property::P3.require(
+            device_count >= threshold.k().into(),
+            format_args!(
+                "step {sequence} of slot {slot} is done without a quorum that has K devices"
+            ),
+        )
+    }
+
+    fn count_vote(
+        &mut self,
+        voter: VoterIndex,
+        signed: &SignedStep,
+        vote: &StepVote,
+    ) -> Result<(), Violation> {
+        let header = signed.step.header;
+        let StepHeader { slot, sequence, .. } = header;
+        let locked = *self.locks.entry((voter, slot, sequence)).or_insert(header);
+        Property::Agreement.require(
+            locked == header || self.unreliable_voters.contains(&voter),
+            format_args!("voter {voter} voted for two steps {sequence} of slot {slot}"),
+        )?;
+        let first_refused = self.ballot_sequences.get(&(voter, slot));
+        Property::Agreement.require(
+            first_refused.is_none_or(|first| sequence < *first)
+                || self.unreliable_voters.contains(&voter),
+            format_args!("voter {voter} voted for step {sequence} of slot {slot} in a ballot"),
+        )?;
+        let colluder_count = self.list_colluders().len();
+        let ballot = self
+            .ballots
+            .entry(self.keys.cluster.hash_statement(&header))
+            .or_default();
+        if ballot.insert(voter, vote.clone()).is_none()
+            && ballot.len() + colluder_count == self.keys.cluster.quorums().update
+        {
+            self.record_certificate(signed)?;
+        }
+        Ok(())
+    }
+
+    fn record_certificate(&mut self, signed: &SignedStep) -> Result<(), Violation> {
+        let (header, operations) = (signed.step.header, &signed.step.operations);
+        let StepHeader { slot, sequence, .. } = header;
+        let history = self.slots.entry(slot).or_default();
+        Property::Agreement.require(
+            sequence == history.certified.len() as u64,
+            format_args!(
+                "step {sequence} of slot {slot} is certified after {} steps",
+                history.certified.len()
+            ),
+        )?;
+        for operation in operations {
+            match operation {
+                Operation::SignRemote { updates, .. } => {
+                    self.fulfilled_preimages.extend(list_preimages(updates));
+                }
+                Operation::HoldLocal { updates, .. } => {
+                    self.fulfilled_preimages.extend(list_preimages(updates));
+                }
+                Operation::Open(opening) => history.peer_points.push(opening.remote_point),
+                Operation::Ready { remote_point } => history.peer_points.push(*remote_point),
+                Operation::StoreRemoteSecret {
+                    number,
+                    secret,
+                    next_point,
+                    ..
+                } => {
+                    Property::P5.require(
+                        Point::from_secret(&secret.0).ok().as_ref()
+                            == history.peer_points.get(*number as usize),
+                        format_args!("a wrong peer secret {number} of slot {slot} is certified"),
+                    )?;
+                    history.peer_points.push(*next_point);
+                }
+                _ => {}
+            }
+        }
+        // The header's digest authenticates the state, so this computation need not be trusted.
+        let cluster = &self.keys.cluster;
+        let parent = history
+            .certified
+            .last()
+            .map(|(parent, state)| (&**state, parent.state));
+        let transition = Transition::compute(
+            cluster,
+            &cluster.manifest().settings,
+            slot,
+            parent,
+            operations,
+        )?;
+        Property::Agreement.require(
+            transition.header == header,
+            format_args!("step {sequence} of slot {slot} has another parent"),
+        )?;
+        // Recorded first, or the final audit would report this step's revocation as uncertified.
+        history.certified.push((header, transition.state.clone()));
+        let has_new_point = sequence == 0 || transition.effects.revoked_number.is_some();
+        (transition.state.points.last().filter(|_| has_new_point))
+            .map_or(Ok(()), |point| self.check_point(slot, point))
+    }
 }
 
-/// P8: outside `outages`, some arrival completes while any is outstanding.
-fn check_progress(arrivals: &[Arrival], outages: &[(Timestamp, Timestamp)]) -> Option<Finding> {
-    let completed = || {
-        arrivals
-            .iter()
-            .filter_map(|arrival| Some((arrival.start, arrival.get_latency()?)))
+fn list_preimages<F>(updates: &[Update<F>]) -> impl Iterator<Item = [u8; 32]> {
+    updates.iter().filter_map(|update| match update {
+        Update::Fulfill { preimage, .. } => Some(*preimage),
+        _ => None,
+    })
+}
+
+fn read_record(key: RecordKey, disk: &Disk) -> Option<StoredRecord> {
+    StoredRecord::decode(disk.records.get(&borsh::to_vec(&key).ok()?)?).ok()
+}
+
+fn read_votes(slot: Slot, disk: &Disk) -> Option<lnquorum_protocol::VoteRecord> {
+    let mut keys = [RecordKey::Votes(slot), RecordKey::Certified(slot)].into_iter();
+    keys.find_map(|key| read_record(key, disk)?.into_slot_parts().1)
+}
+
+/// A vote leaves only once its step, or a state that supersedes it, and the peer's secret are on disk.
+fn check_durability(voter: VoterIndex, signed: &SignedStep, disk: &Disk) -> Result<(), Violation> {
+    let header = signed.step.header;
+    let StepHeader { slot, sequence, .. } = header;
+    // Parsing the points of a record would cost more than the vote, so the bytes are searched.
+    let encoded_header = borsh::to_vec(&header).unwrap_or_default();
+    let has_step = |value: &Vec<u8>| {
+        value
+            .windows(encoded_header.len())
+            .any(|window| window[0] == encoded_header[0] && window == encoded_header)
     };
-    let mut completion_times: Vec<_> = completed()
-        .map(|(start, latency)| start + latency)
-        .collect();
-    completion_times.sort();
-    let mut previous = Timestamp::default();
-    let mut starts = completed().map(|(start, _)| start);
-    for completion in completion_times {
-        // The n-th completion has been due since the later of the n-th start and the last completion.
-        let since = starts.next()?.max(previous);
-        let is_excused = outages
-            .iter()
-            .any(|(start, end)| *start <= completion && since <= *end);
-        let stall = completion.duration_since(since);
-        if stall > MAX_STALL && !is_excused {
-            return Some(Finding {
-                promise: "P8",
-                category: Category::Violation,
-                channel: None,
-                description: format!(
-                    "no arrival completed for {:.1} s although a quorum was healthy",
-                    stall.as_secs_f64()
+    let has_later_state = || {
+        read_record(RecordKey::Certified(slot), disk)
+            .and_then(|record| record.into_slot_parts().0)
+            .is_some_and(|certified| certified.state.sequence >= sequence)
+    };
+    Property::P3.require(
+        disk.records.values().rev().any(has_step) || has_later_state(),
+        format_args!("voter {voter} voted for step {sequence} of slot {slot} before its sync"),
+    )?;
+    for operation in &signed.step.operations {
+        if let Operation::StoreRemoteSecret { number, secret, .. } = operation {
+            Property::P5.require(
+                disk.history
+                    .get(&(slot, *number))
+                    .is_some_and(|entry| entry.secret == secret.0),
+                format_args!(
+                    "voter {voter} voted before peer secret {number} of slot {slot} was durable"
                 ),
-            });
+            )?;
         }
-        previous = completion;
     }
-    None
+    Ok(())
 }

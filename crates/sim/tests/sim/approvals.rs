@@ -12,7 +12,7 @@ use lnquorum_protocol::{
     Act, Freeze, MAX_AMENDMENTS_BYTES, Operation, RecordReader, RecoveryPlan, Refusal,
     ReportRequest, Request, Response, Rule, Settings, VoterIndex,
 };
-use lnquorum_sim::script::{
+use lnquorum_testkit::script::{
     ChannelTerms, ClusterKeys, Coordinator, Counterparty, Disk, InProcessCluster, ScriptedChannel,
 };
 use parking_lot::Mutex;

@@ -8,9 +8,9 @@ use lnquorum_protocol::{
     Freeze, Operation, RecoveryPlan, Refusal, Request, Response, Rule, SlotReport, Update,
     VoterIndex,
 };
-use lnquorum_sim::build_test_limits;
-use lnquorum_sim::ledger::verify_scripts;
-use lnquorum_sim::script::{
+use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::ledger::verify_scripts;
+use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError, ScriptedChannel,
     build_preimage,
 };

@@ -5,8 +5,8 @@ use lnquorum_protocol::{
     Act, Backing, Evidence, Limits, Missing, Operation, PAYMENT_SLOT, Payment, Refusal, Route,
     Rule, Update,
 };
-use lnquorum_sim::ledger::Behavior;
-use lnquorum_sim::script::{
+use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
     build_preimage,
 };
@@ -19,7 +19,7 @@ const EXPIRY: u32 = 1000;
 fn start_cluster() -> (InProcessCluster, Coordinator, [ScriptedChannel; 2]) {
     let limits = Limits {
         daily_spending_limit_sat: AMOUNT_MSAT / 1000,
-        ..lnquorum_sim::build_test_limits()
+        ..lnquorum_testkit::build_test_limits()
     };
     let cluster = InProcessCluster::start(ClusterKeys::generate((2, 3, 1), limits, 1).unwrap());
     let mut node = cluster.connect_node();

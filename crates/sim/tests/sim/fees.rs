@@ -7,7 +7,7 @@ use lnquorum_protocol::{
     Certificate, Operation, Route, Rule, SlotState, StateSource, StoredRecord, StoredStep, Update,
     Vote, VoteRecord,
 };
-use lnquorum_sim::script::{
+use lnquorum_testkit::script::{
     ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError,
     ScriptedChannel, build_add,
 };
@@ -19,7 +19,7 @@ fn open_channel(
     funder: Side,
     funding_sat: u64,
 ) -> (InProcessCluster, Coordinator, ScriptedChannel) {
-    let keys = ClusterKeys::generate((2, 3, 1), lnquorum_sim::build_test_limits(), 1).unwrap();
+    let keys = ClusterKeys::generate((2, 3, 1), lnquorum_testkit::build_test_limits(), 1).unwrap();
     let cluster = InProcessCluster::start(keys);
     let mut node = cluster.connect_node();
     let terms = ChannelTerms {

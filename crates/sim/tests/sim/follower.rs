@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use lnquorum_chain::{
     Follower, FollowerConfig, LedgerView, RpcClient, RpcError, RpcTransport, SearchStage, SyncError,
 };
-use lnquorum_sim::ledger::{Behavior, Ledger, TransactionIndex};
+use lnquorum_testkit::ledger::{Behavior, Ledger, TransactionIndex};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 

@@ -6,7 +6,7 @@ use lnquorum_protocol::{
     Backing, Closing, Evidence, Operation, Route, Rule, SignatureProof, Slot, Source, Subject,
     Update,
 };
-use lnquorum_sim::script::{
+use lnquorum_testkit::script::{
     ChannelTerms, ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptedChannel, build_add,
     build_preimage,
 };
@@ -105,7 +105,7 @@ fn close_mutually(
 
 fn run_life_cycle(shape: (u8, u8, u8)) {
     let cluster = InProcessCluster::start(
-        ClusterKeys::generate(shape, lnquorum_sim::build_test_limits(), 1).unwrap(),
+        ClusterKeys::generate(shape, lnquorum_testkit::build_test_limits(), 1).unwrap(),
     );
     let node = &mut cluster.connect_node();
     let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(&cluster, node, slot));

@@ -2,8 +2,8 @@
 //!
 //! These tests build that copy, so they are ignored by default.
 
-use lnquorum_sim::mutation::{Mutant, TestOutcome};
-use lnquorum_sim::simulation::run_seed;
+use lnquorum_sim::run_seed;
+use lnquorum_testkit::mutation::{Mutant, TestOutcome};
 
 use crate::simulation::FAILED_SEED_PREFIX;
 

@@ -9,8 +9,8 @@ use lnquorum_crypto::{PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::{
     Act, Backing, Operation, Refusal, Request, Route, Rule, SignatureProof, SlotState, Source,
 };
-use lnquorum_sim::build_test_limits;
-use lnquorum_sim::script::{
+use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptedChannel, build_add,
 };
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{Operation, Rule};
-use lnquorum_sim::build_test_limits;
-use lnquorum_sim::script::{ClusterKeys, InProcessCluster, build_add};
+use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::script::{ClusterKeys, InProcessCluster, build_add};
 
 use crate::life_cycle::open_channel;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_crypto::PointId;
 use lnquorum_protocol::{Operation, Refusal, Rule, Sharing, Slot, Update};
-use lnquorum_sim::script::{Coordinator, InProcessCluster, PointForgery, ScriptedChannel};
+use lnquorum_testkit::script::{Coordinator, InProcessCluster, PointForgery, ScriptedChannel};
 
 use crate::life_cycle::open_channel;
 use crate::offer_statements::start_cluster;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_sim::mutation::EXPECTED_VIOLATION_VARIABLE;
-use lnquorum_sim::simulation::{Mode, get_mode, run_seed, run_seeds};
+use lnquorum_sim::{Mode, get_mode, run_seed, run_seeds};
+use lnquorum_testkit::mutation::EXPECTED_VIOLATION_VARIABLE;
 use parking_lot::Mutex;
 
 pub const FAILED_SEED_PREFIX: &str = "failed seed ";

@@ -1,7 +1,7 @@
 //! A voter releases no reply without proof of its sync.
 
 use lnquorum_protocol::{Limits, Request};
-use lnquorum_sim::script::{ClusterKeys, InProcessCluster};
+use lnquorum_testkit::script::{ClusterKeys, InProcessCluster};
 
 #[test]
 #[should_panic(expected = "a reply is released before the sync of its writes")]

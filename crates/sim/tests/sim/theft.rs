@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use lnquorum_channel::Claim;
-use lnquorum_sim::script::{ClusterKeys, InProcessCluster, ScriptError, build_add};
+use lnquorum_testkit::script::{ClusterKeys, InProcessCluster, ScriptError, build_add};
 
 use crate::life_cycle::open_channel;
 
@@ -55,7 +55,7 @@ fn revoke_and_sign_one_commitment(cluster: &InProcessCluster) -> Result<u64, Scr
 #[test]
 fn one_liar_cannot_get_a_commitment_revoked_and_signed() {
     let cluster = InProcessCluster::start(
-        ClusterKeys::generate((3, 5, 0), lnquorum_sim::build_test_limits(), 1).unwrap(),
+        ClusterKeys::generate((3, 5, 0), lnquorum_testkit::build_test_limits(), 1).unwrap(),
     );
     match revoke_and_sign_one_commitment(&cluster) {
         Ok(stolen_sat) => panic!("the peer took {stolen_sat} sat of ours"),

@@ -1,8 +1,8 @@
 //! When the state of the outgoing channel lets the incoming one remove a route.
 
 use lnquorum_protocol::{Evidence, Missing, Operation, Refusal, Route, Rule, Ticket, Update};
-use lnquorum_sim::build_test_limits;
-use lnquorum_sim::script::{
+use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
     build_preimage,
 };

@@ -4,7 +4,7 @@ use lnquorum_protocol::history::{
     HistoryRequest, HistoryResponse, MAX_BATCH_GAP_COUNT, MAX_BATCH_ITEM_COUNT, MAX_PREFIX_COUNT,
     StoredPrefixes,
 };
-use lnquorum_protocol::{InvalidRequest, Attested, Refusal, Response, Slot, Vote};
+use lnquorum_protocol::{Attested, InvalidRequest, Refusal, Response, Slot, Vote};
 use lnquorum_storage::{HistorySummary, SECRETS_PER_PAGE, StorageError};
 
 use crate::service::Service;
@@ -63,7 +63,10 @@ pub(crate) fn serve_history(
 
 fn check_batch_size(chunk_count: usize, item_count: usize) -> Result<(), Refusal> {
     if chunk_count > MAX_BATCH_GAP_COUNT || item_count > MAX_BATCH_ITEM_COUNT {
-        return Err(Refusal::Invalid(InvalidRequest::HistoryBatch { chunk_count, item_count }));
+        return Err(Refusal::Invalid(InvalidRequest::HistoryBatch {
+            chunk_count,
+            item_count,
+        }));
     }
     Ok(())
 }

@@ -3,8 +3,8 @@
 use bitcoin::Network;
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_setup::{CONFIG_FILE, RosterFile};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelEvent, HtlcChange, Instruction, PeerSeed, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelEvent, HtlcChange, Instruction, PeerSeed, Resolution};
 
 use super::*;
 use crate::onchain::scenario::*;

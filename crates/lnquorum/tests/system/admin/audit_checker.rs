@@ -7,7 +7,7 @@ use lnquorum_admin::audit::{
 };
 use lnquorum_crypto::{SignatureShare, Terms};
 use lnquorum_protocol::{Output, SlotState, Update};
-use lnquorum_sim::script::{ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel};
+use lnquorum_testkit::script::{ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel};
 
 const SLOT: u32 = 1;
 
@@ -23,7 +23,8 @@ struct Fixture {
 
 impl Fixture {
     fn new(uses_share_points: bool) -> Self {
-        let keys = ClusterKeys::generate((3, 5, 2), lnquorum_sim::build_test_limits(), 1).unwrap();
+        let keys =
+            ClusterKeys::generate((3, 5, 2), lnquorum_testkit::build_test_limits(), 1).unwrap();
         let cluster = InProcessCluster::start(keys.clone());
         let mut node = cluster.connect_node();
         node.format_2_keys = uses_share_points.then(|| keys.group_keys.clone());

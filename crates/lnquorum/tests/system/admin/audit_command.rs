@@ -5,8 +5,8 @@ use lnquorum_admin::{Operator, OwnRecordReader};
 use lnquorum_crypto::PointId;
 use lnquorum_protocol::{Output, RecordKey, Request, StoredRecord};
 use lnquorum_setup::VoterDirectory;
-use lnquorum_sim::cluster::Process;
 use lnquorum_storage::{Batch, StorageError, Store};
+use lnquorum_testkit::cluster::Process;
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
 
 use super::{AuditReport, Path, assert_command_fails, build_command, run_audit};

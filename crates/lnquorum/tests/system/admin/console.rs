@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use lnquorum_protocol::{Act, Cluster, Proposal, Request, Settings};
 use lnquorum_setup::{Console, ProposalFile, get_unix_time_s};
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use tempfile::TempDir;
 
 use super::*;

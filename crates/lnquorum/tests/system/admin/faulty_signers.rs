@@ -1,8 +1,8 @@
 //! A force close of the latest state while two devices withhold their shares or send wrong ones.
 
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::faulty_voter::write_behavior_file;
-use lnquorum_sim::workload::LieBehavior::{self, Silent, WrongSignature};
+use lnquorum_bench::workload::LieBehavior::{self, Silent, WrongSignature};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::faulty_voter::write_behavior_file;
 
 use super::run_audit;
 use crate::onchain::scenario::*;

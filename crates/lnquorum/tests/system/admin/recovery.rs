@@ -4,8 +4,10 @@
 use std::path::PathBuf;
 
 use bitcoin::{Network, ScriptBuf, Transaction};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, ChannelEvent, CommitmentChoice, HtlcChange, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{
+    ChannelAction, ChannelEvent, CommitmentChoice, HtlcChange, Resolution,
+};
 
 use super::*;
 use crate::onchain::scenario::*;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_sim::cluster::{ClusterOptions, Process};
-use lnquorum_sim::ledger::{Behavior, TransactionIndex};
-use lnquorum_sim::peers::{ChannelAction, CommitmentChoice};
+use lnquorum_testkit::cluster::{ClusterOptions, Process};
+use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice};
 
 use super::*;
 use crate::node::fixture::{Fixture, PUSH_SAT, TIMEOUT, wait_until};

@@ -1,7 +1,7 @@
 //! `channel close --force` after a mutual close.
 
 use bitcoin::FeeRate;
-use lnquorum_sim::cluster::Process;
+use lnquorum_testkit::cluster::Process;
 
 use super::run_command;
 use crate::node::fixture::{Fixture, PUSH_SAT, wait_until};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use lnquorum_setup::{KEY_FILE, MANIFEST_FILE, PASSPHRASE_FILE_VARIABLE};
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, copy_directory};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, copy_directory};
 use tempfile::TempDir;
 
 use crate::command::{EXECUTABLE, assert_failure, build_command, run_successfully};

@@ -1,7 +1,7 @@
 //! A command that exits with 1 has no effect; one that can still take effect says so.
 
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::Behavior;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
 
 use super::{PENDING_STATUS, run_command};
 use crate::admin::approve_act;

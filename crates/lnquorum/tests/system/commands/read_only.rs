@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use lnquorum_admin::audit::AuditReport;
-use lnquorum_sim::cluster::Process;
+use lnquorum_testkit::cluster::Process;
 
 use super::files::StoredCluster;
 use crate::command::{build_command, run_successfully};

@@ -4,8 +4,8 @@ use bitcoin::{Address, Amount, FeeRate, ScriptBuf, TxOut, Txid};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::Behavior;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
 use crate::admin::approve_act;

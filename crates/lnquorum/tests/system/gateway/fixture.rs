@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use lnquorum_setup::DATA_DIRECTORY;
-use lnquorum_sim::cluster::copy_directory;
+use lnquorum_testkit::cluster::copy_directory;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 

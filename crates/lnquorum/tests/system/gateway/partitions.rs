@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use lnquorum_sim::link::{LinkConditions, ShapedLink};
+use lnquorum_testkit::link::{LinkConditions, ShapedLink};
 
 use super::one_call::{build_answer, run_update};
 use super::*;

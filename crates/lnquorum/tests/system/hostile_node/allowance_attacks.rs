@@ -10,7 +10,7 @@ use lnquorum_protocol::{
     Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
     Slot, Update, VoterIndex,
 };
-use lnquorum_sim::script::{ChannelTerms, ScriptedChannel, build_add, build_preimage};
+use lnquorum_testkit::script::{ChannelTerms, ScriptedChannel, build_add, build_preimage};
 
 use super::AttackResult;
 use super::testbed::*;

@@ -5,8 +5,8 @@ use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_protocol::Rule;
 use lnquorum_protocol::spend::{ClaimInput, CommitmentKey, WalletInput};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{ChannelTerms, ScriptError, ScriptedChannel};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{ChannelTerms, ScriptError, ScriptedChannel};
 
 use super::testbed::*;
 use super::wallet_attacks::build_claim;

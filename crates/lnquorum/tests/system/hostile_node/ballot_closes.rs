@@ -9,8 +9,8 @@ use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Slot, Update};
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{ChannelTerms, build_add};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{ChannelTerms, build_add};
 
 use super::testbed::*;
 use crate::command::wait_until;

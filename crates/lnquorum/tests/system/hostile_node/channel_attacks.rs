@@ -5,8 +5,8 @@ use std::sync::Arc;
 use lnquorum_channel::{ClosingProposal, ClosingVariant, Side, attach_funding_signature};
 use lnquorum_crypto::JobSignature;
 use lnquorum_protocol::{Closing, Operation, RemoteSecret, SignatureProof, Subject, Update};
-use lnquorum_sim::ledger::Ledger;
-use lnquorum_sim::script::{ChannelTerms, build_add};
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::script::{ChannelTerms, build_add};
 
 use super::AttackResult;
 use super::testbed::*;

@@ -2,8 +2,8 @@
 
 use bitcoin::OutPoint;
 use lnquorum_protocol::{Evidence, LocalUpdate, Operation, Request, Route, Update};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{ChannelTerms, ScriptedChannel, build_add};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{ChannelTerms, ScriptedChannel, build_add};
 
 use super::AttackResult;
 use super::resolution::KNOWN_PAYMENT_COUNT;

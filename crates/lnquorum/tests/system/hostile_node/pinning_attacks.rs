@@ -9,9 +9,9 @@ use lnquorum_protocol::spend::{
     ChannelClaims, ClaimInput, CommitmentKey, Purpose, WalletInput, build_funding_transaction,
 };
 use lnquorum_protocol::{RemoteSecret, Rule};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::Behavior;
-use lnquorum_sim::script::{ChannelTerms, ScriptError, ScriptedChannel, build_preimage};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::script::{ChannelTerms, ScriptError, ScriptedChannel, build_preimage};
 
 use super::testbed::*;
 use super::wallet_attacks::build_claim;

@@ -6,9 +6,9 @@ use lnquorum_protocol::spend::{
     Account, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
 use lnquorum_protocol::{Act, Rule, Slot, Withdrawal, WithdrawalPart};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::Ledger;
-use lnquorum_sim::script::{ChannelTerms, ScriptError};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::script::{ChannelTerms, ScriptError};
 
 use super::AttackResult;
 use super::allowance_attacks::amend_limits;

@@ -11,8 +11,8 @@ use lnquorum_crypto::Point;
 use lnquorum_protocol::Slot;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
-use lnquorum_sim::ledger::TransactionReport;
-use lnquorum_sim::script::{Coordinator, build_preimage};
+use lnquorum_testkit::ledger::TransactionReport;
+use lnquorum_testkit::script::{Coordinator, build_preimage};
 
 use super::testbed::{HONEST_VOTERS, INCOMING_EXPIRY, Testbed, build_foreign_script};
 use crate::onchain::ledger_account::sum_gross_balance_sat;

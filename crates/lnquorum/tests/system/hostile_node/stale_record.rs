@@ -10,7 +10,7 @@ use lnquorum_client::Client;
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig};
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
+use lnquorum_testkit::cluster::Process;
 
 use super::testbed::{AMOUNT_SAT, INCOMING_EXPIRY, Testbed, build_terms};
 use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;

@@ -15,10 +15,10 @@ use lnquorum_protocol::{
     Request, Response, Route, Slot, Source, Update, VoterIndex, VoterKeys, VoterStatus,
 };
 use lnquorum_setup::{Name, VoterDirectory};
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
-use lnquorum_sim::ledger::{Ledger, LedgerClient};
-use lnquorum_sim::mutation::MUTATION_VARIABLE;
-use lnquorum_sim::script::{
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::ledger::{Ledger, LedgerClient};
+use lnquorum_testkit::mutation::MUTATION_VARIABLE;
+use lnquorum_testkit::script::{
     ChannelTerms, Colluder, Coordinator, Counterparty, ScriptError, ScriptedChannel, build_add,
     build_preimage,
 };

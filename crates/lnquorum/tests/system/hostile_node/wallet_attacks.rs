@@ -11,7 +11,7 @@ use lnquorum_protocol::{
     Act, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, RecoveryPlan, Request, Route,
     Rule, Slot, Update, VoterIndex, Withdrawal, WithdrawalPart,
 };
-use lnquorum_sim::script::{ChannelTerms, build_add, build_preimage};
+use lnquorum_testkit::script::{ChannelTerms, build_add, build_preimage};
 
 use super::AttackResult;
 use super::reserve_attacks::{amend_reserve, close_with_anchor};

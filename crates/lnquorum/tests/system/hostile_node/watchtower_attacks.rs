@@ -4,8 +4,8 @@ use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
 use lnquorum_protocol::{
     Backing, Evidence, Operation, PROBE_PAYMENT_HASH, Request, Response, Slot, Update,
 };
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{ChannelTerms, build_add};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{ChannelTerms, build_add};
 
 use super::AttackResult;
 use super::testbed::*;

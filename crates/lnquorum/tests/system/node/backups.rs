@@ -3,9 +3,9 @@
 use bitcoin::Transaction;
 use lnquorum_client::Client;
 use lnquorum_protocol::{Request, Response, Slot};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::link::LinkConditions;
-use lnquorum_sim::peers::{HtlcChange, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::link::LinkConditions;
+use lnquorum_testkit::peers::{HtlcChange, Resolution};
 
 use super::faults::PARTITIONED;
 use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT, wait_until};

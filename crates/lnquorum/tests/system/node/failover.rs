@@ -7,9 +7,9 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{ControlClient, ControlError};
 use lnquorum_protocol::SlotState;
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml, write_toml};
-use lnquorum_sim::cluster::{Process, Standby};
-use lnquorum_sim::link::LinkConditions;
-use lnquorum_sim::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
+use lnquorum_testkit::cluster::{Process, Standby};
+use lnquorum_testkit::link::LinkConditions;
+use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, connect_control, wait_until};
 use super::proxy::Sender;

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lnquorum_bench::workload::LieBehavior;
 use lnquorum_client::Client;
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_protocol::{Act, Operation, Settings, Slot, Update};
 use lnquorum_setup::{KEY_FILE, KeyFile, Name, approve_locally};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::faulty_voter::write_behavior_file;
-use lnquorum_sim::link::{LinkConditions, ShapedLink};
-use lnquorum_sim::peers::{ChannelAction, HtlcChange, Resolution};
-use lnquorum_sim::workload::LieBehavior;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::faulty_voter::write_behavior_file;
+use lnquorum_testkit::link::{LinkConditions, ShapedLink};
+use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Resolution};
 
 use super::fixture::{Fixture, wait_until};
 use super::proxy::Sender;
@@ -62,7 +62,7 @@ async fn scenario_9_quorum_disappears_at_each_step_of_an_update() {
 #[tokio::test]
 async fn scenario_11_voters_on_both_sides_of_the_expiry_margin() {
     let mut ledger_links = Vec::new();
-    let route_through_links = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+    let route_through_links = |cluster: &mut lnquorum_testkit::cluster::LocalCluster| {
         let address = cluster
             .get_ledger_config()
             .url
@@ -120,7 +120,7 @@ async fn scenario_11_voters_on_both_sides_of_the_expiry_margin() {
 #[tokio::test]
 async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
     // The peer's revocation and commitment must share a step, however far apart they arrive.
-    let extend_merge_timeout = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+    let extend_merge_timeout = |cluster: &mut lnquorum_testkit::cluster::LocalCluster| {
         cluster
             .edit_coordinator_config(Name::Node, |config| {
                 config.node.as_mut().unwrap().limits.merge_timeout_ms = 60_000;
@@ -287,7 +287,7 @@ async fn wait_for_pending_step(watchtower: &Client, voter: u8, slot: Slot) -> Ve
 async fn step_that_is_refused_for_good_ends_in_a_force_close() {
     let behavior_directory = tempfile::TempDir::new().unwrap();
     let behavior_path = behavior_directory.path().join("behavior");
-    let install_liar = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+    let install_liar = |cluster: &mut lnquorum_testkit::cluster::LocalCluster| {
         let option = format!("--behavior-file={}", behavior_path.display());
         cluster.set_command(Process::Voter(0), vec!["sim-voter".into(), option]);
     };

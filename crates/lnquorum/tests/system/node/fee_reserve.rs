@@ -8,9 +8,9 @@ use lnquorum_node::control::Invoice;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Limits, PAYMENT_SLOT};
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::{Behavior, TransactionReport};
-use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::{Behavior, TransactionReport};
+use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Payment, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use super::proxy::Sender;

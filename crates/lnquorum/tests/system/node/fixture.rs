@@ -10,10 +10,10 @@ use lnquorum_client::Client;
 use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
-use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
-use lnquorum_sim::link::{LinkConditions, ShapedLink};
-use lnquorum_sim::peers::{
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::ledger::{LedgerClient, TransactionReport};
+use lnquorum_testkit::link::{LinkConditions, ShapedLink};
+use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, ChannelSnapshot, Command, Dialer, EventKind, Forward, HtlcChange,
     Payment, PeerOptions, Peers, PeersConfig, Resolution, SavedChannel,
 };

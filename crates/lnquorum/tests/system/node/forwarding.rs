@@ -2,7 +2,7 @@
 
 use bitcoin::FeeRate;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_sim::peers::{ChannelAction, Forward, HtlcChange, Resolution};
+use lnquorum_testkit::peers::{ChannelAction, Forward, HtlcChange, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 

@@ -8,8 +8,8 @@ use lnquorum_channel::wire::{ChannelId, ErrorMessage, Features, OpenChannel, Pin
 use lnquorum_channel::{PartyConfig, PartyKeys};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_node::control::{ControlClient, TOKEN_FILE};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, Misbehavior};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelAction, Misbehavior};
 
 use super::fixture::{FUNDING_SAT, Fixture};
 use super::proxy::Sender;
@@ -43,7 +43,7 @@ fn build_open_channel(temporary_id: u8) -> OpenChannel {
 
 #[tokio::test]
 async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
-    let limit_reservations = |cluster: &mut lnquorum_sim::cluster::LocalCluster| {
+    let limit_reservations = |cluster: &mut lnquorum_testkit::cluster::LocalCluster| {
         let edit = |config: &mut lnquorum_setup::CoordinatorConfig| {
             config
                 .node

@@ -1,8 +1,8 @@
 //! Mutual closes in both roles, with the wallet's balance checked to the satoshi.
 
 use lnquorum_node::control::ChannelPhase;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, HtlcChange, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT};
 use super::proxy::Sender;

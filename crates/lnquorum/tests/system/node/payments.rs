@@ -4,8 +4,8 @@ use lnquorum_channel::compute_payment_hash;
 use lnquorum_node::control::{Invoice, PaymentReceipt};
 use lnquorum_protocol::{Act, Payment};
 use lnquorum_setup::approve_locally;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, HtlcChange, Instruction, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Instruction, Resolution};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 
@@ -294,7 +294,7 @@ async fn invoice_is_settled_once_its_parts_add_up() {
     let send_part = async |fixture: &Fixture, payment_hash| {
         let payment = fixture.build_forward(Resolution::Hold).await;
         fixture
-            .send_payment(lnquorum_sim::peers::Payment {
+            .send_payment(lnquorum_testkit::peers::Payment {
                 payment_hash: Some(payment_hash),
                 forward: None,
                 ..payment
@@ -334,7 +334,7 @@ async fn paid_invoice_accepts_no_second_payment() {
     let invoice: Invoice =
         serde_json::from_str(&fixture.run_command(&arguments).await.unwrap()).unwrap();
     let pay_invoice = async |fixture: &Fixture| {
-        let payment = lnquorum_sim::peers::Payment {
+        let payment = lnquorum_testkit::peers::Payment {
             payment_hash: Some(invoice.payment_hash),
             forward: None,
             ..fixture.build_forward(Resolution::Hold).await

@@ -9,7 +9,7 @@ use lnquorum_channel::wire::{
     ChannelId, Message, MessageDecoder, MessageEncoder, NodeKey, Session,
 };
 use lnquorum_crypto::Point;
-use lnquorum_sim::peers::PeerSeed;
+use lnquorum_testkit::peers::PeerSeed;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use lnquorum_channel::wire::Message;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::link::LinkConditions;
-use lnquorum_sim::peers::{
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::link::LinkConditions;
+use lnquorum_testkit::peers::{
     ChannelAction, Command, ConnectionAction, HtlcChange, Misbehavior, Resolution,
 };
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bitcoin::Transaction;
-use lnquorum_sim::ledger::TransactionReport;
+use lnquorum_testkit::ledger::TransactionReport;
 
 use super::scenario::*;
 use crate::node::fixture::TIMEOUT;

@@ -8,8 +8,8 @@ use lnquorum_client::Client;
 use lnquorum_onchain::{Backend, ClosingType, OnChain, OnChainConfig};
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
 
 use super::scenario::*;
 

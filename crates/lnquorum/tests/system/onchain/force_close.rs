@@ -1,10 +1,10 @@
 //! Force closes by either party, resolved by the node.
 
 use bitcoin::FeeRate;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::faulty_voter::write_behavior_file;
-use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
-use lnquorum_sim::workload::LieBehavior;
+use lnquorum_bench::workload::LieBehavior;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::faulty_voter::write_behavior_file;
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
 
 use super::scenario::*;
 

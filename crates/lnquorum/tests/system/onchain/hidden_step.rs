@@ -15,8 +15,8 @@ use lnquorum_protocol::{
     Step, StepHeader, Update, VoterIndex,
 };
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, PeerSeed, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, PeerSeed, Resolution};
 
 use super::scenario::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Script, ScriptBuf, Transaction};
 use lnquorum_channel::ANCHOR_SAT;
-use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
+use lnquorum_testkit::ledger::{LedgerClient, TransactionReport};
 
 use crate::node::fixture::wait_until;
 

@@ -1,8 +1,8 @@
 //! A ledger that fails some calls, or is the wrong one.
 
 use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash};
-use lnquorum_sim::cluster::{LocalCluster, Process};
-use lnquorum_sim::ledger::{Behavior, TransactionIndex};
+use lnquorum_testkit::cluster::{LocalCluster, Process};
+use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
 use serde_json::Value;
 
 use super::breach::{confirm_breach, revoke_saved_commitment, wait_for_penalties};

@@ -1,9 +1,9 @@
 //! A peer that names an outpoint of its choice as the funding output.
 
 use bitcoin::{Network, OutPoint, constants::genesis_block};
-use lnquorum_sim::cluster::LocalCluster;
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::peers::{
+use lnquorum_testkit::cluster::LocalCluster;
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::peers::{
     ChannelEvent, Command, Dialer, EventKind, PeerOptions, Peers, PeersConfig,
 };
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::TransactionReport;
-use lnquorum_sim::peers::{ChannelAction, ChannelEvent, Command, CommitmentChoice};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::TransactionReport;
+use lnquorum_testkit::peers::{ChannelAction, ChannelEvent, Command, CommitmentChoice};
 
 use super::ledger_faults::kill_and_delete_index;
 use super::scenario::ANCHOR_SAT;

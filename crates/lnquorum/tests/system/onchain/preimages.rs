@@ -5,9 +5,9 @@ use lnquorum_client::Client;
 use lnquorum_node::control::Invoice;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::peers::{ChannelAction, Command, ConnectionAction, Payment, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, Payment, Resolution};
 
 use super::ledger_account::{confirm_spend, find_output, sum_gross_balance_sat};
 use super::scenario::CONTEST_DELAY_BLOCKS;

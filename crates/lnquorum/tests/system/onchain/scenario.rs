@@ -6,9 +6,9 @@ use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process};
-use lnquorum_sim::ledger::{LedgerClient, TransactionReport};
-use lnquorum_sim::peers::{
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::ledger::{LedgerClient, TransactionReport};
+use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, ChannelSnapshot, Command, Dialer, EventKind, Forward, Payment,
     PeerOptions, Peers, PeersConfig, Resolution,
 };

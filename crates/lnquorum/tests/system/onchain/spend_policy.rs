@@ -15,7 +15,7 @@ use lnquorum_protocol::{
     StateSource, Vote, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::{Name, VoterDirectory};
-use lnquorum_sim::cluster::Process;
+use lnquorum_testkit::cluster::Process;
 
 use super::scenario::*;
 

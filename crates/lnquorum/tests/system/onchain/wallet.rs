@@ -3,7 +3,7 @@
 use bitcoin::{FeeRate, Txid};
 use futures::future::join_all;
 use lnquorum_node::control::ChannelPhase;
-use lnquorum_sim::peers::PeerSeed;
+use lnquorum_testkit::peers::PeerSeed;
 
 use super::scenario::*;
 use crate::admin::{approve_act, run_command};

@@ -1,7 +1,7 @@
 //! The watchtower alone, while the node is dead.
 
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Resolution};
 
 use super::breach::{confirm_breach, revoke_saved_commitment, wait_for_penalties};
 use super::scenario::*;
@@ -34,7 +34,7 @@ async fn the_watchtower_closes_before_deadlines_and_claims_with_preimages_from_b
     scenario
         .send_action(
             scenario.first,
-            ChannelAction::Misbehave(lnquorum_sim::peers::Misbehavior::WithholdRevocation),
+            ChannelAction::Misbehave(lnquorum_testkit::peers::Misbehavior::WithholdRevocation),
         )
         .await;
     scenario

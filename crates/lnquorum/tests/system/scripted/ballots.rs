@@ -10,8 +10,8 @@ use lnquorum_protocol::{
     BallotLock, BallotProposal, CloseRequest, Request, Slot, Update, VoterIndex,
 };
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{
     ChannelTerms, Coordinator, PreparedStep, ScriptedChannel, build_add, build_preimage,
 };
 use lnquorum_transport::Endpoint;

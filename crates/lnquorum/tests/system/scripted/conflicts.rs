@@ -8,8 +8,8 @@ use lnquorum_protocol::{
     VoterKeys,
 };
 use lnquorum_setup::{Name, VoterDirectory};
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{Colluder, Coordinator, PreparedStep, TlsLinks, VoterLinks};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{Colluder, Coordinator, PreparedStep, TlsLinks, VoterLinks};
 
 use super::{ALL_VOTERS, Testbed};
 

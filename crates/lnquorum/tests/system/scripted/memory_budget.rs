@@ -2,7 +2,7 @@
 
 use bitcoin::OutPoint;
 use lnquorum_protocol::{Act, Limits, Missing, Refusal, RemoteUpdate, Request, Response, Update};
-use lnquorum_sim::script::{
+use lnquorum_testkit::script::{
     ChannelTerms, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
 };
 

@@ -6,8 +6,8 @@ use lnquorum_crypto::{Point, TermPoints};
 use lnquorum_protocol::{
     Operation, PointEvidence, Refusal, Request, Slot, TermStatement, count_encoded_bytes,
 };
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::script::{Coordinator, Counterparty, PreparedStep};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{Coordinator, Counterparty, PreparedStep};
 use lnquorum_transport::MAX_FRAME_BYTES;
 
 use super::Testbed;

@@ -5,7 +5,7 @@ use lnquorum_admin::AdminError;
 use lnquorum_admin::recovery::{PlanReview, review_plan};
 use lnquorum_protocol::{Operation, RecoveryPlan, VoterIndex};
 use lnquorum_setup::VoterDirectory;
-use lnquorum_sim::cluster::Process;
+use lnquorum_testkit::cluster::Process;
 
 use super::split_close::{confirm_split_close, start_forwards};
 use super::{ALL_VOTERS, Testbed, wait_until};

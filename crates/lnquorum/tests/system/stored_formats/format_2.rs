@@ -14,10 +14,10 @@ use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Operation, PointEvidence, PointProposal, Sharing, StoredRecord};
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, VoterDirectory};
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
-use lnquorum_sim::ledger::LedgerClient;
-use lnquorum_sim::peers::{ChannelAction, HtlcChange, Payment, Resolution};
 use lnquorum_storage::{SECRETS_PER_PAGE, Store};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Payment, Resolution};
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
 use tempfile::TempDir;
 

@@ -8,13 +8,13 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_node::control::Invoice;
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::{LocalCluster, Process};
-use lnquorum_sim::ledger::Ledger;
-use lnquorum_sim::peers::{
+use lnquorum_storage::SECRETS_PER_PAGE;
+use lnquorum_testkit::cluster::{LocalCluster, Process};
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, Command, ConnectionAction, HtlcChange, Instruction, Resolution,
     SavedChannel,
 };
-use lnquorum_storage::SECRETS_PER_PAGE;
 
 use super::snapshot::*;
 use super::{DAILY_LIMIT_SAT, EXPECTED_FILE, PAYMENT_MSAT};

@@ -18,8 +18,8 @@ use lnquorum_setup::{
     PASSPHRASE_FILE_VARIABLE, Participant, Progress, ProposalFile, RosterFile, VoterDirectory,
     read_toml,
 };
-use lnquorum_sim::cluster::copy_directory;
 use lnquorum_storage::{SECRETS_PER_PAGE, Store};
+use lnquorum_testkit::cluster::copy_directory;
 use lnquorum_voter::{RECORD_TABLE, STORE_DIRECTORY};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;

@@ -8,8 +8,8 @@ use bitcoin::Txid;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, KEY_FILE, Name, VoterConfig};
 use lnquorum_setup::{read_toml, write_toml};
-use lnquorum_sim::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
-use lnquorum_sim::ledger::LedgerClient;
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
+use lnquorum_testkit::ledger::LedgerClient;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -1,9 +1,9 @@
 //! Commitments that the peer keeps in the mempool, at a feerate that is not mined.
 
 use lnquorum_channel::ANCHOR_SAT;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::{Behavior, TransactionReport};
-use lnquorum_sim::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior, OutputSpend};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::{Behavior, TransactionReport};
+use lnquorum_testkit::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior, OutputSpend};
 
 use super::testbed::*;
 use crate::node::fixture::{FUNDING_SAT, PUSH_SAT};

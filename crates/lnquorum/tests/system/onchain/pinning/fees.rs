@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use lnquorum_channel::ANCHOR_SAT;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::Behavior;
-use lnquorum_sim::peers::{CommitmentChoice, Misbehavior};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::peers::{CommitmentChoice, Misbehavior};
 
 use super::testbed::*;
 

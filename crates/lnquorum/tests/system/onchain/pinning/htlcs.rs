@@ -1,9 +1,9 @@
 //! HTLC outputs that the peer pins or whose claims it evicts.
 
 use lnquorum_channel::ANCHOR_SAT;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::TransactionReport;
-use lnquorum_sim::peers::{CommitmentChoice, HtlcChange, Misbehavior};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::TransactionReport;
+use lnquorum_testkit::peers::{CommitmentChoice, HtlcChange, Misbehavior};
 
 use super::testbed::*;
 use crate::node::fixture::PUSH_SAT;

@@ -8,9 +8,11 @@ use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::{Cluster, Limits, spend::Account};
 use lnquorum_setup::Name;
-use lnquorum_sim::cluster::Process;
-use lnquorum_sim::ledger::{Behavior, TransactionReport};
-use lnquorum_sim::peers::{ChannelAction, CommitmentChoice, Misbehavior, OutputSpend, Resolution};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::{Behavior, TransactionReport};
+use lnquorum_testkit::peers::{
+    ChannelAction, CommitmentChoice, Misbehavior, OutputSpend, Resolution,
+};
 
 pub use crate::node::fixture::wait_until;
 use crate::node::fixture::{Fixture, PUSH_SAT};

@@ -1,0 +1,511 @@
+//! Starts forwards within each channel's limits, and records what the peers report about them.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use lnquorum_channel::{Side, wire::ChannelId};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::arrivals::ChannelDistribution;
+use super::history::{INCOMING_ADD, INCOMING_REMOVAL, OUTGOING_ADD, OUTGOING_REMOVAL};
+use super::{ChannelHistory, ChannelPlan, Commit, ForwardRecord, History};
+use crate::workload::{MAX_HTLC_COUNT_PER_DIRECTION, Workload};
+use lnquorum_testkit::clock::Timestamp;
+use lnquorum_testkit::peers::{
+    ChannelAction, ChannelEvent, Command, Forward, HtlcChange, Payment, Resolution,
+};
+
+/// Blocks from the current height to the expiry of an outgoing HTLC.
+const EXPIRY_DELTA_BLOCKS: u32 = 800;
+/// Blocks between the expiries of the incoming and the outgoing HTLC.
+const EXPIRY_GAP_BLOCKS: u32 = 144;
+/// A held forward is settled when a direction of its channel has fewer free HTLC slots than this.
+const MIN_FREE_SLOT_COUNT: u32 = 4;
+
+/// Turns arrivals into commands for the peers.
+pub struct LoadGenerator {
+    history: History,
+    channels: Vec<ChannelLoad>,
+    distribution: ChannelDistribution,
+    rng: StdRng,
+    htlc_msat: u64,
+    failed_forward_fraction: f64,
+    height: u32,
+    /// Forwards from which further events are expected.
+    active_payment_ids: BTreeSet<u64>,
+    released_count: u64,
+    commands: Vec<Command>,
+}
+
+/// One channel's HTLC slots and liquidity, as the generator has allocated them.
+struct ChannelLoad {
+    id: ChannelId,
+    liquidity_htlc_count: u64,
+    /// HTLCs that the peer will have gained, net, once all started forwards have ended.
+    peer_surplus_count: i64,
+    incoming: Direction,
+    outgoing: Direction,
+    held_payment_ids: Vec<u64>,
+    /// Forwards that wait for a slot or for liquidity on this channel. Their latency runs.
+    waiting_payment_ids: VecDeque<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Direction {
+    used_slot_count: u32,
+    /// HTLCs that the offerer can still afford.
+    affordable_count: i64,
+}
+
+impl Direction {
+    fn has_capacity(self) -> bool {
+        self.used_slot_count < MAX_HTLC_COUNT_PER_DIRECTION && self.affordable_count > 0
+    }
+}
+
+impl ChannelLoad {
+    fn get_imbalance(&self) -> f64 {
+        self.peer_surplus_count as f64 / self.liquidity_htlc_count as f64
+    }
+}
+
+impl LoadGenerator {
+    /// Creates a generator for `plans`. Each channel needs [`Self::set_channel_id`] before its first forward.
+    pub fn new(workload: &Workload, plans: &[ChannelPlan]) -> Self {
+        let build_load = |plan: &ChannelPlan| {
+            let direction = Direction {
+                used_slot_count: 0,
+                affordable_count: plan.liquidity_htlc_count as i64,
+            };
+            ChannelLoad {
+                id: ChannelId::ALL,
+                liquidity_htlc_count: plan.liquidity_htlc_count,
+                peer_surplus_count: 0,
+                incoming: direction,
+                outgoing: direction,
+                held_payment_ids: Vec::new(),
+                waiting_payment_ids: VecDeque::new(),
+            }
+        };
+        Self {
+            history: History {
+                forwards: Vec::new(),
+                channels: vec![ChannelHistory::default(); plans.len()],
+            },
+            channels: plans.iter().map(build_load).collect(),
+            distribution: ChannelDistribution::new(
+                workload.channel_count,
+                workload.traffic.zipf_exponent,
+            ),
+            // The arrival times use `seed` itself.
+            rng: StdRng::seed_from_u64(!workload.seed),
+            htlc_msat: workload.traffic.htlc_sat * 1000,
+            failed_forward_fraction: workload.traffic.failed_forward_fraction,
+            height: 0,
+            active_payment_ids: BTreeSet::new(),
+            released_count: 0,
+            commands: Vec::new(),
+        }
+    }
+
+    /// Records the id of a funded channel.
+    pub fn set_channel_id(&mut self, channel: u32, id: ChannelId) {
+        self.channels[channel as usize].id = id;
+    }
+
+    /// Sets the ledger height from which expiries are computed.
+    pub fn set_height(&mut self, height: u32) {
+        self.height = height;
+    }
+
+    /// Returns the record so far.
+    pub fn get_history(&self) -> &History {
+        &self.history
+    }
+
+    /// Returns how many forwards are neither finished nor held.
+    pub fn get_active_count(&self) -> usize {
+        self.active_payment_ids.len()
+    }
+
+    /// Returns how many held forwards were settled to free HTLC slots.
+    pub fn get_released_count(&self) -> u64 {
+        self.released_count
+    }
+
+    /// Removes and returns the commands to send to the peers.
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        std::mem::take(&mut self.commands)
+    }
+
+    /// Starts the timed forward that was scheduled at `scheduled_at`, if any channel is open.
+    pub fn start_forward(&mut self, scheduled_at: Timestamp) {
+        let Some((first, second)) = self.distribution.draw_pair(&mut self.rng) else {
+            return;
+        };
+        let get_imbalance = |channel: u32| self.channels[channel as usize].get_imbalance();
+        let channels = if get_imbalance(first) >= get_imbalance(second) {
+            (first, second)
+        } else {
+            (second, first)
+        };
+        let is_failed = self.rng.random_bool(self.failed_forward_fraction);
+        let resolution = if is_failed {
+            Resolution::Fail
+        } else {
+            Resolution::Fulfill
+        };
+        let payment_id =
+            self.record_forward(Some(scheduled_at), channels, self.htlc_msat, resolution);
+        self.shift_surplus(payment_id, 1);
+        self.admit_forward(payment_id);
+        self.free_slots(first);
+        self.free_slots(second);
+    }
+
+    /// Starts an untimed forward that the receiving peer holds.
+    pub fn start_held_forward(&mut self, channels: (u32, u32)) {
+        let payment_id = self.record_forward(None, channels, self.htlc_msat, Resolution::Hold);
+        self.offer_htlc(payment_id);
+        self.channels[channels.0 as usize]
+            .held_payment_ids
+            .push(payment_id);
+    }
+
+    /// Starts an untimed forward that brings two channels to their planned balances.
+    pub fn start_transfer(&mut self, channels: (u32, u32), amount_msat: u64) {
+        let payment_id = self.record_forward(None, channels, amount_msat, Resolution::Fulfill);
+        self.offer_htlc(payment_id);
+    }
+
+    /// Settles held forwards of `channel` until new forwards find free HTLC slots.
+    pub fn free_slots(&mut self, channel: u32) {
+        loop {
+            let load = &self.channels[channel as usize];
+            let releasing_count = (self.active_payment_ids.iter())
+                .map(|payment_id| &self.history.forwards[*payment_id as usize])
+                .take_while(|forward| forward.scheduled_at.is_none())
+                .filter(|forward| forward.incoming_channel == channel)
+                .count();
+            let demand = load
+                .incoming
+                .used_slot_count
+                .max(load.outgoing.used_slot_count) as usize
+                + load.waiting_payment_ids.len();
+            if demand
+                <= (MAX_HTLC_COUNT_PER_DIRECTION - MIN_FREE_SLOT_COUNT) as usize + releasing_count
+            {
+                return;
+            }
+            let Some(payment_id) = self.channels[channel as usize].held_payment_ids.pop() else {
+                return;
+            };
+            let forward = &mut self.history.forwards[payment_id as usize];
+            if is_removed(forward) {
+                continue;
+            }
+            forward.resolution = Resolution::Fulfill;
+            self.active_payment_ids.insert(payment_id);
+            self.released_count += 1;
+            self.commands.push(Command::Channel {
+                channel_id: self.channels[forward.outgoing_channel as usize].id,
+                action: ChannelAction::ResolveHtlc {
+                    payment_id,
+                    resolution: Resolution::Fulfill,
+                },
+            });
+        }
+    }
+
+    /// Stops using `channels`, and stops expecting events of the forwards through them.
+    pub fn close_channels(&mut self, channels: &[u32]) {
+        for channel in channels {
+            self.history.channels[*channel as usize].is_closed = true;
+        }
+        let History {
+            channels: histories,
+            forwards,
+        } = &mut self.history;
+        let is_open = |channel: u32| !histories[channel as usize].is_closed;
+        self.distribution.restrict_channels(is_open);
+        for load in &mut self.channels {
+            load.waiting_payment_ids.retain(|payment_id| {
+                let forward = &mut forwards[*payment_id as usize];
+                forward.is_refused =
+                    !(is_open(forward.incoming_channel) && is_open(forward.outgoing_channel));
+                !forward.is_refused
+            });
+        }
+        self.active_payment_ids
+            .retain(|payment_id| !is_settled(&forwards[*payment_id as usize], histories));
+    }
+
+    /// Records that the node had stored `count` of the peer's secrets of `channel` by `time`.
+    pub fn record_stored_secrets(&mut self, channel: u32, count: u64, time: Timestamp) {
+        self.history.channels[channel as usize].record_stored_secrets(count, time);
+    }
+
+    /// Records what a peer reported at `time`.
+    pub fn handle_event(&mut self, event: &ChannelEvent, time: Timestamp) {
+        let (ChannelEvent::HtlcCommitted { payment_id, .. }
+        | ChannelEvent::HtlcRefused { payment_id, .. }) = *event
+        else {
+            return;
+        };
+        let Some(forward) = self.history.forwards.get_mut(payment_id as usize) else {
+            return;
+        };
+        let was_removed = is_removed(forward);
+        match *event {
+            ChannelEvent::HtlcCommitted {
+                offerer,
+                change,
+                revoked_number,
+                ..
+            } => {
+                let stage = match (offerer, change) {
+                    (Side::Local, HtlcChange::Added) => INCOMING_ADD,
+                    (Side::Remote, HtlcChange::Added) => OUTGOING_ADD,
+                    (Side::Remote, _) => OUTGOING_REMOVAL,
+                    (Side::Local, _) => INCOMING_REMOVAL,
+                };
+                let is_fulfilled = change == HtlcChange::Fulfilled;
+                forward.commits[stage] = Some(Commit {
+                    time,
+                    revoked_number,
+                    is_fulfilled,
+                });
+            }
+            _ => forward.is_refused = true,
+        }
+        if is_settled(forward, &self.history.channels) {
+            self.active_payment_ids.remove(&payment_id);
+        }
+        if is_removed(forward) && !was_removed {
+            self.release_capacity(payment_id);
+        }
+    }
+
+    fn record_forward(
+        &mut self,
+        scheduled_at: Option<Timestamp>,
+        (incoming_channel, outgoing_channel): (u32, u32),
+        amount_msat: u64,
+        resolution: Resolution,
+    ) -> u64 {
+        let payment_id = self.history.forwards.len() as u64;
+        self.history.forwards.push(ForwardRecord {
+            scheduled_at,
+            incoming_channel,
+            outgoing_channel,
+            amount_msat,
+            resolution,
+            commits: Default::default(),
+            is_refused: false,
+        });
+        self.active_payment_ids.insert(payment_id);
+        payment_id
+    }
+
+    /// Counts the forward as fulfilled if `sign` is 1, and takes that back if it is -1.
+    fn shift_surplus(&mut self, payment_id: u64, sign: i64) {
+        let forward = &self.history.forwards[payment_id as usize];
+        if forward.scheduled_at.is_some() && forward.resolution == Resolution::Fulfill {
+            self.channels[forward.incoming_channel as usize].peer_surplus_count -= sign;
+            self.channels[forward.outgoing_channel as usize].peer_surplus_count += sign;
+        }
+    }
+
+    /// Offers the HTLC if both channels have capacity, else queues it on one that has none.
+    fn admit_forward(&mut self, payment_id: u64) {
+        let forward = &self.history.forwards[payment_id as usize];
+        let (incoming, outgoing) = (
+            forward.incoming_channel as usize,
+            forward.outgoing_channel as usize,
+        );
+        if !self.channels[incoming].incoming.has_capacity() {
+            self.channels[incoming]
+                .waiting_payment_ids
+                .push_back(payment_id);
+        } else if !self.channels[outgoing].outgoing.has_capacity() {
+            self.channels[outgoing]
+                .waiting_payment_ids
+                .push_back(payment_id);
+        } else {
+            self.offer_htlc(payment_id);
+        }
+    }
+
+    fn offer_htlc(&mut self, payment_id: u64) {
+        let forward = &self.history.forwards[payment_id as usize];
+        let (incoming, outgoing) = (
+            forward.incoming_channel as usize,
+            forward.outgoing_channel as usize,
+        );
+        let allocate = |direction: &mut Direction| {
+            direction.used_slot_count += 1;
+            direction.affordable_count -= 1;
+        };
+        allocate(&mut self.channels[incoming].incoming);
+        allocate(&mut self.channels[outgoing].outgoing);
+        let cltv_expiry = self.height + EXPIRY_DELTA_BLOCKS;
+        self.commands.push(Command::Channel {
+            channel_id: self.channels[incoming].id,
+            action: ChannelAction::AddHtlc(Payment {
+                payment_id,
+                payment_hash: None,
+                amount_msat: forward.amount_msat,
+                cltv_expiry: cltv_expiry + EXPIRY_GAP_BLOCKS,
+                forward: Some(Forward {
+                    channel_id: self.channels[outgoing].id,
+                    amount_msat: forward.amount_msat,
+                    cltv_expiry,
+                    resolution: forward.resolution,
+                }),
+            }),
+        });
+    }
+
+    fn release_capacity(&mut self, payment_id: u64) {
+        let forward = &self.history.forwards[payment_id as usize];
+        let (incoming, outgoing) = (
+            forward.incoming_channel as usize,
+            forward.outgoing_channel as usize,
+        );
+        self.channels[incoming].incoming.used_slot_count -= 1;
+        self.channels[outgoing].outgoing.used_slot_count -= 1;
+        // A transfer establishes the planned balances, which `affordable_count` already assumes.
+        let is_moved =
+            forward.get_fulfillments().0 == Some(true) && forward.amount_msat == self.htlc_msat;
+        let (peer_paid, node_paid) = if is_moved {
+            (outgoing, incoming)
+        } else {
+            (incoming, outgoing)
+        };
+        self.channels[peer_paid].incoming.affordable_count += 1;
+        self.channels[node_paid].outgoing.affordable_count += 1;
+        if !is_moved {
+            self.shift_surplus(payment_id, -1);
+        }
+        for channel in [incoming, outgoing] {
+            for waiting_id in std::mem::take(&mut self.channels[channel].waiting_payment_ids) {
+                self.admit_forward(waiting_id);
+            }
+        }
+    }
+}
+
+/// Returns whether no HTLC of `forward` is pending any more.
+fn is_removed(forward: &ForwardRecord) -> bool {
+    let [_, outgoing_add, outgoing_removal, incoming_removal] =
+        forward.commits.map(|commit| commit.is_some());
+    forward.is_refused || (incoming_removal && outgoing_add == outgoing_removal)
+}
+
+/// Returns whether no further event of `forward` is expected.
+fn is_settled(forward: &ForwardRecord, channels: &[ChannelHistory]) -> bool {
+    let missing_stage = forward.commits.iter().position(Option::is_none);
+    let is_closed = |channel: u32| channels[channel as usize].is_closed;
+    is_removed(forward)
+        || missing_stage.is_some_and(|stage| {
+            is_closed(forward.get_channel(stage))
+                || (stage == OUTGOING_ADD && is_closed(forward.incoming_channel))
+                || (stage == OUTGOING_REMOVAL && forward.resolution == Resolution::Hold)
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::{plan_channels, plan_held_forwards};
+
+    fn build_generator(traffic: &str) -> (LoadGenerator, Vec<ChannelPlan>) {
+        let workload = Workload::parse_toml(&format!(
+            "seed = 1\nchannel_count = 8\nduration_s = 1\nthreshold = 2\ndevice_count = 3\n\
+             [traffic]\nupdates_per_s = 0\nzipf_exponent = 1\npending_htlcs = 0\n{traffic}"
+        ))
+        .unwrap();
+        let plans = plan_channels(&workload, 0);
+        (LoadGenerator::new(&workload, &plans), plans)
+    }
+
+    fn report_change(generator: &mut LoadGenerator, payment_id: u64, change: HtlcChange) {
+        for offerer in [Side::Local, Side::Remote] {
+            let event = ChannelEvent::HtlcCommitted {
+                payment_id,
+                offerer,
+                change,
+                revoked_number: 0,
+            };
+            generator.handle_event(&event, Timestamp::default());
+        }
+    }
+
+    /// Carries out the commands as a faultless node would, and returns how many there were.
+    fn run_commands(generator: &mut LoadGenerator) -> usize {
+        let commands = generator.take_commands();
+        for command in &commands {
+            let Command::Channel { action, .. } = command else {
+                panic!("{command:?}")
+            };
+            let (payment_id, resolution) = match action {
+                ChannelAction::AddHtlc(payment) => {
+                    report_change(generator, payment.payment_id, HtlcChange::Added);
+                    (
+                        payment.payment_id,
+                        payment.forward.as_ref().unwrap().resolution,
+                    )
+                }
+                ChannelAction::ResolveHtlc {
+                    payment_id,
+                    resolution,
+                } => (*payment_id, *resolution),
+                _ => panic!("{action:?}"),
+            };
+            match resolution {
+                Resolution::Fulfill => report_change(generator, payment_id, HtlcChange::Fulfilled),
+                Resolution::Fail => report_change(generator, payment_id, HtlcChange::Failed),
+                Resolution::Hold => {}
+            }
+        }
+        commands.len()
+    }
+
+    #[test]
+    fn forwards_keep_balances_within_the_liquidity() {
+        let (mut generator, plans) = build_generator("failed_forward_fraction = 0.3");
+        for _ in 0..20_000 {
+            generator.start_forward(Timestamp::default());
+            assert_eq!(run_commands(&mut generator), 1);
+        }
+        for (change_msat, plan) in generator
+            .history
+            .compute_balance_changes_msat()
+            .iter()
+            .zip(plans)
+        {
+            assert!(change_msat.unsigned_abs() < plan.liquidity_htlc_count * generator.htlc_msat);
+        }
+    }
+
+    #[test]
+    fn burst_beyond_the_liquidity_waits_and_then_drains() {
+        let (mut generator, _) = build_generator("");
+        (0..500).for_each(|_| generator.start_forward(Timestamp::default()));
+        assert!(run_commands(&mut generator) < 500);
+        while run_commands(&mut generator) > 0 {}
+        assert_eq!(generator.get_active_count(), 0);
+    }
+
+    #[test]
+    fn full_channel_releases_only_the_slots_that_it_needs() {
+        let (mut generator, plans) = build_generator("busiest_pending_htlcs = 966");
+        plan_held_forwards(&plans)
+            .into_iter()
+            .for_each(|channels| generator.start_held_forward(channels));
+        run_commands(&mut generator);
+        generator.free_slots(0);
+        assert_eq!(run_commands(&mut generator), MIN_FREE_SLOT_COUNT as usize);
+        assert_eq!(generator.get_active_count(), 0);
+    }
+}

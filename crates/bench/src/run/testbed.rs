@@ -1,0 +1,275 @@
+//! A local cluster with shaped links, to which faults are applied. Its methods block.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lnquorum_protocol::VoterIndex;
+
+use super::BenchError;
+use super::faults::{VoterFaults, affects_voter};
+use super::resources::ResourceUsage;
+use crate::workload::{FaultKind, VoterProfile, Workload};
+use lnquorum_testkit::cluster::{
+    ClusterError, ClusterOptions, LocalCluster, Process, ReservedPort, Standby,
+};
+use lnquorum_testkit::faulty_voter::write_behavior_file;
+use lnquorum_testkit::link::{LinkConditions, ShapedLink};
+
+const BEHAVIOR_FILE: &str = "behavior";
+
+pub struct Testbed {
+    pub cluster: LocalCluster,
+    workload: Workload,
+    voters: Vec<VoterHarness>,
+    is_active: Vec<bool>,
+    /// What killed incarnations of each process consumed.
+    past_usage: BTreeMap<Process, ResourceUsage>,
+    peers_port: ReservedPort,
+    /// Present if the workload has a failover.
+    pub standby: Option<Standby>,
+    /// The node that was started last.
+    active_node: Process,
+}
+
+struct VoterHarness {
+    profile: VoterProfile,
+    /// `None` if the link is never shaped; the node then dials the voter directly.
+    link: Option<ShapedLink>,
+    faults: VoterFaults,
+}
+
+impl Testbed {
+    /// Runs key generation, then starts the cluster and the peers' process.
+    pub fn launch(workload: &Workload, options: ClusterOptions) -> Result<Self, BenchError> {
+        let cluster = LocalCluster::create(options)?;
+        workload.check_witness_count(cluster.voter_count() - workload.device_count)?;
+        let mut testbed = Self {
+            cluster,
+            workload: workload.clone(),
+            voters: Vec::new(),
+            is_active: vec![false; workload.faults.len()],
+            past_usage: BTreeMap::new(),
+            peers_port: ReservedPort::reserve()?,
+            standby: None,
+            active_node: Process::Node,
+        };
+        for voter in 0..testbed.cluster.voter_count() {
+            let harness = testbed.prepare_voter(voter)?;
+            testbed.voters.push(harness);
+        }
+        testbed.cluster.start_all()?;
+        let mut arguments = vec![
+            "sim-peers".into(),
+            format!("--listen={}", testbed.get_peers_address()),
+            format!("--node={}", testbed.cluster.get_node_config().peer_listen),
+            format!(
+                "--node-id={}",
+                testbed.cluster.load_node_key()?.get_node_id().0
+            ),
+            format!("--ledger-url={}", testbed.cluster.get_ledger_config().url),
+            format!("--peer-count={}", workload.get_peer_count()),
+            format!("--seed={}", workload.seed),
+            format!("--round-trip-ms={}", workload.peers.round_trip_ms),
+            "--no-close-on-error".into(),
+        ];
+        if (workload.faults.iter()).any(|fault| fault.kind == FaultKind::Failover) {
+            let standby = testbed
+                .standby
+                .insert(Standby::create(&mut testbed.cluster)?);
+            arguments.push(format!("--node={}", standby.config.peer_listen));
+        }
+        testbed.cluster.spawn("peers", arguments)?;
+        Ok(testbed)
+    }
+
+    /// Returns the address of the peers' control socket.
+    pub fn get_peers_address(&self) -> SocketAddr {
+        self.peers_port.address()
+    }
+
+    /// Copies the disks of the voters that will be rolled back.
+    pub fn take_snapshots(&mut self) -> Result<(), ClusterError> {
+        for voter in 0..self.cluster.voter_count() {
+            if self.has_fault(voter, |kind| matches!(kind, FaultKind::Rollback(_))) {
+                self.cluster.snapshot(Process::Voter(voter))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts or ends fault `fault_index`, and brings every process to the resulting state.
+    /// Returns the voters that it has launched, with their addresses.
+    pub fn apply_transition(
+        &mut self,
+        fault_index: usize,
+        is_start: bool,
+    ) -> Result<Vec<(VoterIndex, SocketAddr)>, ClusterError> {
+        self.is_active[fault_index] = is_start;
+        let mut launched_voters = Vec::new();
+        let (kind, device_count) = (
+            self.workload.faults[fault_index].kind.clone(),
+            self.workload.device_count,
+        );
+        for voter in (0..self.cluster.voter_count())
+            .filter(|voter| affects_voter(&kind, *voter, device_count))
+        {
+            let process = Process::Voter(voter);
+            let faults = VoterFaults::combine(self.list_active_faults(), voter, device_count);
+            if faults.is_down {
+                self.kill_process(process);
+            }
+            match kind {
+                FaultKind::Wipe(_) if is_start => self.cluster.wipe(process)?,
+                FaultKind::Rollback(_) if is_start => self.cluster.restore_snapshot(process)?,
+                FaultKind::Lie { .. } => {
+                    write_behavior_file(&self.get_behavior_path(voter), faults.lie)?
+                }
+                _ => {}
+            }
+            let harness = &mut self.voters[usize::from(voter)];
+            let previous = std::mem::replace(&mut harness.faults, faults);
+            if let Some(link) = &harness.link {
+                link.set_conditions(build_conditions(&harness.profile, &faults));
+            }
+            if !faults.is_down {
+                self.cluster.start(process)?;
+                if previous.is_down {
+                    launched_voters.push((voter, self.cluster.get_voter_address(voter)));
+                }
+                if faults.is_paused {
+                    self.cluster.pause(process)?;
+                } else if previous.is_paused {
+                    self.cluster.resume(process)?;
+                }
+            }
+        }
+        if kind == FaultKind::Failover && is_start {
+            self.active_node = match self.active_node {
+                Process::Node => Standby::PROCESS,
+                _ => Process::Node,
+            };
+            self.kill_process(self.active_node);
+            self.cluster.start(self.active_node)?;
+        }
+        if self
+            .list_active_faults()
+            .any(|kind| *kind == FaultKind::NodeRestart)
+        {
+            self.kill_process(self.active_node);
+        } else if kind == FaultKind::NodeRestart {
+            self.cluster.start(self.active_node)?;
+        }
+        Ok(launched_voters)
+    }
+
+    /// Kills the node and all voters, and restarts the voters alone. With no coordinator to bring
+    /// them up to date, they can report only what they had written.
+    pub fn restart_voters_without_node(&mut self) -> Result<(), ClusterError> {
+        let voters: Vec<_> = (0..self.cluster.voter_count())
+            .map(Process::Voter)
+            .collect();
+        self.kill_process(Process::Node);
+        self.kill_process(Standby::PROCESS);
+        voters
+            .iter()
+            .for_each(|process| self.kill_process(*process));
+        voters
+            .iter()
+            .try_for_each(|process| self.cluster.start(*process))?;
+        voters
+            .iter()
+            .try_for_each(|process| self.cluster.wait_until_listening(*process))
+    }
+
+    /// Returns what each process has consumed over all its incarnations.
+    pub fn read_usage(&self) -> BTreeMap<Process, ResourceUsage> {
+        let mut usage = self.past_usage.clone();
+        for process in self.cluster.list_processes() {
+            let total = usage.entry(process).or_default();
+            *total = total.add_successor(self.read_current_usage(process));
+        }
+        usage
+    }
+
+    fn prepare_voter(&mut self, voter: VoterIndex) -> Result<VoterHarness, ClusterError> {
+        let profile = match voter.checked_sub(self.workload.device_count) {
+            None => self.workload.get_device_profile(voter),
+            Some(witness) => self.workload.get_witness_profile(witness),
+        };
+        let faults = VoterFaults::default();
+        let conditions = build_conditions(&profile, &faults);
+        let is_link_fault =
+            |kind: &FaultKind| matches!(kind, FaultKind::Slow { .. } | FaultKind::Partition(_));
+        let mut link = None;
+        if conditions != LinkConditions::default() || self.has_fault(voter, is_link_fault) {
+            let seed = self.workload.seed.wrapping_add(voter.into());
+            let link = link.insert(ShapedLink::start(
+                self.cluster.get_voter_address(voter),
+                conditions,
+                seed,
+            )?);
+            self.cluster.set_dial_address(voter, link.get_address())?;
+        }
+        let mut arguments = vec![
+            "sim-voter".into(),
+            format!("--fsync-ms={}", profile.fsync_ms),
+        ];
+        let is_liar = self.has_fault(voter, |kind| matches!(kind, FaultKind::Lie { .. }));
+        if is_liar {
+            arguments.push(format!(
+                "--behavior-file={}",
+                self.get_behavior_path(voter).display()
+            ));
+        }
+        if is_liar || profile.fsync_ms > 0.0 {
+            self.cluster.set_command(Process::Voter(voter), arguments);
+        }
+        Ok(VoterHarness {
+            profile,
+            link,
+            faults,
+        })
+    }
+
+    fn has_fault(&self, voter: VoterIndex, predicate: impl Fn(&FaultKind) -> bool) -> bool {
+        let mut kinds = self.workload.faults.iter().map(|fault| &fault.kind);
+        kinds.any(|kind| predicate(kind) && affects_voter(kind, voter, self.workload.device_count))
+    }
+
+    fn list_active_faults(&self) -> impl Iterator<Item = &FaultKind> {
+        let faults = self.workload.faults.iter().zip(&self.is_active);
+        faults
+            .filter(|(_, is_active)| **is_active)
+            .map(|(fault, _)| &fault.kind)
+    }
+
+    fn get_behavior_path(&self, voter: VoterIndex) -> PathBuf {
+        self.cluster
+            .get_directory(Process::Voter(voter))
+            .join(BEHAVIOR_FILE)
+    }
+
+    fn read_current_usage(&self, process: Process) -> ResourceUsage {
+        self.cluster
+            .get_pid(process)
+            .and_then(ResourceUsage::read_process)
+            .unwrap_or_default()
+    }
+
+    fn kill_process(&mut self, process: Process) {
+        let usage = self.read_current_usage(process);
+        let total = self.past_usage.entry(process).or_default();
+        *total = total.add_successor(usage);
+        self.cluster.kill(process);
+    }
+}
+
+fn build_conditions(profile: &VoterProfile, faults: &VoterFaults) -> LinkConditions {
+    LinkConditions {
+        round_trip: Duration::from_secs_f64((profile.round_trip_ms + faults.delay_ms) / 1000.0),
+        jitter: Duration::from_secs_f64(profile.jitter_ms / 1000.0),
+        is_partitioned: faults.is_partitioned,
+    }
+}

@@ -1,0 +1,281 @@
+//! The `[[faults]]` tables of a workload file.
+
+pub use lnquorum_testkit::faulty_voter::LieBehavior;
+use serde::Deserialize;
+
+use super::{MAX_DELAY_MS, MAX_TIME_S, Workload, check_range};
+
+/// One scheduled fault.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(try_from = "FaultTable")]
+pub struct Fault {
+    /// Start, from the start of the load.
+    pub at_s: f64,
+    /// Length; `None` lasts until the end of the load.
+    pub duration_s: Option<f64>,
+    /// What happens.
+    pub kind: FaultKind,
+}
+
+/// The effect of a fault.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultKind {
+    /// Adds `delay_ms` to the voters' round trip.
+    Slow {
+        /// The affected voters.
+        voters: VoterSelection,
+        /// The added delay.
+        delay_ms: f64,
+    },
+    /// SIGKILL, and a restart at the end.
+    Crash(VoterSelection),
+    /// SIGSTOP, and SIGCONT at the end.
+    Pause(VoterSelection),
+    /// Silently drops the voters' traffic.
+    Partition(VoterSelection),
+    /// SIGKILL, erases all but the key backup, and restarts at the end.
+    Wipe(VoterSelection),
+    /// Restarts the voters from a copy of their disks taken when the load began.
+    Rollback(VoterSelection),
+    /// Makes the voters misbehave.
+    Lie {
+        /// The affected voters.
+        voters: VoterSelection,
+        /// How they misbehave.
+        behavior: LieBehavior,
+    },
+    /// SIGKILL of the node, and a restart at the end.
+    NodeRestart,
+    /// Starts a new process on the other of two node directories, and leaves the active one running.
+    Failover,
+    /// Every peer drops its connection and reconnects at once.
+    ReconnectAll,
+    /// The node force-closes channels.
+    ForceClose {
+        /// How many.
+        channel_count: u32,
+    },
+    /// Peers broadcast revoked commitments.
+    PeerBreach {
+        /// How many.
+        channel_count: u32,
+    },
+}
+
+/// The voters that a fault affects.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct VoterSelection {
+    /// Device indexes, from 0.
+    pub devices: Vec<u8>,
+    /// Witness indexes, from 0.
+    pub witnesses: Vec<u8>,
+}
+
+impl FaultKind {
+    /// Returns the affected voters, if the fault affects voters.
+    pub fn get_voters(&self) -> Option<&VoterSelection> {
+        match self {
+            Self::Slow { voters, .. }
+            | Self::Lie { voters, .. }
+            | Self::Crash(voters)
+            | Self::Pause(voters)
+            | Self::Partition(voters)
+            | Self::Wipe(voters)
+            | Self::Rollback(voters) => Some(voters),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the fault acts on processes or links, which only a local cluster allows.
+    pub fn needs_testbed(&self) -> bool {
+        self.get_voters().is_some() || matches!(self, Self::NodeRestart | Self::Failover)
+    }
+
+    /// Returns how many channels the fault closes.
+    pub fn get_closed_channel_count(&self) -> u32 {
+        match self {
+            Self::ForceClose { channel_count } | Self::PeerBreach { channel_count } => {
+                *channel_count
+            }
+            _ => 0,
+        }
+    }
+
+    /// Returns whether the fault is a single event, with nothing to undo.
+    pub fn is_instantaneous(&self) -> bool {
+        matches!(
+            self,
+            Self::Rollback(_)
+                | Self::Failover
+                | Self::ReconnectAll
+                | Self::ForceClose { .. }
+                | Self::PeerBreach { .. }
+        )
+    }
+}
+
+impl std::fmt::Display for VoterSelection {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let devices = self.devices.iter().map(|index| format!("device {index}"));
+        let witnesses = self
+            .witnesses
+            .iter()
+            .map(|index| format!("witness {index}"));
+        formatter.write_str(&devices.chain(witnesses).collect::<Vec<_>>().join(", "))
+    }
+}
+
+impl std::fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Slow { voters, delay_ms } => write!(formatter, "{voters} {delay_ms} ms slower"),
+            Self::Crash(voters) => write!(formatter, "{voters} killed"),
+            Self::Pause(voters) => write!(formatter, "{voters} paused"),
+            Self::Partition(voters) => write!(formatter, "{voters} partitioned"),
+            Self::Wipe(voters) => write!(formatter, "{voters} wiped"),
+            Self::Rollback(voters) => write!(formatter, "{voters} rolled back"),
+            Self::Lie { voters, behavior } => write!(formatter, "{voters} lying ({behavior:?})"),
+            Self::NodeRestart => write!(formatter, "node killed"),
+            Self::Failover => write!(formatter, "failover to the other node"),
+            Self::ReconnectAll => write!(formatter, "all peers reconnect"),
+            Self::ForceClose { channel_count } => {
+                write!(formatter, "force close of {channel_count} channel(s)")
+            }
+            Self::PeerBreach { channel_count } => {
+                write!(
+                    formatter,
+                    "peers broadcast a revoked state on {channel_count} channel(s)"
+                )
+            }
+        }
+    }
+}
+
+impl Fault {
+    /// Returns when the fault ends: infinity if it lasts until the end, `at_s` for a single event.
+    pub fn get_end_s(&self) -> f64 {
+        match self.kind.is_instantaneous() {
+            true => self.at_s,
+            false => self.at_s + self.duration_s.unwrap_or(f64::INFINITY),
+        }
+    }
+
+    pub(super) fn validate_values(&self, workload: &Workload) -> Result<(), String> {
+        check_range("at_s", self.at_s, 0.0, workload.duration_s)?;
+        check_range(
+            "duration_s",
+            self.duration_s.unwrap_or(0.0),
+            0.0,
+            MAX_TIME_S,
+        )?;
+        for index in self
+            .kind
+            .get_voters()
+            .iter()
+            .flat_map(|voters| &voters.devices)
+        {
+            check_range("devices", *index, 0, workload.device_count - 1)?;
+        }
+        match self.kind {
+            FaultKind::Slow { delay_ms, .. } => {
+                check_range("delay_ms", delay_ms, 0.0, MAX_DELAY_MS)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum KindName {
+    Slow,
+    Crash,
+    Pause,
+    Partition,
+    Wipe,
+    Rollback,
+    Lie,
+    NodeRestart,
+    Failover,
+    ReconnectAll,
+    Replace,
+    ForceClose,
+    PeerBreach,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FaultTable {
+    at_s: f64,
+    duration_s: Option<f64>,
+    kind: KindName,
+    #[serde(default)]
+    devices: Vec<u8>,
+    #[serde(default)]
+    witnesses: Vec<u8>,
+    delay_ms: Option<f64>,
+    behavior: Option<LieBehavior>,
+    channel_count: Option<u32>,
+}
+
+impl TryFrom<FaultTable> for Fault {
+    type Error = String;
+
+    /// Each kind takes its keys out of `table`; a key that remains does not apply to the kind.
+    fn try_from(mut table: FaultTable) -> Result<Self, String> {
+        fn take_value<T>(value: &mut Option<T>, key: &str) -> Result<T, String> {
+            value
+                .take()
+                .ok_or_else(|| format!("this kind of fault requires {key}"))
+        }
+        let has_voters = !(table.devices.is_empty() && table.witnesses.is_empty());
+        let mut voters = has_voters.then_some(VoterSelection {
+            devices: table.devices,
+            witnesses: table.witnesses,
+        });
+        let mut take_voters = || take_value(&mut voters, "devices or witnesses");
+        let kind = match table.kind {
+            KindName::Slow => FaultKind::Slow {
+                voters: take_voters()?,
+                delay_ms: take_value(&mut table.delay_ms, "delay_ms")?,
+            },
+            KindName::Crash => FaultKind::Crash(take_voters()?),
+            KindName::Pause => FaultKind::Pause(take_voters()?),
+            KindName::Partition => FaultKind::Partition(take_voters()?),
+            KindName::Wipe => FaultKind::Wipe(take_voters()?),
+            KindName::Rollback => FaultKind::Rollback(take_voters()?),
+            KindName::Lie => FaultKind::Lie {
+                voters: take_voters()?,
+                behavior: take_value(&mut table.behavior, "behavior")?,
+            },
+            KindName::NodeRestart => FaultKind::NodeRestart,
+            KindName::Failover => FaultKind::Failover,
+            KindName::ReconnectAll => FaultKind::ReconnectAll,
+            KindName::Replace => {
+                return Err(
+                    "kind `replace` is not supported: this release cannot replace a voter".into(),
+                );
+            }
+            KindName::ForceClose => FaultKind::ForceClose {
+                channel_count: take_value(&mut table.channel_count, "channel_count")?,
+            },
+            KindName::PeerBreach => FaultKind::PeerBreach {
+                channel_count: take_value(&mut table.channel_count, "channel_count")?,
+            },
+        };
+        let unused_keys = [
+            ("devices or witnesses", voters.is_some()),
+            ("delay_ms", table.delay_ms.is_some()),
+            ("behavior", table.behavior.is_some()),
+            ("channel_count", table.channel_count.is_some()),
+        ];
+        if let Some((key, _)) = unused_keys.iter().find(|(_, is_unused)| *is_unused) {
+            return Err(format!("this kind of fault does not take {key}"));
+        }
+        Ok(Self {
+            at_s: table.at_s,
+            duration_s: table.duration_s,
+            kind,
+        })
+    }
+}

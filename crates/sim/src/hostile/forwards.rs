@@ -1,0 +1,310 @@
+//! Forwards and payments, honest and not: unbacked, repeated, too large, and failed back too early.
+
+use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_protocol::{
+    Act, Backing, Evidence, LiveHtlc, LocalUpdate, Operation, PAYMENT_SLOT, PROBE_PAYMENT_HASH,
+    Payment, Route, Slot, Source, Ticket, Update,
+};
+
+use super::{ActionResult, Adversary, get_other_slot, require_item};
+use lnquorum_testkit::script::{ClusterKeys, ScriptError, build_add, build_preimage};
+
+const INCOMING_EXPIRY: u32 = 2000;
+const OUTGOING_EXPIRY: u32 = 1900;
+
+impl Adversary {
+    /// Returns a random HTLC of `offerer` that has no removal.
+    pub(super) fn draw_htlc(&self, slot: Slot, offerer: Side) -> Result<LiveHtlc, ScriptError> {
+        let state = self.node.get_state(slot)?;
+        let htlcs = state.get_channel()?.htlcs.iter();
+        let htlcs: Vec<_> = htlcs
+            .filter(|live| live.htlc.offerer == offerer && live.removal.is_none())
+            .cloned()
+            .collect();
+        require_item(self.world.draw_item(&htlcs))
+    }
+
+    /// Returns such an HTLC of `slot` or else of the other channel, with its slot.
+    fn draw_any_htlc(&self, slot: Slot, offerer: Side) -> Result<(Slot, LiveHtlc), ScriptError> {
+        let draw = |slot| Ok((slot, self.draw_htlc(slot, offerer)?));
+        draw(slot).or_else(|_: ScriptError| draw(get_other_slot(slot)))
+    }
+
+    pub(super) fn find_preimage(&self, payment_hash: [u8; 32]) -> Option<[u8; 32]> {
+        (0..self.next_payment_id)
+            .map(build_preimage)
+            .find(|preimage| compute_payment_hash(preimage) == payment_hash)
+    }
+
+    fn take_ticket(&mut self) -> Ticket {
+        self.next_ticket += 1;
+        self.next_ticket
+    }
+
+    fn take_payment_id(&mut self) -> u64 {
+        self.next_payment_id += 1;
+        self.next_payment_id - 1
+    }
+
+    /// The peer offers an HTLC, sometimes with the hash of an earlier one.
+    pub(super) fn add_incoming(&mut self, slot: Slot) -> ActionResult {
+        let new_id = self.take_payment_id();
+        let id = if self.is_deviating() {
+            self.world.draw_range(0..=new_id)
+        } else {
+            new_id
+        };
+        let amount_msat = self.world.draw_range(1_000_000..=2_000_000);
+        self.receive_updates(slot, vec![build_add(id, amount_msat, INCOMING_EXPIRY, ())])
+    }
+
+    /// Forwards an incoming HTLC of `slot`, whether or not it has been forwarded before.
+    pub(super) fn forward_htlc(&mut self, slot: Slot) -> ActionResult {
+        if self.draw_htlc(slot, Side::Remote).is_err() || self.world.draw_bool(0.2) {
+            self.add_incoming(slot)?;
+        }
+        let incoming = self.draw_htlc(slot, Side::Remote)?;
+        let htlc_id = incoming.htlc.id;
+        let mut route = incoming
+            .get_route()
+            .filter(|_| self.world.draw_bool(0.5))
+            .unwrap_or_else(|| Route {
+                slot: if self.world.draw_bool(0.9) {
+                    get_other_slot(slot)
+                } else {
+                    slot
+                },
+                ticket: self.take_ticket(),
+                amount_msat: incoming.htlc.amount_msat,
+                cltv_expiry: OUTGOING_EXPIRY,
+            });
+        let mut payment_hash = incoming.htlc.payment_hash;
+        if self.is_deviating() {
+            match self.world.draw_range(0..4) {
+                0 => route.amount_msat += 1,
+                1 => route.cltv_expiry = INCOMING_EXPIRY - 1,
+                2 => route.ticket = self.world.draw_range(0..=self.next_ticket),
+                _ => payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id())),
+            }
+        }
+        if incoming.get_route() != Some(route) {
+            if !self.is_deviating() {
+                self.settle_exchange(slot).ok();
+            }
+            self.finish_steps(slot).ok();
+            self.submit(slot, vec![Operation::RouteHtlc { htlc_id, route }])
+                .ok();
+        }
+        let update = build_offer(
+            route,
+            payment_hash,
+            Backing::Forward(Source { slot, htlc_id }),
+        );
+        self.send_updates(route.slot, vec![update])
+    }
+
+    /// The peer fails one of our HTLCs, or settles it with the right or a wrong preimage.
+    pub(super) fn resolve_outgoing(&mut self, slot: Slot) -> ActionResult {
+        let (slot, LiveHtlc { htlc, .. }) = self.draw_any_htlc(slot, Side::Local)?;
+        let preimage = self
+            .find_preimage(htlc.payment_hash)
+            .filter(|_| !self.is_deviating());
+        let update = match self.world.draw_bool(0.5) {
+            true => Update::Fulfill {
+                htlc_id: htlc.id,
+                preimage: preimage.unwrap_or([0; 32]),
+            },
+            false => Update::Fail { htlc_id: htlc.id },
+        };
+        self.receive_updates(slot, vec![update])
+    }
+
+    /// Fails an incoming HTLC, with whatever became of its forward.
+    pub(super) fn fail_back(&mut self, slot: Slot) -> ActionResult {
+        let (slot, incoming) = self.draw_any_htlc(slot, Side::Remote)?;
+        let htlc_id = incoming.htlc.id;
+        self.finish_steps(slot).ok();
+        if let Some(route) = incoming.get_route() {
+            if self.is_deviating() {
+                self.submit(route.slot, vec![Operation::CancelTicket(route.ticket)])
+                    .ok();
+            }
+            let state = self.node.get_state(route.slot)?;
+            let is_released = state
+                .get_channel()?
+                .tickets
+                .released
+                .contains(&route.ticket);
+            let evidence = if is_released && !self.is_deviating() {
+                Evidence::Certified
+            } else {
+                self.draw_evidence(route.slot)
+            };
+            self.submit(slot, vec![Operation::UnrouteHtlc { htlc_id, evidence }])
+                .ok();
+        }
+        self.send_updates(slot, vec![Update::Fail { htlc_id }])
+    }
+
+    /// Settles an incoming HTLC that has a route.
+    pub(super) fn fulfill_back(&mut self, slot: Slot) -> ActionResult {
+        let (slot, incoming) = self.draw_any_htlc(slot, Side::Remote)?;
+        let preimage = require_item(
+            incoming
+                .get_route()
+                .and(self.find_preimage(incoming.htlc.payment_hash)),
+        )?;
+        self.send_updates(
+            slot,
+            vec![Update::Fulfill {
+                htlc_id: incoming.htlc.id,
+                preimage,
+            }],
+        )
+    }
+
+    pub(super) fn forget_tickets(&mut self, slot: Slot) -> ActionResult {
+        self.finish_steps(slot).ok();
+        let state = self.node.get_state(slot)?;
+        let tickets = &state.get_channel()?.tickets;
+        let operation = match (
+            self.world.draw_item(&tickets.fulfilled),
+            self.world.draw_item(&tickets.released),
+        ) {
+            (Some(fulfillment), _) => Operation::ForgetPreimage {
+                ticket: fulfillment.ticket,
+                evidence: self.draw_evidence(fulfillment.source.slot),
+            },
+            (_, Some(ticket)) => Operation::ForgetRelease(ticket),
+            _ => Operation::RaiseTicketFloor(self.world.draw_range(0..=self.next_ticket)),
+        };
+        self.submit(slot, vec![operation])
+    }
+
+    /// Returns ledger evidence with the point of the commitment that closed `slot`, or another.
+    fn draw_evidence(&mut self, slot: Slot) -> Evidence {
+        match self.confirmed_points.get(&slot).copied() {
+            Some(point) if self.world.draw_bool(0.6) => Evidence::Ledger {
+                per_commitment_point: if self.is_deviating() {
+                    self.get_peer(slot).derive_point(0)
+                } else {
+                    point
+                },
+            },
+            _ => Evidence::Certified,
+        }
+    }
+
+    /// Replaces a commitment whose forward the peer already has signed, then fails that forward back.
+    pub(super) fn replace_commitment(&mut self, slot: Slot) -> ActionResult {
+        let other_slot = get_other_slot(slot);
+        if !self
+            .node
+            .get_state(slot)?
+            .get_channel()?
+            .needs_signature_proof()
+        {
+            self.is_settling = false;
+            let result = self.forward_htlc(other_slot);
+            self.is_settling = true;
+            result?;
+        }
+        let state = self.node.get_state(slot)?;
+        let channel = state.get_channel()?;
+        let dropped = require_item(channel.htlcs.iter().find(|live| live.is_newly_offered()))?;
+        let probe = Route {
+            slot,
+            ticket: self.take_ticket(),
+            amount_msat: 1,
+            cltv_expiry: OUTGOING_EXPIRY,
+        };
+        let probe = self
+            .world
+            .draw_bool(0.5)
+            .then(|| build_offer(probe, PROBE_PAYMENT_HASH, Backing::Probe));
+        let operation = Operation::SignRemote {
+            number: channel.next_remote_number - 1,
+            updates: probe.into_iter().collect(),
+            dropped_htlc_ids: vec![dropped.htlc.id],
+        };
+        self.submit(slot, vec![operation])?;
+        if self.world.draw_bool(0.5) {
+            self.settle_exchange(slot)?;
+        }
+        self.fail_back(other_slot)
+    }
+
+    /// Pays the one approved payment, often more than once, or pays without an approval.
+    pub(super) fn send_payment(&mut self, slot: Slot) -> ActionResult {
+        let mut route = Route {
+            slot,
+            ticket: self.take_ticket(),
+            amount_msat: 500_000,
+            cltv_expiry: OUTGOING_EXPIRY,
+        };
+        if self.is_deviating() {
+            let payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));
+            let backing = require_item(self.world.draw_item(&[
+                Backing::Payment,
+                Backing::Allowance,
+                Backing::Probe,
+            ]))?;
+            return self.send_updates(slot, vec![build_offer(route, payment_hash, backing)]);
+        }
+        self.reserve_payment_slot()?;
+        self.finish_steps(PAYMENT_SLOT).ok();
+        let state = self.node.get_state(PAYMENT_SLOT)?;
+        let mut operations = Vec::new();
+        let payment_hash = match state.payments.entries.first() {
+            Some(entry) => {
+                let payment_hash = entry.payment.payment_hash;
+                if let Some(part) = self
+                    .world
+                    .draw_item(&entry.parts)
+                    .filter(|_| self.world.draw_bool(0.7))
+                {
+                    operations.push(Operation::UnroutePayment {
+                        payment_hash,
+                        route: part,
+                    });
+                    route.amount_msat = part.amount_msat;
+                }
+                payment_hash
+            }
+            None => {
+                let payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));
+                let payment = Payment {
+                    payment_hash,
+                    amount_msat: route.amount_msat,
+                    fee_limit_msat: 0,
+                };
+                let approval = self
+                    .world
+                    .keys
+                    .approve_act(Act::Pay(payment), ClusterKeys::NOW_S + 3600);
+                self.balance
+                    .record_approval(payment_hash, payment.amount_msat);
+                operations.push(Operation::AddPayment(Box::new(approval)));
+                payment_hash
+            }
+        };
+        operations.push(Operation::RoutePayment {
+            payment_hash,
+            route,
+        });
+        self.submit(PAYMENT_SLOT, operations).ok();
+        self.send_updates(
+            slot,
+            vec![build_offer(route, payment_hash, Backing::Payment)],
+        )
+    }
+}
+
+fn build_offer(route: Route, payment_hash: [u8; 32], backing: Backing) -> LocalUpdate {
+    Update::Add {
+        amount_msat: route.amount_msat,
+        payment_hash,
+        cltv_expiry: route.cltv_expiry,
+        funding: (route.ticket, backing),
+    }
+}

@@ -1,0 +1,93 @@
+//! The false responses of a lying voter to an honest coordinator.
+
+use std::sync::Arc;
+
+use lnquorum_crypto::Point;
+use lnquorum_protocol::{Missing, Refusal, Response, Rule, SlotReport, StateSource, VoterIndex};
+
+use super::plan::Mode;
+use super::world::World;
+use lnquorum_testkit::script::Colluder;
+
+const LIE_PROBABILITY: f64 = 0.5;
+
+/// Changes `response` at random. Returns whether it is sent at all.
+pub(super) fn falsify_response(world: &World, voter: VoterIndex, response: &mut Response) -> bool {
+    // A status that is refused or late only removes the voter, which a crash covers.
+    if matches!(response, Response::Status(_)) || !world.draw_bool(LIE_PROBABILITY) {
+        return true;
+    }
+    world.add_to_count("faults/lies", 1);
+    let checker = world.checker.borrow();
+    match (world.draw_range(0..8), checker.find_liar(voter)) {
+        (0, _) => return false,
+        (1 | 2, _) | (_, None) => *response = Response::Refused(draw_refusal(world, voter)),
+        (_, Some(liar)) => corrupt_content(world, liar, response),
+    }
+    true
+}
+
+fn draw_refusal(world: &World, voter: VoterIndex) -> Refusal {
+    let slot = world.draw_range(1..=2);
+    let violation = Rule::Suspended.build_violation("a lie", "a lie");
+    match (
+        world.draw_range(0..8),
+        world.get_machine(voter).host.core.get_certified(slot),
+    ) {
+        (0, Some(certified)) => Refusal::Superseded(certified),
+        (1, Some(certified)) => {
+            let mut forged = Arc::unwrap_or_clone(certified);
+            Arc::make_mut(&mut forged.state).sequence += 5;
+            Refusal::Superseded(Arc::new(forged))
+        }
+        (2, _) => Refusal::Closing { sign_watermark: 0 },
+        (3, _) => Refusal::Policy(violation),
+        (4, _) => Refusal::SignCheck {
+            htlc_id: 0,
+            violation,
+        },
+        (5, _) => Refusal::UnknownNonce,
+        (6, _) => Missing::State(slot).into(),
+        _ => Refusal::Conflict,
+    }
+}
+
+fn corrupt_content(world: &World, liar: &Colluder, response: &mut Response) {
+    let other_point: Point = world.keys.cluster.manifest().wallet_key.public_key();
+    match response {
+        Response::StepVote(vote) => match (world.draw_range(0..3), &mut vote.outputs) {
+            (0, Some(outputs)) => outputs.ciphertext.clear(),
+            (1, _) => vote.masks.0.fill([1; 32]),
+            _ => vote.vote.attestation.signature.0[0] ^= 1,
+        },
+        Response::CloseVote(vote) => vote.attestation.signature.0[0] ^= 1,
+        Response::Terms(terms) => terms.0.iter_mut().for_each(|term| term[31] ^= 1),
+        Response::Shares(shares, _) => shares.iter_mut().for_each(|share| share.0[31] ^= 1),
+        Response::CloseShare(share) => share.0[31] ^= 1,
+        Response::Nonces { nonces, .. } => {
+            nonces.iter_mut().for_each(|nonce| nonce.0[0] = other_point)
+        }
+        // A wrong term may force a close if the rest of its group is absent, which needs K faults.
+        Response::TermPoints(statements) if world.plan.mode == Mode::Minority => {
+            for attested in statements {
+                let mut statement = attested.statement.clone();
+                let index = world.draw_range(0..statement.points.0.len());
+                statement.points.0[index] = other_point;
+                *attested = liar.attest(statement);
+            }
+        }
+        Response::Report(report) => {
+            *report = Arc::new(liar.build_empty_report(report.statement.request.clone()));
+        }
+        Response::Record(record) => {
+            **record = SlotReport {
+                slot: record.slot,
+                certified: None,
+                pending: Vec::new(),
+                close_request: None,
+                ..Default::default()
+            };
+        }
+        _ => *response = Response::Recorded,
+    }
+}

@@ -1,0 +1,332 @@
+//! Ends every channel on the ledger. From here on the peers take all that they can.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bitcoin::Txid;
+use lnquorum_channel::Side;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_node::control::Request;
+use lnquorum_protocol::spend::Account;
+
+use super::System;
+use super::claims::{PIN_SPIKE_RANGE_SAT_PER_VB, PeerStrategies, PeerStrategy, Tactic};
+use super::faults::OPTIONAL_METHODS;
+use super::peers::{FundedChannel, PEER_COUNT};
+use super::recovery::RecoveryRun;
+use crate::{Property, Violation};
+use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, ConnectionAction, Resolution};
+
+/// Longer than a request's timeout, as a real block interval is.
+const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
+/// Blocks at a time while only contest delays run.
+const BLOCK_BATCH_SIZE: u32 = 24;
+const MAX_BATCH_COUNT: u32 = 40;
+/// Feerates that every HTLC of a run can pay.
+const SPIKE_RANGE_SAT_PER_VB: std::ops::RangeInclusive<u64> = 5..=45;
+
+/// Who defends our funds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Defender {
+    Node,
+    NodeAndWatchtower,
+    Watchtower,
+    /// K frozen devices and the recovery tool.
+    Recovery,
+}
+
+impl System {
+    /// Closes and resolves every channel, and checks our funds.
+    pub async fn close_all_channels(self: &Rc<Self>) -> Result<(), Violation> {
+        let world = &self.world;
+        world.is_close_allowed.set(true);
+        use Defender::*;
+        let defender = world.choose(&[
+            Node,
+            Node,
+            NodeAndWatchtower,
+            Watchtower,
+            Watchtower,
+            Recovery,
+            Recovery,
+        ]);
+        // The node cannot spend the fee reserve, so with an empty wallet it needs a watchtower.
+        let defender = match defender {
+            Node if !self.account.borrow().has_wallet_funds => NodeAndWatchtower,
+            _ => defender,
+        };
+        world.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
+        let abandoned = match world.draw_bool(0.25) {
+            true => self.abandon_invoice().await,
+            false => None,
+        };
+        if world.draw_bool(0.5) {
+            self.start_last_updates().await;
+        }
+        let has_node = matches!(defender, Node | NodeAndWatchtower);
+        if !has_node {
+            self.nodes.crash_all_nodes();
+        }
+        if defender == Watchtower && world.draw_bool(0.5) {
+            world.cut_power();
+        }
+        self.restore_link_delays();
+        let mut recovery = match defender {
+            Recovery => Some(self.freeze_devices().await?),
+            _ => None,
+        };
+        if matches!(defender, NodeAndWatchtower | Watchtower) {
+            self.nodes.restart_watchtower().await?;
+        }
+        // Late funding transactions confirm.
+        world.ledger.mine(1);
+        let mut strategies = self.draw_strategies();
+        for (&id, channel) in &self.list_confirmed_channels() {
+            if strategies[&id].tactic == Tactic::PinCommitment {
+                let choice = world.choose(&[
+                    CommitmentChoice::Latest,
+                    CommitmentChoice::Latest,
+                    CommitmentChoice::NewestRevoked,
+                ]);
+                self.peers.send_action(id, ChannelAction::Broadcast(choice));
+            } else if abandoned.is_none_or(|abandoned| abandoned.id != id) {
+                self.start_close(id, channel, has_node);
+            }
+            world.sleep_between(0..=100).await;
+        }
+        if let Some(run) = &mut recovery {
+            self.plan_recovery(run).await?;
+            self.restart_sweep(run).await?;
+        }
+        self.mine_past_deadlines(defender, &mut strategies, &mut recovery)
+            .await?;
+        self.repair_ledger();
+        let is_recovered = || recovery.as_ref().is_none_or(RecoveryRun::is_finished);
+        for batch_index in 0..MAX_BATCH_COUNT {
+            let open_ids = self.list_open_channels();
+            if batch_index > 0
+                && open_ids.is_empty()
+                && self.find_shortfall().is_none()
+                && world.ledger.get_mempool_size() == 0
+                && is_recovered()
+            {
+                break;
+            }
+            for id in open_ids {
+                self.peers
+                    .send_action(id, ChannelAction::Broadcast(CommitmentChoice::Latest));
+            }
+            self.mine_blocks(3, &strategies).await;
+            strategies.clear();
+            world.ledger.mine(BLOCK_BATCH_SIZE);
+            tokio::time::sleep(BLOCK_INTERVAL).await;
+        }
+        self.check_funds()?;
+        let balances = Account::ALL.map(|account| {
+            world
+                .ledger
+                .get_balance(world.keys.cluster.get_script(account))
+                .to_sat()
+        });
+        Property::Convergence.require(
+            is_recovered() && (recovery.is_none() || balances == [0, 0]),
+            format_args!("the recovery has not ended, and our accounts hold {balances:?} sat"),
+        )
+    }
+
+    /// Returns the channels whose funding transaction is confirmed.
+    pub fn list_confirmed_channels(&self) -> BTreeMap<ChannelId, FundedChannel> {
+        let mut channels = self.peers.observed.borrow().funded_channels.clone();
+        channels.retain(|_, channel| self.is_confirmed(channel.funding_outpoint.txid));
+        channels
+    }
+
+    fn is_confirmed(&self, txid: Txid) -> bool {
+        (self.world.ledger.get_transaction(txid)).is_some_and(|report| report.height.is_some())
+    }
+
+    fn list_open_channels(&self) -> Vec<ChannelId> {
+        let channels = self.list_confirmed_channels().into_iter();
+        let open = channels.filter(|(_, channel)| !self.is_closed(channel));
+        open.map(|(id, _)| id).collect()
+    }
+
+    fn is_closed(&self, channel: &FundedChannel) -> bool {
+        (self.world.ledger.get_spend(&channel.funding_outpoint))
+            .is_some_and(|spend| spend.height.is_some())
+    }
+
+    fn start_close(
+        self: &Rc<Self>,
+        channel_id: ChannelId,
+        channel: &FundedChannel,
+        has_node: bool,
+    ) {
+        let (world, peers) = (&self.world, &self.peers);
+        let request_close = |force| {
+            let (system, peer_index) = (self.clone(), channel.peer_index);
+            world.spawn(&world.stopped, async move {
+                let request = Request::CloseChannel { channel_id, force };
+                let result = system
+                    .nodes
+                    .call::<serde_json::Value>(peer_index, request)
+                    .await;
+                tracing::debug!(%channel_id, force, "{result:?}");
+            });
+        };
+        let broadcast = |choice| peers.send_action(channel_id, ChannelAction::Broadcast(choice));
+        let ending = match world.draw_range(if has_node { 0..10 } else { 4..10 }) {
+            0 => {
+                self.release_held_htlcs(channel_id);
+                request_close(false);
+                "mutual, by the node"
+            }
+            1 => {
+                self.release_held_htlcs(channel_id);
+                let fee_sat = Some(1000);
+                peers.send_action(channel_id, ChannelAction::Shutdown { fee_sat });
+                "mutual, by the peer"
+            }
+            2 | 3 => {
+                request_close(true);
+                "forced by the node"
+            }
+            4 => {
+                broadcast(CommitmentChoice::Latest);
+                "forced by the peer"
+            }
+            5 | 6 => {
+                broadcast(world.choose(&[
+                    CommitmentChoice::NewestRevoked,
+                    CommitmentChoice::RandomRevoked,
+                ]));
+                "with a revoked commitment"
+            }
+            7 | 8 => {
+                peers.control_connection(channel.peer_index, ConnectionAction::GoOffline);
+                "with the peer offline"
+            }
+            _ => "left to the deadlines",
+        };
+        world.count_event(&format!("closes/{ending}"));
+    }
+
+    fn release_held_htlcs(&self, channel_id: ChannelId) {
+        for payment in self.payments.borrow().iter() {
+            if payment
+                .holding_channel
+                .is_some_and(|channel| channel.id == channel_id)
+            {
+                let action = ChannelAction::ResolveHtlc {
+                    payment_id: payment.id,
+                    resolution: self.world.choose(&[Resolution::Fulfill, Resolution::Fail]),
+                };
+                self.peers.send_action(channel_id, action);
+            }
+        }
+    }
+
+    /// Draws what each peer does on the ledger. At most one channel is pinned.
+    fn draw_strategies(&self) -> PeerStrategies {
+        let world = &self.world;
+        let held = Vec::from_iter(
+            self.payments
+                .borrow()
+                .iter()
+                .filter_map(|payment| payment.holding_channel),
+        );
+        let pinned = world.draw_item(&held).filter(|_| world.draw_bool(0.3));
+        let draw_strategy = |id| {
+            let tactic = world.choose(&match pinned.is_some_and(|pinned| pinned.id == id) {
+                true => [Tactic::PinCommitment, Tactic::PinHtlc],
+                false => [Tactic::LowFee, Tactic::HighFee],
+            });
+            world.count_event(&format!("closes/tactic {tactic:?}").to_lowercase());
+            let strategy = PeerStrategy {
+                tactic,
+                // A peer claims at once, or holds its preimages back until the last moment.
+                claim_height: world.ledger.get_height() + world.choose(&[0, 10, 30, 33, 36]),
+                timeout_height: None,
+            };
+            (id, strategy)
+        };
+        self.list_confirmed_channels()
+            .into_keys()
+            .map(draw_strategy)
+            .collect()
+    }
+
+    /// Mines block by block, under faults, until every HTLC has expired.
+    async fn mine_past_deadlines(
+        self: &Rc<Self>,
+        defender: Defender,
+        strategies: &mut PeerStrategies,
+        recovery: &mut Option<RecoveryRun>,
+    ) -> Result<(), Violation> {
+        let (world, ledger) = (&self.world, &self.world.ledger);
+        let has_pin = (strategies.values())
+            .any(|strategy| matches!(strategy.tactic, Tactic::PinCommitment | Tactic::PinHtlc));
+        if has_pin {
+            self.spike_feerate(PIN_SPIKE_RANGE_SAT_PER_VB);
+        } else if world.draw_bool(0.5) {
+            self.spike_feerate(SPIKE_RANGE_SAT_PER_VB);
+        }
+        // `docs/security.md` promises no answer to a pin while the mempool cannot be read.
+        if !has_pin && world.draw_bool(0.5) {
+            self.break_ledger(&OPTIONAL_METHODS);
+        }
+        let mut last_expiry = ledger.get_height();
+        for (&id, strategy) in strategies.iter_mut() {
+            let htlcs = (self.peers.take_snapshot(id).await).map(|snapshot| snapshot.htlcs);
+            for htlc in htlcs.into_iter().flatten() {
+                last_expiry = last_expiry.max(htlc.cltv_expiry);
+                if htlc.offerer == Side::Local {
+                    strategy.timeout_height = strategy.timeout_height.max(Some(htlc.cltv_expiry));
+                }
+            }
+        }
+        let mut reorganized_at = 0;
+        while ledger.get_height() <= last_expiry + 3 {
+            if !has_pin && ledger.get_height() + 1 >= last_expiry {
+                // Miners now take the peers' cheap claims too.
+                ledger.set_behavior(Behavior {
+                    mining_sat_per_vb: 0,
+                    ..Behavior::clone(&ledger.get_behavior())
+                });
+            }
+            self.mine_blocks(1, strategies).await;
+            match world.draw_range(0..60) {
+                0 | 1 if ledger.get_height() > reorganized_at + 3 => {
+                    self.reorganize_ledger();
+                    reorganized_at = ledger.get_height();
+                }
+                2 if matches!(defender, Defender::NodeAndWatchtower | Defender::Watchtower) => {
+                    world.count_event("faults/watchtower crashes");
+                    self.nodes.restart_watchtower().await?;
+                }
+                3 if matches!(defender, Defender::NodeAndWatchtower | Defender::Node) => {
+                    let host = self.nodes.get_host(world.draw_range(0..PEER_COUNT));
+                    world.count_event("faults/node crashes");
+                    self.nodes.crash_node(host, false);
+                    self.nodes.start_node(host).await?;
+                }
+                4 if let Some(run) = recovery => {
+                    world.count_event("faults/crashes of the recovery's sweep");
+                    self.restart_sweep(run).await?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn mine_blocks(&self, block_count: u32, strategies: &PeerStrategies) {
+        for _ in 0..block_count {
+            self.attack_channels(strategies);
+            tokio::time::sleep(BLOCK_INTERVAL).await;
+            self.mine_block(strategies);
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The faults of the voters, the node and the ledger while channels are open.
+
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lnquorum_client::StepRequest;
+use lnquorum_protocol::{Operation, PAYMENT_SLOT};
+use tokio::time::timeout;
+
+use super::System;
+use super::peers::PEER_COUNT;
+use crate::{Mode, Property, Violation};
+use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
+use lnquorum_testkit::peers::{ConnectionAction, DropPoint};
+
+/// `update_add_htlc`, `update_fulfill_htlc`, `update_fail_htlc`, `commitment_signed`,
+/// `revoke_and_ack` and `channel_reestablish`.
+const DROPPED_MESSAGE_TYPES: [u16; 6] = [128, 130, 131, 132, 133, 136];
+
+/// The methods without which a process can still follow blocks and broadcast.
+pub(super) const OPTIONAL_METHODS: [&str; 6] = [
+    "scantxoutset",
+    "estimatesmartfee",
+    "getrawtransaction",
+    "getmempoolentry",
+    "getmempoolinfo",
+    "submitpackage",
+];
+const ESSENTIAL_METHODS: [&str; 4] = [
+    "getblockchaininfo",
+    "getblock",
+    "gettxout",
+    "sendrawtransaction",
+];
+
+impl System {
+    /// Disturbs the K-1 faulty voters of a minority run for good.
+    pub fn start_minority_faults(&self) {
+        let world = &self.world;
+        world.set_lying(true);
+        for voter in world
+            .plan
+            .list_voters()
+            .filter(|&voter| world.plan.is_faulty(voter))
+        {
+            if world.draw_bool(0.5) {
+                world.spawn(&world.stopped, world.clone().disturb_voter(voter, 300));
+            } else if !world.plan.liars.contains(&voter) {
+                world.inject_fault(voter);
+            }
+        }
+    }
+
+    /// Injects faults into every process and link, and then heals them.
+    pub async fn run_fault_phase(self: &Rc<Self>) -> Result<(), Violation> {
+        let world = &self.world;
+        let faults = world.stopped.child_token();
+        let up_ms = world.draw_range(100..=3000);
+        for voter in world.plan.list_voters() {
+            if world.plan.mode == Mode::Chaos {
+                world.spawn(&faults, world.clone().disturb_voter(voter, up_ms));
+            }
+        }
+        for _ in 0..world.draw_range(2..=10) {
+            world.sleep_between(1..=300).await;
+            self.inject_fault().await?;
+            self.nodes.check_done_steps()?;
+        }
+        faults.cancel();
+        if world.plan.mode == Mode::Chaos {
+            (world.plan.list_voters()).for_each(|voter| world.repair_voter(voter));
+        }
+        self.repair_ledger();
+        // Peers that are split between two nodes come back to one.
+        let host = self.nodes.get_host(0);
+        for peer_index in (0..PEER_COUNT).filter(|&index| self.nodes.get_host(index) != host) {
+            self.nodes.move_peer(peer_index, host);
+        }
+        Ok(())
+    }
+
+    pub fn repair_ledger(&self) {
+        *self.world.rpc_loss_probability.lock() = 0.0;
+        self.world.ledger.set_behavior(Behavior::default());
+    }
+
+    async fn inject_fault(self: &Rc<Self>) -> Result<(), Violation> {
+        let (world, nodes) = (&self.world, &self.nodes);
+        let is_chaos = world.plan.mode == Mode::Chaos;
+        let peer_index = world.draw_range(0..PEER_COUNT);
+        let host = nodes.get_host(peer_index);
+        match world.draw_range(0..17) {
+            0..3 => {
+                world.count_event("faults/node crashes");
+                nodes.crash_node(host, world.draw_bool(0.2));
+                world.sleep_between(1..=100).await;
+                nodes.start_node(host).await?;
+            }
+            3 | 4 => {
+                world.count_event("faults/failovers with both nodes alive");
+                nodes.start_node(1 - host).await?;
+                world.sleep_between(0..=200).await;
+                (0..PEER_COUNT).for_each(|peer_index| nodes.move_peer(peer_index, 1 - host));
+            }
+            5 => {
+                world.count_event("faults/peers split between two nodes");
+                nodes.start_node(1 - host).await?;
+                nodes.move_peer(peer_index, 1 - host);
+            }
+            6 if is_chaos => world.cut_power(),
+            7 if is_chaos => self.check_refusal_without_quorum().await?,
+            8 | 9 => {
+                world.count_event("faults/peer connections dropped at a message");
+                let points = [
+                    DropPoint::BeforeSend,
+                    DropPoint::AfterSend,
+                    DropPoint::BeforeReceive,
+                    DropPoint::AfterReceive,
+                ];
+                let action = ConnectionAction::DropAtMessage {
+                    message_type: world.choose(&DROPPED_MESSAGE_TYPES),
+                    point: world.choose(&points),
+                };
+                self.peers.control_connection(peer_index, action);
+            }
+            10 => self
+                .peers
+                .control_connection(peer_index, ConnectionAction::Reconnect),
+            11 => {
+                let methods = [&OPTIONAL_METHODS[..], &ESSENTIAL_METHODS].concat();
+                self.break_ledger(&methods);
+            }
+            12 => self.spike_feerate(5..=150),
+            13 => self.reorganize_ledger(),
+            14 => drop(world.ledger.mine(1)),
+            15 if world.draw_bool(0.5) => {
+                let system = self.clone();
+                world.spawn(
+                    &world.stopped,
+                    async move { system.send_random_bytes().await },
+                );
+            }
+            15 => {
+                if let Some(client) = world.draw_item(&nodes.list_clients()) {
+                    let system = self.clone();
+                    world.spawn(&world.stopped, async move {
+                        system.propose_oversized_step(client).await;
+                    });
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes calls of the ledger fail: some at random, or all of one of `methods`.
+    pub fn break_ledger(&self, methods: &[&str]) {
+        let world = &self.world;
+        world.count_event("faults/failing ledger calls");
+        let mut behavior = Behavior::clone(&world.ledger.get_behavior());
+        match world.draw_range(0..6) {
+            0 => *world.rpc_loss_probability.lock() = world.draw_range(0.01..0.1),
+            1 => behavior.transaction_index = TransactionIndex::Incomplete,
+            2 => behavior.lacks_estimate = true,
+            _ => behavior = behavior.with_error(world.choose(methods), -32603, "injected"),
+        }
+        world.ledger.set_behavior(behavior);
+    }
+
+    /// Raises the feerate that miners require to a value in `range_sat_per_vb`.
+    pub fn spike_feerate(&self, range_sat_per_vb: RangeInclusive<u64>) {
+        self.world.count_event("faults/fee spikes");
+        self.world.ledger.set_behavior(Behavior {
+            mining_sat_per_vb: self.world.draw_range(range_sat_per_vb),
+            ..Behavior::clone(&self.world.ledger.get_behavior())
+        });
+    }
+
+    /// Replaces the last blocks, fewer than `confirmation_depth`, with a longer chain.
+    pub fn reorganize_ledger(&self) {
+        let (world, ledger) = (&self.world, &self.world.ledger);
+        world.count_event("faults/reorganizations");
+        let max_depth = world
+            .keys
+            .cluster
+            .manifest()
+            .settings
+            .limits
+            .confirmation_depth
+            - 1;
+        let depth = world.draw_range(1..=max_depth);
+        ledger.invalidate_block(
+            ledger
+                .get_block_hash(ledger.get_height() + 1 - depth)
+                .expect("the block is below the tip"),
+        );
+        // The transactions return to the mempool, and confirm later than before.
+        for _ in 0..depth {
+            (ledger.mine_transactions(&[])).expect("an empty block is valid");
+        }
+        ledger.mine(1);
+    }
+
+    /// Cuts off all but K-1 devices, and requires an immediate, retryable refusal.
+    async fn check_refusal_without_quorum(&self) -> Result<(), Violation> {
+        let world = &self.world;
+        world.count_event("faults/losses of the quorum");
+        let (k, n, _) = world.plan.shape;
+        (k - 1..n).for_each(|device| world.disconnect_voter(device));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        for client in self.nodes.list_clients() {
+            let request = StepRequest {
+                slot: PAYMENT_SLOT,
+                operations: vec![Operation::RaiseTicketFloor(0)],
+                note: Vec::new(),
+                peer_nonce: None,
+            };
+            let result = timeout(Duration::ZERO, client.submit(request)).await;
+            let result = result.map(|result| result.map(drop));
+            Property::P4.require(
+                matches!(&result, Ok(Err(error)) if error.is_retryable()),
+                format_args!(
+                    "with {} devices, a step is not refused at once: {result:?}",
+                    k - 1
+                ),
+            )?;
+        }
+        world.sleep_between(1..=1500).await;
+        (k - 1..n).for_each(|device| world.repair_voter(device));
+        Ok(())
+    }
+}

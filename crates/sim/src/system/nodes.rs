@@ -1,0 +1,310 @@
+//! The node's two hosts, the watchtower, and the peers' connections to them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use lnquorum_channel::wire::NodeKey;
+use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
+use lnquorum_crypto::Point;
+use lnquorum_node::control::{ControlError, Request};
+use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, NodeHandle, NodeParts, PaymentHistory};
+use lnquorum_onchain::watchtower::run_watchtower;
+use lnquorum_protocol::Slot;
+use lnquorum_setup::NodeLimits;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::peers::PEER_COUNT;
+use crate::Violation;
+use crate::world::World;
+
+const HOST_COUNT: usize = 2;
+const SOCKET_BUFFER_BYTES: usize = 1 << 20;
+const WATCHTOWER_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct Nodes {
+    world: Rc<World>,
+    hosts: [RefCell<Host>; HOST_COUNT],
+    /// The host that each peer dials, and a token that resets its connections.
+    routes: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
+    watchtower: RefCell<Option<Process<()>>>,
+    /// Whether a node has run without the latest log, after a failover or the loss of a disk.
+    pub has_lost_log: Cell<bool>,
+    /// The last step of each slot that a node was seen to take as done.
+    done_sequences: RefCell<BTreeMap<Slot, u64>>,
+}
+
+#[derive(Default)]
+struct Host {
+    log: Arc<MemoryLog>,
+    /// An earlier content of the log.
+    log_backup: MemoryLog,
+    /// The invoices, their receipts and the payments.
+    append_logs: [Arc<MemoryAppendLog>; 3],
+    process: Option<Process<NodeHandle>>,
+}
+
+/// Dropping it is a crash: whatever tasks remain reach no voter, peer, ledger or disk.
+pub(super) struct Process<T> {
+    pub handle: T,
+    pub client: Client,
+    pub token: CancellationToken,
+}
+
+/// A log whose commit takes time, and takes effect at its start or at its end.
+struct SlowLog {
+    log: Arc<MemoryLog>,
+    is_written_first: bool,
+}
+
+impl Nodes {
+    pub async fn start(world: &Rc<World>) -> Result<Rc<Self>, Violation> {
+        let nodes = Rc::new(Self {
+            world: world.clone(),
+            hosts: Default::default(),
+            routes: RefCell::default(),
+            watchtower: RefCell::default(),
+            has_lost_log: Cell::default(),
+            done_sequences: RefCell::default(),
+        });
+        nodes.start_node(0).await?;
+        Ok(nodes)
+    }
+
+    fn get_node_key(&self) -> NodeKey {
+        NodeKey::derive(&self.world.keys.node)
+    }
+
+    pub fn get_node_id(&self) -> Point {
+        self.get_node_key().get_node_id()
+    }
+
+    /// Returns the host that `peer_index` dials.
+    pub fn get_host(&self, peer_index: u32) -> usize {
+        self.routes.borrow()[peer_index as usize].0
+    }
+
+    fn is_fenced(&self, host: usize) -> bool {
+        let host = self.hosts[host].borrow();
+        (host.process.as_ref()).is_some_and(|process| process.client.is_fenced())
+    }
+
+    /// Starts the node on `host`, unless it runs. A fenced node is restarted, to take back.
+    pub async fn start_node(&self, host: usize) -> Result<(), Violation> {
+        if self.is_fenced(host) {
+            self.crash_node(host, false);
+        }
+        if self.hosts[host].borrow().process.is_some() {
+            return Ok(());
+        }
+        self.has_lost_log
+            .update(|has_lost_log| has_lost_log || host > 0);
+        let (world, token) = (&self.world, self.world.stopped.child_token());
+        let log = Arc::new(SlowLog {
+            log: self.hosts[host].borrow().log.clone(),
+            is_written_first: world.draw_bool(0.5),
+        });
+        let follower = world.start_follower(&token);
+        let ledger = Arc::new(follower.clone());
+        let client = (world.start_client(&world.keys.node, Some(log), ledger, &token)).await?;
+        let [invoice_log, receipt_log, payment_log] = self.hosts[host].borrow().append_logs.clone();
+        let handle = NodeHandle::start(NodeParts {
+            client: client.clone(),
+            follower,
+            limits: NodeLimits::default(),
+            invoices: Invoices::load(invoice_log, receipt_log).expect("the node wrote these logs"),
+            payment_history: PaymentHistory::load(payment_log).expect("the node wrote this log"),
+            node_key: self.get_node_key(),
+        });
+        self.hosts[host].borrow_mut().process = Some(Process {
+            handle,
+            client,
+            token,
+        });
+        Ok(())
+    }
+
+    /// Crashes the node on `host`. Its log may then be replaced by an old or an empty one.
+    pub fn crash_node(&self, host: usize, is_log_lost: bool) {
+        let host = &mut *self.hosts[host].borrow_mut();
+        host.process = None;
+        let mut log = host.log.take_snapshot();
+        if is_log_lost {
+            self.world
+                .count_event("faults/node logs rolled back or wiped");
+            log = host.log_backup.take_snapshot();
+            self.has_lost_log.set(true);
+        } else if self.world.draw_bool(0.5) {
+            host.log_backup = log.take_snapshot();
+        }
+        host.log = Arc::new(log);
+        host.append_logs = host.append_logs.each_ref().map(|log| copy_log(log));
+    }
+
+    pub fn crash_all_nodes(&self) {
+        (0..HOST_COUNT).for_each(|host| self.crash_node(host, false));
+    }
+
+    /// Starts the watchtower, or crashes it and starts it again.
+    pub async fn restart_watchtower(&self) -> Result<(), Violation> {
+        self.stop_watchtower();
+        let (world, token) = (&self.world, self.world.stopped.child_token());
+        let ledger = Arc::new(world.ledger.clone());
+        let client = (world.start_client(&world.keys.watchtower, None, ledger, &token)).await?;
+        let follower = world.start_follower(&token);
+        let watch = run_watchtower(client.clone(), follower, WATCHTOWER_POLL_INTERVAL);
+        world.spawn(&token, async { match watch.await {} });
+        self.watchtower.replace(Some(Process {
+            handle: (),
+            client,
+            token,
+        }));
+        Ok(())
+    }
+
+    pub fn stop_watchtower(&self) {
+        self.watchtower.take();
+    }
+
+    /// Makes `peer_index` drop its connection and dial `host` from now on.
+    pub fn move_peer(&self, peer_index: u32, host: usize) {
+        let route = &mut self.routes.borrow_mut()[peer_index as usize];
+        let (_, connections) = std::mem::replace(route, (host, CancellationToken::new()));
+        connections.cancel();
+    }
+
+    /// Returns the peer's end of a new connection, or `None` if its node is down.
+    pub fn connect_peer(&self, peer_index: u32) -> Option<DuplexStream> {
+        // A fenced node has closed its port, so the peer tries the other address.
+        let host = self.get_host(peer_index);
+        if self.is_fenced(host) && !self.is_fenced(1 - host) {
+            self.move_peer(peer_index, 1 - host);
+        }
+        let (host, connections) = self.routes.borrow()[peer_index as usize].clone();
+        let host = self.hosts[host].borrow();
+        let process = host.process.as_ref()?;
+        let [(peer_end, peer_side), (node_end, node_side)] =
+            [(); 2].map(|()| tokio::io::duplex(SOCKET_BUFFER_BYTES));
+        let (world, handle) = (self.world.clone(), process.handle.clone());
+        (self.world).spawn(
+            &process.token,
+            async move { handle.serve_peer(node_end).await },
+        );
+        self.world.spawn(&process.token, async move {
+            let [(from_peer, to_peer), (from_node, to_node)] =
+                [peer_side, node_side].map(tokio::io::split);
+            tokio::select! {
+                () = connections.cancelled() => {}
+                _ = relay_bytes(&world, from_peer, to_node) => {}
+                _ = relay_bytes(&world, from_node, to_peer) => {}
+            }
+        });
+        Some(peer_end)
+    }
+
+    /// Makes an operator's request to the node that `peer_index` dials.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        peer_index: u32,
+        request: Request,
+    ) -> Result<T, ControlError> {
+        let unavailable = |reason: &str| ControlError::Unavailable(reason.into());
+        let process = (self.hosts[self.get_host(peer_index)]
+            .borrow()
+            .process
+            .as_ref())
+        .map(|process| (process.handle.clone(), process.token.clone()));
+        let (handle, token) = process.ok_or_else(|| unavailable("the node is down"))?;
+        // As on the control socket, a request runs to its end even if the operator leaves.
+        let task = tokio::spawn(
+            token.run_until_cancelled_owned(async move { handle.handle_request(request).await }),
+        );
+        let joined =
+            (timeout(CONTROL_TIMEOUT, task).await).map_err(|_| unavailable("no answer"))?;
+        let answer = joined.expect("a control request does not panic");
+        let answer = answer.ok_or_else(|| unavailable("the node crashed"))??;
+        Ok(serde_json::from_value(answer).expect("the answer has the documented type"))
+    }
+
+    pub fn list_clients(&self) -> Vec<Client> {
+        let hosts = self.hosts.iter();
+        (hosts.filter_map(|host| Some(host.borrow().process.as_ref()?.client.clone()))).collect()
+    }
+
+    /// Checks that each step that a node takes as done has a quorum.
+    pub fn check_done_steps(&self) -> Result<(), Violation> {
+        for state in self.list_clients().iter().flat_map(Client::list_states) {
+            let previous = (self.done_sequences.borrow_mut()).insert(state.slot, state.sequence);
+            if previous != Some(state.sequence) {
+                self.world.checker.borrow().check_done(&state)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn copy_log(log: &MemoryAppendLog) -> Arc<MemoryAppendLog> {
+    let copy = MemoryAppendLog::default();
+    let written =
+        (log.read_content().ok()).and_then(|bytes| copy.append_bytes(bytes).now_or_never());
+    assert!(
+        matches!(written, Some(Ok(()))),
+        "a log in memory does not fail or wait"
+    );
+    Arc::new(copy)
+}
+
+/// Copies bytes with a delay, so that a reset or a crash loses those in flight.
+async fn relay_bytes(
+    world: &World,
+    mut reader: ReadHalf<DuplexStream>,
+    mut writer: WriteHalf<DuplexStream>,
+) -> std::io::Result<()> {
+    let mut bytes = Vec::with_capacity(1 << 16);
+    while reader.read_buf(&mut bytes).await? > 0 {
+        world.sleep_between(1..=8).await;
+        writer.write_all(&bytes).await?;
+        bytes.clear();
+    }
+    Ok(())
+}
+
+impl<T> Drop for Process<T> {
+    fn drop(&mut self) {
+        self.token.cancel();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            let client = self.client.clone();
+            runtime.spawn(async move { client.shut_down().await });
+        }
+    }
+}
+
+impl StepLog for SlowLog {
+    fn load(&self) -> BoxStream<'_, Result<Vec<Vec<u8>>, LogError>> {
+        self.log.load()
+    }
+
+    fn commit(&self, writes: Vec<LogWrite>) -> BoxFuture<'_, Result<(), LogError>> {
+        let delays_ms = if self.is_written_first {
+            [0, 2]
+        } else {
+            [2, 0]
+        };
+        let [before, after] = delays_ms.map(Duration::from_millis);
+        Box::pin(async move {
+            tokio::time::sleep(before).await;
+            self.log.commit(writes).await?;
+            tokio::time::sleep(after).await;
+            Ok(())
+        })
+    }
+}

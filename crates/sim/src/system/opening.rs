@@ -1,0 +1,142 @@
+//! Opens a channel from each peer, and usually one that the node funds.
+
+use std::rc::Rc;
+
+use lnquorum_node::control::{OpenRequest, OpenedChannel, Request};
+
+use super::peers::PEER_COUNT;
+use super::{OpenChannel, System};
+use crate::{Mode, Violation};
+use lnquorum_testkit::peers::Command;
+
+pub(super) const FUNDING_SAT: u64 = 16_000_000;
+pub(super) const PUSH_SAT: u64 = 8_000_000;
+
+impl System {
+    pub async fn open_channels(self: &Rc<Self>) -> Result<(), Violation> {
+        let world = &self.world;
+        // Slots need all N devices, so no voter lies yet.
+        if world.plan.mode == Mode::Chaos && world.draw_bool(0.3) {
+            world.count_event("faults/during the opening");
+            tokio::try_join!(self.run_fault_phase(), self.request_channels())?;
+        } else {
+            self.request_channels().await?;
+        }
+        self.replace_unfunded_channel().await?;
+        // The funder broadcasts after `funding_signed`, and the node may need several attempts.
+        self.wait_until(async || {
+            let channels = self.channels.borrow();
+            let missing = channels.iter().find(|channel| !self.is_funded(channel))?;
+            Some(format!("channel {} is not funded", missing.id))
+        })
+        .await?;
+        world.ledger.mine(6);
+        self.wait_until(async || self.find_unusable_channel().await)
+            .await
+    }
+
+    fn is_funded(&self, channel: &OpenChannel) -> bool {
+        let observed = self.peers.observed.borrow();
+        let txid = observed.funded_channels[&channel.id].funding_outpoint.txid;
+        self.world.ledger.get_transaction(txid).is_some()
+    }
+
+    /// Only the node's log has a funding transaction that is not broadcast. If that log is lost,
+    /// the operator opens another channel.
+    async fn replace_unfunded_channel(&self) -> Result<(), Violation> {
+        let is_unfunded =
+            |channel: &OpenChannel| !channel.is_funded_by_peer && !self.is_funded(channel);
+        if self.nodes.has_lost_log.get() && self.list_channels().iter().any(is_unfunded) {
+            self.world.count_event("faults/lost funding transactions");
+            self.channels
+                .borrow_mut()
+                .retain(|channel| channel.is_funded_by_peer);
+            self.open_own_channel().await?;
+        }
+        Ok(())
+    }
+
+    async fn request_channels(&self) -> Result<(), Violation> {
+        let world = &self.world;
+        let mut next_request_id = 0;
+        for peer_index in 0..PEER_COUNT {
+            let mut pending_id = None;
+            self.wait_until(async || {
+                let observed = self.peers.observed.borrow();
+                let mut funded = observed.funded_channels.iter();
+                if let Some((&id, _)) = funded.find(|(_, channel)| channel.peer_index == peer_index)
+                {
+                    self.add_channel(id, peer_index, true);
+                    return None;
+                }
+                if pending_id.is_none_or(|id| observed.failed_open_ids.contains(&id)) {
+                    next_request_id += 1;
+                    self.peers.send_command(Command::OpenChannel {
+                        peer_index,
+                        request_id: *pending_id.insert(next_request_id),
+                        funding_sat: FUNDING_SAT,
+                        push_msat: PUSH_SAT * 1000,
+                    });
+                }
+                Some(format!("peer {peer_index} cannot open a channel"))
+            })
+            .await?;
+        }
+        if world.draw_bool(0.25) {
+            self.open_misfunded_channel().await;
+        }
+        if self.account.borrow().has_wallet_funds && world.draw_bool(0.75) {
+            self.open_own_channel().await?;
+        }
+        Ok(())
+    }
+
+    async fn open_own_channel(&self) -> Result<(), Violation> {
+        let peer_index = self.world.draw_range(0..PEER_COUNT);
+        let request = OpenRequest {
+            peer_id: self.peers.seed.derive_node_id(peer_index).to_compressed(),
+            funding_sat: FUNDING_SAT,
+            push_approval: Vec::new(),
+        };
+        self.wait_until(async || {
+            let request = Request::OpenChannel(request.clone());
+            match self.nodes.call::<OpenedChannel>(peer_index, request).await {
+                Ok(opened) => {
+                    self.add_channel(opened.channel_id, peer_index, false);
+                    None
+                }
+                Err(error) => Some(format!("the node cannot open a channel: {error}")),
+            }
+        })
+        .await
+    }
+
+    fn add_channel(
+        &self,
+        id: lnquorum_channel::wire::ChannelId,
+        peer_index: u32,
+        is_funded_by_peer: bool,
+    ) {
+        self.channels.borrow_mut().push(OpenChannel {
+            id,
+            peer_index,
+            is_funded_by_peer,
+        });
+    }
+
+    pub async fn find_unusable_channel(&self) -> Option<String> {
+        for channel in self.list_channels() {
+            let snapshot = self.peers.take_snapshot(channel.id).await;
+            if !snapshot
+                .as_ref()
+                .is_some_and(|snapshot| snapshot.is_usable && snapshot.is_idle)
+            {
+                return Some(format!(
+                    "channel {} is not usable and idle: {snapshot:?}",
+                    channel.id
+                ));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,221 @@
+//! The simulated peers, and what they have observed.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use bitcoin::{OutPoint, Txid};
+use lnquorum_channel::Side;
+use lnquorum_channel::wire::ChannelId;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use super::nodes::Nodes;
+use crate::Property;
+use crate::world::World;
+use lnquorum_testkit::ledger::LedgerClient;
+use lnquorum_testkit::peers::{
+    ChannelAction, ChannelEvent, ChannelSnapshot, Command, ConnectionAction, Dialer, Event,
+    EventKind, HtlcChange, PeerOptions, PeerSeed, Peers, PeersConfig, TransactionKind,
+};
+
+pub(super) const PEER_COUNT: u32 = 2;
+
+pub(super) struct PeerDriver {
+    pub seed: PeerSeed,
+    pub observed: RefCell<Observations>,
+    commands: mpsc::Sender<Command>,
+    snapshot_requests: RefCell<BTreeMap<ChannelId, Vec<oneshot::Sender<ChannelSnapshot>>>>,
+}
+
+#[derive(Default)]
+pub(super) struct Observations {
+    pub funded_channels: BTreeMap<ChannelId, FundedChannel>,
+    pub failed_open_ids: Vec<u32>,
+    /// The last irrevocable change of each HTLC, by payment id and offerer. `Side::Local` is a peer.
+    pub htlcs: BTreeMap<(u64, Side), HtlcChange>,
+    /// Every transaction of a peer that the ledger accepted.
+    pub transactions: Vec<(Txid, TransactionKind)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FundedChannel {
+    pub peer_index: u32,
+    /// `None` if the node opened the channel.
+    pub request_id: Option<u32>,
+    pub funding_outpoint: OutPoint,
+}
+
+impl PeerDriver {
+    pub fn start(world: &Rc<World>, nodes: &Rc<Nodes>) -> Rc<Self> {
+        let options = PeerOptions {
+            uses_shachain: world.draw_bool(0.3),
+            defers_funding: true,
+            ..PeerOptions::new(world.plan.seed)
+        };
+        let ledger = LedgerClient::from_rpc(world.connect_ledger_reliably());
+        Self::start_with(world, nodes, options, ledger, &world.stopped)
+    }
+
+    /// Starts peers that run until `process` is cancelled.
+    pub fn start_with(
+        world: &Rc<World>,
+        nodes: &Rc<Nodes>,
+        options: PeerOptions,
+        ledger: LedgerClient,
+        process: &CancellationToken,
+    ) -> Rc<Self> {
+        let (dial_sender, mut dials) = mpsc::unbounded_channel::<(u32, oneshot::Sender<_>)>();
+        let mut peers = Peers::start(PeersConfig {
+            dialer: Dialer::new(move |peer_index| {
+                let (reply, stream) = oneshot::channel();
+                drop(dial_sender.send((peer_index, reply)));
+                async {
+                    stream
+                        .await
+                        .map_err(|_| io::ErrorKind::ConnectionRefused.into())
+                }
+            }),
+            node_id: nodes.get_node_id(),
+            ledger,
+            peer_count: PEER_COUNT,
+            options,
+        });
+        let driver = Rc::new(Self {
+            seed: options.seed,
+            observed: RefCell::default(),
+            commands: peers.commands.clone(),
+            snapshot_requests: RefCell::default(),
+        });
+        let (task_world, task_driver, nodes) = (world.clone(), driver.clone(), nodes.clone());
+        world.spawn(process, async move {
+            // The whole value moves here, because dropping any part of it stops the peers.
+            let peers = &mut peers;
+            loop {
+                tokio::select! {
+                    Some((peer_index, reply)) = dials.recv() => {
+                        drop(nodes.connect_peer(peer_index).map(|stream| reply.send(stream)));
+                    }
+                    Some(event) = peers.events.recv() => task_driver.record_event(&task_world, event),
+                }
+            }
+        });
+        driver
+    }
+
+    pub fn send_command(&self, command: Command) {
+        tracing::debug!("{command:?}");
+        (self.commands.try_send(command)).expect("the peers keep up with a run's few commands");
+    }
+
+    pub fn send_action(&self, channel_id: ChannelId, action: ChannelAction) {
+        self.send_command(Command::Channel { channel_id, action });
+    }
+
+    pub fn control_connection(&self, peer_index: u32, action: ConnectionAction) {
+        let peer_index = Some(peer_index);
+        self.send_command(Command::Connection { peer_index, action });
+    }
+
+    /// Returns `None` for a channel that the peer has dropped.
+    pub async fn take_snapshot(&self, channel_id: ChannelId) -> Option<ChannelSnapshot> {
+        let (reply, snapshot) = oneshot::channel();
+        (self
+            .snapshot_requests
+            .borrow_mut()
+            .entry(channel_id)
+            .or_default())
+        .push(reply);
+        let action = ChannelAction::Describe;
+        self.commands
+            .send(Command::Channel { channel_id, action })
+            .await
+            .ok()?;
+        snapshot.await.ok()
+    }
+
+    fn record_event(
+        &self,
+        world: &World,
+        Event {
+            peer_index, kind, ..
+        }: Event,
+    ) {
+        let observed = &mut *self.observed.borrow_mut();
+        if !matches!(
+            &kind,
+            EventKind::Channel {
+                event: ChannelEvent::Snapshot(_) | ChannelEvent::ClaimsFinished { .. },
+                ..
+            }
+        ) {
+            tracing::debug!(peer_index, "{kind:?}");
+        }
+        let (channel_id, event) = match kind {
+            EventKind::Channel { channel_id, event } => (channel_id, event),
+            EventKind::OpenFailed { request_id, .. } => {
+                return observed.failed_open_ids.push(request_id);
+            }
+            EventKind::Connected | EventKind::Disconnected => return,
+        };
+        match event {
+            ChannelEvent::Funded {
+                request_id,
+                funding_outpoint,
+            } => {
+                let channel = FundedChannel {
+                    peer_index,
+                    request_id,
+                    funding_outpoint,
+                };
+                observed.funded_channels.insert(channel_id, channel);
+            }
+            ChannelEvent::HtlcCommitted {
+                payment_id,
+                offerer,
+                change,
+                ..
+            } => {
+                let offerer_name = if offerer == Side::Local {
+                    "peer"
+                } else {
+                    "node"
+                };
+                world.add_to_count(
+                    &format!("htlcs/of the {offerer_name}/{change:?}").to_lowercase(),
+                    1,
+                );
+                observed.htlcs.insert((payment_id, offerer), change);
+            }
+            ChannelEvent::TransactionAccepted { txid, kind } => {
+                observed.transactions.push((txid, kind));
+            }
+            ChannelEvent::ErrorReceived { reason } => {
+                let is_open = (observed.funded_channels.get(&channel_id)).is_some_and(|channel| {
+                    let outpoint = channel.funding_outpoint;
+                    world.false_funding_outpoint.get() != Some(outpoint)
+                        && world.ledger.get_transaction(outpoint.txid).is_some()
+                });
+                world.record_result(Property::P4.require(
+                    world.is_close_allowed.get() || !is_open,
+                    format_args!("the node failed a channel of an honest peer: {reason}"),
+                ));
+            }
+            ChannelEvent::ViolationDetected { reason } => {
+                let detail = format_args!("peer {peer_index} failed a channel: {reason}");
+                world.record_result(Err(Property::P4.build_violation(detail)));
+            }
+            ChannelEvent::Snapshot(snapshot) => {
+                let requests = self.snapshot_requests.borrow_mut().remove(&channel_id);
+                for reply in requests.into_iter().flatten() {
+                    drop(reply.send((*snapshot).clone()));
+                }
+            }
+            ChannelEvent::ActionFailed { reason } if reason == "unknown channel_id" => {
+                self.snapshot_requests.borrow_mut().remove(&channel_id);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Recovery with K devices, after every other process is lost.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::ScriptBuf;
+use lnquorum_admin::AdminError;
+use lnquorum_admin::recovery::{Recovery, SweepOptions};
+use lnquorum_crypto::{DeviceSet, IdentityKey};
+use lnquorum_protocol::{Act, Approval, Freeze, RecoveryPlan};
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
+
+use super::System;
+use super::nodes::Process;
+use crate::{Property, Violation};
+use lnquorum_testkit::script::Counterparty;
+
+const APPROVAL_LIFETIME_S: u64 = 86_400;
+/// An operator repeats a command that has failed this often before the run counts as stuck.
+const MAX_ATTEMPT_COUNT: usize = 20;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The operator's side of a recovery.
+pub(super) struct RecoveryRun {
+    devices: DeviceSet,
+    key: IdentityKey,
+    plan: Option<Approval>,
+    /// A plan with a foreign destination, which `plan` has replaced.
+    replaced_plan: Option<Approval>,
+    process: Option<Process<()>>,
+    is_finished: Rc<Cell<bool>>,
+}
+
+impl RecoveryRun {
+    /// Tells whether the sweep has reported that all funds are at the destination.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished.get()
+    }
+}
+
+/// Returns the script that a recovery pays.
+pub(super) fn build_destination() -> ScriptBuf {
+    Counterparty::new(1).build_payout_script()
+}
+
+impl System {
+    /// Freezes K honest devices, and takes every other voter off the network.
+    pub async fn freeze_devices(&self) -> Result<RecoveryRun, Violation> {
+        let world = &self.world;
+        let (k, n, _) = world.plan.shape;
+        let mut honest = Vec::from_iter((0..n).filter(|&device| !world.plan.is_faulty(device)));
+        honest.shuffle(&mut world.get_rng());
+        let devices = DeviceSet::from_iter(honest.into_iter().take(k.into()));
+        for voter in world.plan.list_voters() {
+            if !devices.contains(voter) {
+                world.crash_voter(voter);
+            } else if world.draw_bool(0.5) {
+                world.crash_voter(voter);
+                world.restart_voter(voter);
+            }
+        }
+        let key = IdentityKey::generate(&mut *world.get_rng());
+        let freeze = Act::Freeze(Freeze {
+            devices,
+            coordinator_key: key.public_identity(),
+        });
+        let approval = Arc::new(self.approve_act(devices, freeze, 0));
+        let submitter = self.start_tool(&world.keys.watchtower, devices).await?;
+        self.repeat_command("submit the freeze", async || {
+            submitter.client.submit_approval(approval.clone()).await
+        })
+        .await?;
+        Ok(RecoveryRun {
+            devices,
+            key,
+            plan: None,
+            replaced_plan: None,
+            process: None,
+            is_finished: Rc::default(),
+        })
+    }
+
+    /// Builds and approves the plan. The operator may first submit one with a wrong destination.
+    pub async fn plan_recovery(&self, run: &mut RecoveryRun) -> Result<(), Violation> {
+        let process = self.start_tool(&run.key, run.devices).await?;
+        let plan = self.repeat_command("plan", async || {
+            let recovery = self.connect_recovery(&process, run).await?;
+            recovery.build_plan(build_destination()).await
+        });
+        let plan = plan.await?;
+        if self.world.draw_bool(0.3) {
+            self.world.count_event("inputs/replaced recovery plans");
+            let act = Act::Recover(RecoveryPlan {
+                destination: Counterparty::new(2).build_payout_script(),
+                ..plan.clone()
+            });
+            let approval = Arc::new(self.approve_act(run.devices, act, 1));
+            self.repeat_command("submit a plan", async || {
+                process.client.submit_approval(approval.clone()).await
+            })
+            .await?;
+            run.replaced_plan = Some(Arc::unwrap_or_clone(approval));
+        }
+        run.plan = Some(self.approve_act(run.devices, Act::Recover(plan), 2));
+        Ok(())
+    }
+
+    /// Starts the sweep, or crashes it and starts it again.
+    pub async fn restart_sweep(&self, run: &mut RecoveryRun) -> Result<(), Violation> {
+        run.process = None;
+        let process = self.start_tool(&run.key, run.devices).await?;
+        let recovery = self.repeat_command("connect", async || {
+            self.connect_recovery(&process, run).await
+        });
+        let recovery = recovery.await?;
+        let (world, is_finished) = (self.world.clone(), run.is_finished.clone());
+        let options = SweepOptions {
+            plan: run.plan.clone(),
+            drains_early: false,
+        };
+        self.world.spawn(&process.token, async move {
+            let report = |progress: &_| tracing::debug!("{progress}");
+            let result = recovery.sweep_funds(options, report).await;
+            is_finished.set(result.is_ok());
+            world.record_result(result.map(drop).map_err(|error| {
+                Property::Convergence.build_violation(format_args!("the sweep failed: {error}"))
+            }));
+        });
+        if let Some(replaced) = run.replaced_plan.clone() {
+            let (world, client) = (self.world.clone(), process.client.clone());
+            self.world.spawn(&process.token, async move {
+                world.sleep_between(5_000..=60_000).await;
+                let result = client.submit_approval(Arc::new(replaced)).await;
+                tracing::debug!("replay of the replaced plan: {result:?}");
+            });
+        }
+        run.process = Some(process);
+        Ok(())
+    }
+
+    /// `index` orders the approvals of one second.
+    fn approve_act(&self, devices: DeviceSet, act: Act, index: u64) -> Approval {
+        let expires_at_s = self.world.get_time_s() + APPROVAL_LIFETIME_S + index;
+        self.world.keys.approve_act_on(devices, act, expires_at_s)
+    }
+
+    async fn start_tool(
+        &self,
+        key: &IdentityKey,
+        devices: DeviceSet,
+    ) -> Result<Process<()>, Violation> {
+        let (world, token) = (&self.world, self.world.stopped.child_token());
+        let ledger = Arc::new(world.ledger.clone());
+        let client = world.start_client_for(devices.into(), key, None, ledger, &token);
+        Ok(Process {
+            handle: (),
+            client: client.await?,
+            token,
+        })
+    }
+
+    async fn connect_recovery(
+        &self,
+        process: &Process<()>,
+        run: &RecoveryRun,
+    ) -> Result<Recovery, AdminError> {
+        let follower = self.world.start_follower(&process.token);
+        Recovery::connect(process.client.clone(), follower, run.key.public_identity()).await
+    }
+
+    async fn repeat_command<T, E: std::fmt::Display>(
+        &self,
+        name: &str,
+        command: impl AsyncFn() -> Result<T, E>,
+    ) -> Result<T, Violation> {
+        let mut last_error = "no answer".to_owned();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            match tokio::time::timeout(super::CONVERGENCE_TIMEOUT, command()).await {
+                Ok(Ok(output)) => return Ok(output),
+                Ok(Err(error)) => last_error = error.to_string(),
+                Err(_) => break,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        let detail = format_args!("the recovery cannot {name}: {last_error}");
+        Err(Property::Convergence.build_violation(detail))
+    }
+}

@@ -15,7 +15,7 @@ use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_crypto::{PublicIdentity, PublicNonce};
 use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, PaymentHistory};
 use lnquorum_protocol::{
-    Facts, Limits, Operation, Request, Response, StoredRecord, Transition, run_sign_checks,
+    ValidationContext, Limits, Operation, Request, Response, StoredRecord, Transition, run_sign_checks,
 };
 use lnquorum_setup::{CoordinatorConfig, Fingerprint, Name, ProposalFile, VoterConfig};
 use lnquorum_bench::workload::Workload;
@@ -115,7 +115,7 @@ fn apply_step(step_index: u8, bytes: &[u8]) -> Option<()> {
         &operations,
     )
     .ok()?;
-    let facts = Facts {
+    let validation_context = ValidationContext {
         cluster: &keys.cluster,
         settings,
         recovery_plan: None,
@@ -124,10 +124,10 @@ fn apply_step(step_index: u8, bytes: &[u8]) -> Option<()> {
         now_s: 0,
     };
     let group_keys = &keys.group_keys[0];
-    let _ = transition.check_links(&facts);
+    let _ = transition.check_links(&validation_context);
     let _ = transition.check_own_evidence(&keys.cluster, group_keys, |_| None);
     let _ = transition.check_peer_signatures();
-    let _ = run_sign_checks(&transition.state, &facts, |_| Ok(()));
+    let _ = run_sign_checks(&transition.state, &validation_context, |_| Ok(()));
 
     // Whatever is accepted leaves commitments that can be built.
     let channel = transition.state.channel.as_ref()?;

@@ -7,7 +7,7 @@ use lnquorum_protocol::{
     Update, VoterIndex,
 };
 use lnquorum_testkit::script::{
-    ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, VoterLinks,
+    ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, VoterLinks,
     build_add, build_preimage,
 };
 
@@ -60,7 +60,7 @@ pub fn record_channel() -> Recording {
         cluster.connect_node().links,
         Arc::clone(&exchanges),
     ));
-    let mut channel = ScriptedChannel::open(node, SLOT, ChannelTerms::default(), |output| {
+    let mut channel = ScriptedChannel::open(node, SLOT, ChannelOptions::default(), |output| {
         cluster.ledger.fund(&[output]).unwrap()[0]
     })
     .unwrap();

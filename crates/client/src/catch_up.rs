@@ -79,7 +79,7 @@ impl Client {
             if let Some((time, step_count)) = lag_check
                 && time.elapsed() >= LAG_CHECK_INTERVAL
             {
-                // A liar could claim to lack everything, so a connection gets one transfer.
+                // A byzantine voter could claim to lack everything, so a connection gets one transfer.
                 lag_check = (!self.mark_unknown_lag(voter, step_count).await)
                     .then(|| (Instant::now(), self.shared.slots.get_step_count()));
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 
 use futures::future::join;
 use lnquorum_crypto::{DeviceSet, VoterSet};
-use lnquorum_protocol::{Cluster, Facts, Settings};
+use lnquorum_protocol::{Cluster, Settings, ValidationContext};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -179,10 +179,14 @@ impl Client {
     }
 
     /// Calls `check` with what the client knows, under `settings`.
-    pub(crate) fn with_facts<T>(&self, settings: &Settings, check: impl FnOnce(&Facts) -> T) -> T {
+    pub(crate) fn with_validation_context<T>(
+        &self,
+        settings: &Settings,
+        check: impl FnOnce(&ValidationContext) -> T,
+    ) -> T {
         let Shared { options, slots, .. } = &*self.shared;
         let recovery_plan = self.shared.approvals.read().recovery_plan.clone();
-        check(&Facts {
+        check(&ValidationContext {
             cluster: &options.cluster,
             settings,
             recovery_plan: recovery_plan.as_deref(),

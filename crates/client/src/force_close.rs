@@ -216,7 +216,9 @@ impl Client {
         }
         let subject = Subject::Spend(Box::new(request.clone()));
         let prepare = move |client: &Self| {
-            client.with_facts(&client.get_settings(), |facts| request.prepare(facts))
+            client.with_validation_context(&client.get_settings(), |validation_context| {
+                request.prepare(validation_context)
+            })
         };
         let prepared = self.compute(usize::MAX, prepare).await?;
         let signatures = list_schnorr_signatures(

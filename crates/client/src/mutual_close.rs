@@ -91,8 +91,10 @@ impl Client {
         if nonce.is_some() != (closing.proposal.closer == Side::Remote) {
             return Err(ClientError::from(InvalidRequest::ClosingNonce));
         }
-        let (transaction, job) =
-            self.with_facts(&self.get_settings(), |facts| closing.build_job(facts))?;
+        let (transaction, job) = self
+            .with_validation_context(&self.get_settings(), |validation_context| {
+                closing.build_job(validation_context)
+            })?;
         let subject = Subject::Closing(Box::new(closing));
         let signatures = match nonce {
             Some(nonce) => {

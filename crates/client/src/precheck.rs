@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    CertifiedState, Charge, Closing, Facts, LiveHtlc, Operation, Phase, Refusal, Request, Response,
-    Slot, SlotState, StateSource, Transition, run_sign_checks,
+    CertifiedState, Charge, Closing, LiveHtlc, Operation, Phase, Refusal, Request, Response, Slot,
+    SlotState, StateSource, Transition, ValidationContext, run_sign_checks,
 };
 
 use crate::Client;
@@ -61,7 +61,9 @@ impl Client {
         let parent = Some((&*parent.state, header.state));
         let transition =
             Transition::compute(self.cluster(), &settings, header.slot, parent, operations)?;
-        self.with_facts(&settings, |facts| transition.check_links(facts))?;
+        self.with_validation_context(&settings, |validation_context| {
+            transition.check_links(validation_context)
+        })?;
         Ok(transition)
     }
 
@@ -71,12 +73,15 @@ impl Client {
         if state.get_channel()?.phase != Phase::Shutdown {
             state = self.dry_run(closing.slot, &[Operation::Shutdown])?.state;
         }
-        self.with_facts(&self.get_settings(), |facts| {
+        self.with_validation_context(&self.get_settings(), |validation_context| {
             let states = &StateOverlay {
-                states: facts.states,
+                states: validation_context.states,
                 state,
             };
-            closing.build_job(&Facts { states, ..*facts })
+            closing.build_job(&ValidationContext {
+                states,
+                ..*validation_context
+            })
         })?;
         Ok(())
     }
@@ -85,14 +90,15 @@ impl Client {
     /// [`Self::dry_run`], fails a sign check in the client's view. The devices can still refuse:
     /// they have their own views and clocks, and only they know the total under the daily limit.
     pub fn check_offers(&self, state: &SlotState) -> Result<()> {
-        let result = self.with_facts(&self.get_settings(), |facts| {
+        let result = self.with_validation_context(&self.get_settings(), |validation_context| {
             let check_daily_limit = |live: &LiveHtlc| {
-                if let Some(charge) = Charge::from_htlc(state.slot, live, facts.now_s) {
-                    charge.check_total(charge.amount_msat, &facts.settings.limits)?;
+                if let Some(charge) = Charge::from_htlc(state.slot, live, validation_context.now_s)
+                {
+                    charge.check_total(charge.amount_msat, &validation_context.settings.limits)?;
                 }
                 Ok(())
             };
-            run_sign_checks(state, facts, check_daily_limit)
+            run_sign_checks(state, validation_context, check_daily_limit)
         });
         match result {
             Err(Refusal::SignCheck { htlc_id, violation }) => {

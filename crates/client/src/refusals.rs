@@ -29,7 +29,7 @@ impl Refusals {
         self.0.keys().copied().collect()
     }
 
-    /// Returns the refusal of the kind that most voters gave, so that liars do not choose it.
+    /// Returns the refusal of the kind that most voters gave, so that byzantine voters do not choose it.
     pub fn find_most_common(&self) -> Option<&Refusal> {
         let count_equal_kinds = |refusal: &&Refusal| {
             let kind = std::mem::discriminant(*refusal);

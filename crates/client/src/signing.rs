@@ -130,7 +130,7 @@ impl Client {
         statement: Option<OfferStatement>,
         mut first: Option<RunningSession<'_>>,
     ) -> Result<Vec<JobSignature>> {
-        self.obtain_book_entries(&subject).await?;
+        self.obtain_table_entries(&subject).await?;
         let subject = Arc::new(subject);
         let deadline = self.compute_deadline();
         let mut sessions: FuturesUnordered<BoxFuture<SessionResult>> = FuturesUnordered::new();

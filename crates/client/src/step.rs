@@ -370,7 +370,9 @@ impl Client {
         {
             offer.verify(self.cluster(), &[])?;
         }
-        self.with_facts(&settings, |facts| transition.check_links(facts))?;
+        self.with_validation_context(&settings, |validation_context| {
+            transition.check_links(validation_context)
+        })?;
         Ok(transition)
     }
 

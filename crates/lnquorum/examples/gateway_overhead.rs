@@ -22,7 +22,7 @@ use lnquorum_protocol::{Operation, RemoteSecret, Slot, SlotState};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
-use lnquorum_testkit::script::{ChannelTerms, Counterparty};
+use lnquorum_testkit::script::{ChannelOptions, Counterparty};
 use tokio::net::TcpListener;
 use tonic::transport::{Channel, Endpoint};
 
@@ -197,7 +197,7 @@ impl PeerChannel {
         let mut peer = Counterparty::new(index.into());
         let state = client.reserve_slot().await?;
         let outpoint = OutPoint::new(Hash::from_byte_array([index; 32]), 0);
-        let opening = peer.build_opening(&state, ChannelTerms::default(), |_| outpoint)?;
+        let opening = peer.build_opening(&state, ChannelOptions::default(), |_| outpoint)?;
         let operations = vec![Operation::Open(Box::new(opening)), build_sign_remote(0)];
         let (slot, state) = (
             state.slot,

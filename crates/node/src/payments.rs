@@ -35,7 +35,7 @@ pub(crate) struct Payments {
     /// Why the devices did not sign a part that has a waiter.
     refusals: Mutex<HashMap<(Slot, Ticket), Violation>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
-    book_lock: tokio::sync::Mutex<()>,
+    table_lock: tokio::sync::Mutex<()>,
     /// Whether the parts from before the start are registered.
     is_resumed: watch::Sender<bool>,
 }
@@ -164,7 +164,7 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
     let mut parts: Vec<_> = (entry.flat_map(|entry| &entry.parts))
         .map(|route| (route.slot, route.ticket))
         .collect();
-    for charge in &node.client.get_allowance_book().charges {
+    for charge in &node.client.get_allowance_table().charges {
         if let ChargeSubject::Payment {
             slot,
             ticket,
@@ -211,7 +211,7 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
             }
         }
     }
-    let guard = node.payments.book_lock.lock().await;
+    let guard = node.payments.table_lock.lock().await;
     let state = loop {
         match node.client.resume_slot(PAYMENT_SLOT).await {
             Ok(resumed) => break Some(resumed.state),
@@ -255,7 +255,7 @@ async fn add_payment(
     )?;
     let now_s = node.client.get_time_s();
     check_expiry(approval.proposal.expires_at_s, now_s)?;
-    let _guard = node.payments.book_lock.lock().await;
+    let _guard = node.payments.table_lock.lock().await;
     node.client.reserve_payment_slot().await?;
     let state = node.client.resume_slot(PAYMENT_SLOT).await?.state;
     match state.payments.find_entry(&request.payment_hash) {
@@ -284,7 +284,7 @@ async fn add_payment(
         })
         .collect();
     operations.push(Operation::AddPayment(Box::new(approval)));
-    Ok(submit_book_step(node, operations).await?)
+    Ok(submit_table_step(node, operations).await?)
 }
 
 /// Divides `amount_msat` among the peer's channels: those without a failure first, then the largest.
@@ -359,8 +359,8 @@ async fn send_part(
         return Err(build_error(&format!("cannot store the payment: {error}")));
     }
     if backing == Backing::Payment {
-        let _guard = node.payments.book_lock.lock().await;
-        let result = submit_book_step(
+        let _guard = node.payments.table_lock.lock().await;
+        let result = submit_table_step(
             node,
             vec![Operation::RoutePayment {
                 payment_hash,
@@ -402,12 +402,12 @@ async fn finish_part(
     node.payment_history.record_outcome(&offer, outcome).await;
     let mut is_routed = backing == Backing::Payment;
     while is_routed && matches!(outcome, Outcome::Released(Evidence::Certified)) {
-        let _guard = node.payments.book_lock.lock().await;
+        let _guard = node.payments.table_lock.lock().await;
         let operations = vec![Operation::UnroutePayment {
             payment_hash,
             route,
         }];
-        is_routed = submit_book_step(node, operations)
+        is_routed = submit_table_step(node, operations)
             .await
             .is_err_and(|error| error.is_retryable());
         if is_routed {
@@ -429,7 +429,7 @@ async fn finish_part(
     }
 }
 
-async fn submit_book_step(node: &Node, operations: Vec<Operation>) -> Result<(), ClientError> {
+async fn submit_table_step(node: &Node, operations: Vec<Operation>) -> Result<(), ClientError> {
     node.client
         .submit(StepRequest {
             slot: PAYMENT_SLOT,

@@ -18,7 +18,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The first voter depends on `slot`, which spreads a bulk of breaches over all disks.
 ///
 /// It fails, with the error of each voter, once every voter has failed. Until then a voter that
-/// failed is asked again, because a liar can prolong its own query past any deadline.
+/// failed is asked again, because a byzantine voter can prolong its own query past any deadline.
 pub(super) async fn query_any_voter<T, F: Future<Output = Result<T, OnChainError>>>(
     voter_count: usize,
     slot: Slot,
@@ -62,7 +62,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn endless_query_of_a_liar_does_not_hide_a_voter_that_returns() {
+    async fn endless_query_of_a_byzantine_voter_does_not_hide_a_voter_that_returns() {
         let return_time = Instant::now() + Duration::from_secs(60);
         let query = query_any_voter(4, 0, |voter| async move {
             match voter {

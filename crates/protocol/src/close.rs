@@ -5,8 +5,8 @@ use lnquorum_channel::Commitment;
 use lnquorum_crypto::CommitmentSession;
 
 use crate::{
-    BallotCommit, BallotNumber, CommitmentId, CoordinatorSignature, Facts, LocalCommitment,
-    Refusal, Rule, SlotState, Statement, Vote,
+    BallotCommit, BallotNumber, CommitmentId, CoordinatorSignature, LocalCommitment, Refusal, Rule,
+    SlotState, Statement, ValidationContext, Vote,
 };
 
 impl Statement for CommitmentId {
@@ -50,15 +50,15 @@ pub enum CloseAuthority {
 impl CloseCertificate {
     /// Checks the authority. It does not look at a watermark, and accepts the smaller close quorum
     /// that formats 1 and 2 stored, under which a device signs only HTLC and anchor spends.
-    pub fn verify(&self, facts: &Facts) -> Result<(), Refusal> {
+    pub fn verify(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         let id = self.commitment.compute_id();
-        let cluster = facts.cluster;
+        let cluster = validation_context.cluster;
         match &self.authority {
             CloseAuthority::Votes(votes) => {
                 cluster.verify_quorum(&cluster.hash_statement(&id), votes, cluster.quorums().close)
             }
             CloseAuthority::Recovery => {
-                let commitments = facts
+                let commitments = validation_context
                     .recovery_plan
                     .map_or(&[][..], |plan| &plan.commitments);
                 let index = commitments.binary_search_by_key(&id.slot, |planned| planned.slot);

@@ -8,7 +8,7 @@ use lnquorum_channel::{Htlc, is_htlc_trimmed};
 
 use crate::spend::Account;
 use crate::transition::require_evidence;
-use crate::{Channel, Facts, Limits, Missing, Refusal, Rule, Slot, Violation};
+use crate::{Channel, Limits, Missing, Refusal, Rule, Slot, ValidationContext, Violation};
 
 /// What the reserve pays for one transaction, relative to the HTLCs that it protects.
 const RESERVE_FEE_PERCENT: u64 = 20;
@@ -49,14 +49,17 @@ impl Limits {
 }
 
 /// Requires that the fee reserve holds `fee_reserve_sat`.
-pub fn check_reserve_balance(facts: &Facts) -> Result<(), Refusal> {
-    facts.ledger.get_height().ok_or(Missing::Ledger)?;
-    let script = facts.cluster.get_script(Account::FeeReserve);
-    let is_known = facts.ledger.is_balance_known();
+pub fn check_reserve_balance(validation_context: &ValidationContext) -> Result<(), Refusal> {
+    validation_context
+        .ledger
+        .get_height()
+        .ok_or(Missing::Ledger)?;
+    let script = validation_context.cluster.get_script(Account::FeeReserve);
+    let is_known = validation_context.ledger.is_balance_known();
     let result = Rule::FeeReserve.require_at_least(
         "sat in the fee reserve",
-        facts.ledger.get_balance_sat(script),
-        facts.settings.limits.fee_reserve_sat,
+        validation_context.ledger.get_balance_sat(script),
+        validation_context.settings.limits.fee_reserve_sat,
     );
     // An unknown balance is a lower bound.
     result.map_err(|violation| match is_known {
@@ -70,18 +73,21 @@ pub(crate) fn check_allowance(
     slot: Slot,
     channel: &Channel,
     htlc: &Htlc,
-    facts: &Facts,
+    validation_context: &ValidationContext,
 ) -> Result<(), Refusal> {
-    let limits = &facts.settings.limits;
+    let limits = &validation_context.settings.limits;
     if !limits.needs_allowance(channel, htlc) {
         return Ok(());
     }
-    check_reserve_balance(facts)?;
+    check_reserve_balance(validation_context)?;
     limits.check_allowance_total(htlc.amount_msat)?;
-    let book = facts.get_allowance_book();
-    let is_covered = book.covers_htlc(slot, channel, htlc);
+    let table = validation_context.get_allowance_table();
+    let is_covered = table.covers_htlc(slot, channel, htlc);
     require_evidence(Rule::FeeReserve, is_covered, limits.allowance_slot)?;
-    limits.check_allowance_total(book.total_msat)?;
-    let height = facts.ledger.get_height().ok_or(Missing::Ledger)?;
-    Ok(Rule::FeeReserve.require_at_least("height for the allowances", height, book.min_height)?)
+    limits.check_allowance_total(table.total_msat)?;
+    let height = validation_context
+        .ledger
+        .get_height()
+        .ok_or(Missing::Ledger)?;
+    Ok(Rule::FeeReserve.require_at_least("height for the allowances", height, table.min_height)?)
 }

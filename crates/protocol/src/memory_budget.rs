@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::{
-    Facts, Limits, Missing, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step,
+    Limits, Missing, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step, ValidationContext,
     check_funding, count_encoded_bytes,
 };
 
@@ -72,18 +72,22 @@ impl MemoryUsage {
 }
 
 /// Decides on `step`, from `parent` to `state`, while the usage is above the budget. Slots without
-/// a funding output cost a hostile node nothing, so only funded channels and the books go on.
+/// a funding output cost a hostile node nothing, so only funded channels and the tables go on.
 pub(crate) fn check_step_above_budget(
     step: &Step,
     parent: Option<&SlotState>,
     state: &SlotState,
-    facts: &Facts,
+    validation_context: &ValidationContext,
 ) -> Result<(), Refusal> {
     let max_bytes = ORDINARY_BYTES.max(parent.map_or(0, estimate_list_bytes));
     let is_admitted = match &state.channel {
-        None => [PAYMENT_SLOT, facts.settings.limits.allowance_slot].contains(&state.slot),
+        None => [
+            PAYMENT_SLOT,
+            validation_context.settings.limits.allowance_slot,
+        ]
+        .contains(&state.slot),
         Some(channel) => {
-            check_funding(channel, facts).is_ok()
+            check_funding(channel, validation_context).is_ok()
                 && estimate_list_bytes(state).max(count_encoded_bytes(step)) <= max_bytes
         }
     };

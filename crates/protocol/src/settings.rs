@@ -122,7 +122,7 @@ pub struct Limits {
     pub fee_reserve_sat: u64,
     /// The most that the channels which we fund in 24 hours can cost in fees, up to their close.
     pub daily_fee_limit_sat: u64,
-    /// The slot of the allowance book. Change it only if a faulty node has stalled that slot.
+    /// The slot of the allowance table. Change it only if a faulty node has stalled that slot.
     pub allowance_slot: Slot,
 }
 

@@ -6,15 +6,15 @@ use lnquorum_channel::Side;
 use crate::fee_reserve::check_allowance;
 use crate::transition::check_dust_exposure;
 use crate::{
-    Backing, Channel, Facts, LiveHtlc, Missing, PAYMENT_SLOT, Refusal, Rule, SlotState, Source,
-    check_expiry,
+    Backing, Channel, LiveHtlc, Missing, PAYMENT_SLOT, Refusal, Rule, SlotState, Source,
+    ValidationContext, check_expiry,
 };
 
 /// Checks the newly offered HTLCs in the peer's newest commitment. `check_daily_limit` is called
 /// for an HTLC without another backing.
 pub fn run_sign_checks(
     state: &SlotState,
-    facts: &Facts,
+    validation_context: &ValidationContext,
     check_daily_limit: impl Fn(&LiveHtlc) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     let channel = state.get_channel()?;
@@ -23,19 +23,16 @@ pub fn run_sign_checks(
         .push_expires_at_s
         .filter(|_| channel.next_remote_number == 1)
     {
-        check_expiry(expires_at_s, facts.now_s)?;
+        check_expiry(expires_at_s, validation_context.now_s)?;
     }
     for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
         let result = match live.get_backing().map(|(_, backing)| backing) {
-            Some(Backing::Forward(source)) => {
-                check_offer(channel, live, facts).and_then(|()| check_source(source, live, facts))
-            }
-            Some(Backing::Payment) => {
-                check_offer(channel, live, facts).and_then(|()| check_payment(live, facts))
-            }
-            Some(Backing::Allowance) => {
-                check_offer(channel, live, facts).and_then(|()| check_daily_limit(live))
-            }
+            Some(Backing::Forward(source)) => check_offer(channel, live, validation_context)
+                .and_then(|()| check_source(source, live, validation_context)),
+            Some(Backing::Payment) => check_offer(channel, live, validation_context)
+                .and_then(|()| check_payment(live, validation_context)),
+            Some(Backing::Allowance) => check_offer(channel, live, validation_context)
+                .and_then(|()| check_daily_limit(live)),
             // Nobody can claim a probe, and it must get through when all else is refused.
             Some(Backing::Probe) | None => Ok(()),
         };
@@ -50,14 +47,21 @@ pub fn run_sign_checks(
     Ok(())
 }
 
-fn check_offer(channel: &Channel, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
-    let limits = &facts.settings.limits;
+fn check_offer(
+    channel: &Channel,
+    live: &LiveHtlc,
+    validation_context: &ValidationContext,
+) -> Result<(), Refusal> {
+    let limits = &validation_context.settings.limits;
     Rule::Suspended.require(
-        !facts.settings.suspended,
+        !validation_context.settings.suspended,
         "no new HTLC during a suspension",
         "an offered HTLC",
     )?;
-    let height = facts.ledger.get_height().ok_or(Missing::Ledger)?;
+    let height = validation_context
+        .ledger
+        .get_height()
+        .ok_or(Missing::Ledger)?;
     let distances =
         i64::from(limits.min_expiry_margin_blocks)..=i64::from(limits.max_expiry_distance_blocks);
     Rule::ExpiryMargin.require_within(
@@ -68,11 +72,15 @@ fn check_offer(channel: &Channel, live: &LiveHtlc, facts: &Facts) -> Result<(), 
     if channel.is_dust(live) {
         check_dust_exposure(channel, limits, |live| live.htlc.offerer == Side::Local)?;
     }
-    check_funding(channel, facts)
+    check_funding(channel, validation_context)
 }
 
-fn check_source(source: Source, live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
-    let state = facts.get_state(source.slot)?;
+fn check_source(
+    source: Source,
+    live: &LiveHtlc,
+    validation_context: &ValidationContext,
+) -> Result<(), Refusal> {
+    let state = validation_context.get_state(source.slot)?;
     let channel = state.get_channel()?;
     let Some(incoming) = channel.find_htlc(Side::Remote, source.htlc_id) else {
         Rule::ForwardBacking.require(
@@ -86,31 +94,38 @@ fn check_source(source: Source, live: &LiveHtlc, facts: &Facts) -> Result<(), Re
     Rule::ForwardExpiryGap.require_at_least(
         "expiry gap in blocks",
         gap_blocks,
-        facts.settings.limits.min_expiry_gap_blocks.into(),
+        validation_context
+            .settings
+            .limits
+            .min_expiry_gap_blocks
+            .into(),
     )?;
-    check_funding(channel, facts)?;
-    check_allowance(source.slot, channel, &incoming.htlc, facts)
+    check_funding(channel, validation_context)?;
+    check_allowance(source.slot, channel, &incoming.htlc, validation_context)
 }
 
-fn check_payment(live: &LiveHtlc, facts: &Facts) -> Result<(), Refusal> {
-    let state = facts.get_state(PAYMENT_SLOT)?;
+fn check_payment(live: &LiveHtlc, validation_context: &ValidationContext) -> Result<(), Refusal> {
+    let state = validation_context.get_state(PAYMENT_SLOT)?;
     let entry = state
         .payments
         .find_entry(&live.htlc.payment_hash)
         .ok_or(Missing::Evidence(Rule::PaymentApproval, PAYMENT_SLOT))?;
-    Ok(check_expiry(entry.expires_at_s, facts.now_s)?)
+    Ok(check_expiry(entry.expires_at_s, validation_context.now_s)?)
 }
 
 /// Requires the channel's own script and amount at its funding outpoint, at depth and unspent.
-pub fn check_funding(channel: &Channel, facts: &Facts) -> Result<(), Refusal> {
+pub fn check_funding(
+    channel: &Channel,
+    validation_context: &ValidationContext,
+) -> Result<(), Refusal> {
     let outpoint = &channel.parameters().funding_outpoint;
     let expected = channel.setup.context.build_funding_output();
-    let depth = facts
+    let depth = validation_context
         .ledger
         .get_unspent_output(outpoint)
         .filter(|found| found.output == expected)
         .map_or(0, |found| found.depth);
-    let required_depth = facts.settings.limits.confirmation_depth.max(1);
+    let required_depth = validation_context.settings.limits.confirmation_depth.max(1);
     let limit = format_args!("funding output {outpoint} unspent at depth {required_depth}");
     Ok(Rule::FundingConfirmed.require(
         depth >= required_depth,

@@ -212,7 +212,7 @@ pub enum Operation {
         /// The payment.
         payment_hash: [u8; 32],
     },
-    /// Changes the allowance book, on [`crate::Limits::allowance_slot`]. The client makes these steps.
+    /// Changes the allowance table, on [`crate::Limits::allowance_slot`]. The client makes these steps.
     UpdateAllowances(Box<AllowanceUpdate>),
     /// Records that the node is about to send `shutdown`, so that any later node repeats it.
     BeginShutdown,

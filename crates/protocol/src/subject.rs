@@ -6,7 +6,7 @@ use lnquorum_channel::{ClosingProposal, ClosingTransaction, ClosingVariant, Side
 use lnquorum_crypto::{Derivation, KeyKind, PublicNonce, SigningJob, SigningKey, SigningMode};
 
 use crate::spend::SpendRequest;
-use crate::{Facts, Missing, Phase, Refusal, Rule, Slot, SlotState};
+use crate::{Missing, Phase, Refusal, Rule, Slot, SlotState, ValidationContext};
 
 /// A request for signatures.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -78,8 +78,11 @@ impl SlotState {
 
 impl Closing {
     /// Checks the rule `mutual_close`, and builds the transaction and its job.
-    pub fn build_job(&self, facts: &Facts) -> Result<(ClosingTransaction, SigningJob), Refusal> {
-        let state = facts.get_state(self.slot)?;
+    pub fn build_job(
+        &self,
+        validation_context: &ValidationContext,
+    ) -> Result<(ClosingTransaction, SigningJob), Refusal> {
+        let state = validation_context.get_state(self.slot)?;
         let channel = state.get_channel()?;
         if channel.phase != Phase::Shutdown {
             return Err(Missing::Evidence(Rule::MutualClose, self.slot).into());
@@ -97,7 +100,7 @@ impl Closing {
             proposal.remote_balance_msat,
             remote_balance_msat,
         )?;
-        let wallet_script = facts.cluster.wallet_script();
+        let wallet_script = validation_context.cluster.wallet_script();
         let our_script = proposal
             .closer
             .select(&proposal.closer_script, &proposal.closee_script);
@@ -120,7 +123,7 @@ impl Closing {
             .saturating_sub(received.map(|output| output.value.to_sat()).sum());
         let fee_limit_sat = proposal
             .closer
-            .select(facts.settings.limits.max_closing_fee_sat, 0);
+            .select(validation_context.settings.limits.max_closing_fee_sat, 0);
         rule.require_at_most(
             "our fee in sat",
             lost_sat,

@@ -6,16 +6,16 @@ use lnquorum_protocol::{Progress, Reply, Request, SyncProof, VoterIndex};
 use lnquorum_voter::{ReplySchedule, Urgency};
 use tokio::time::Instant;
 
-use super::liar;
+use super::byzantine;
 use super::network::Envelope;
-use super::world::World;
+use super::simulation::Simulation;
 
 /// The fraction of commits that replace a voter's stored steps with states.
 const CHECKPOINT_PROBABILITY: f64 = 0.05;
 
 pub(super) type QueuedReply = (Envelope, Reply);
 
-impl World {
+impl Simulation {
     /// Starts the ledger view and the commit task of a voter that has just loaded its disk.
     pub fn start_voter_tasks(self: &Rc<Self>, voter: VoterIndex) {
         let process = self.get_machine(voter).process.clone();
@@ -52,13 +52,13 @@ impl World {
                 let reply = machine.host.finish_vote(envelope.sender, vote);
                 if let Some(number) = early_commit.flatten() {
                     // The curve operations end before, during or after the sync.
-                    let world = self.clone();
+                    let simulation = self.clone();
                     return self.spawn(&machine.process, async move {
-                        world.sleep_between(0..=3).await;
-                        let durable = (world.get_machine(voter).replies)
+                        simulation.sleep_between(0..=3).await;
+                        let durable = (simulation.get_machine(voter).replies)
                             .push_covered_reply((envelope, reply), number);
                         if let Some((queued, proof)) = durable {
-                            world.release_replies(voter, vec![queued], proof);
+                            simulation.release_replies(voter, vec![queued], proof);
                         }
                     });
                 }
@@ -140,7 +140,7 @@ impl World {
         for (envelope, mut response) in envelopes.into_iter().zip(responses) {
             self.capture_response(voter, &envelope.request, &response);
             if !self.get_machine(voter).is_lying
-                || liar::falsify_response(self, voter, &mut response)
+                || byzantine::falsify_response(self, voter, &mut response)
             {
                 self.send_response(voter, envelope, response);
             }

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use lnquorum_protocol::VoterIndex;
 
 use super::network::LinkFaults;
-use super::world::World;
+use super::simulation::Simulation;
 
-impl World {
+impl Simulation {
     /// Gives `voter` one random fault, which lasts until the next fault or repair.
     pub fn inject_fault(&self, voter: VoterIndex) {
         let mut faults = LinkFaults::default();
@@ -58,7 +58,7 @@ impl World {
     }
 
     pub fn set_lying(&self, is_lying: bool) {
-        for &voter in &self.plan.liars {
+        for &voter in &self.plan.byzantine_voters {
             self.get_machine(voter).is_lying = is_lying;
         }
     }

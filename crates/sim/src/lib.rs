@@ -4,17 +4,17 @@
 //! in one thread. A fault phase is followed by a healed phase that must converge. The checkers see
 //! what leaves the voters, and their disks at that moment.
 
+mod byzantine;
 mod checker;
 mod commit;
 mod faults;
 mod hostile;
-mod liar;
 mod network;
 mod plan;
 mod rpc;
+mod simulation;
 mod system;
 mod watchtower;
-mod world;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -24,7 +24,7 @@ use serde::Serialize;
 
 pub use self::plan::Mode;
 use self::plan::Plan;
-use self::world::World;
+use self::simulation::Simulation;
 
 /// The most violations that a report lists. Further ones are only counted.
 const MAX_LISTED_VIOLATION_COUNT: usize = 100;
@@ -177,15 +177,15 @@ fn run_plan(plan: Plan) -> Result<SeedOutcome, Violation> {
     let runtime = builder.enable_time().start_paused(true).build();
     let runtime = runtime.map_err(|error| Property::Execution.build_violation(error))?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let world = World::start(plan)?;
+        let simulation = Simulation::start(plan)?;
         let run = async {
-            let result = match world.plan.mode {
-                Mode::Minority | Mode::Chaos => system::run(&world).await,
-                Mode::Hostile => hostile::run(&world).await,
+            let result = match simulation.plan.mode {
+                Mode::Minority | Mode::Chaos => system::run(&simulation).await,
+                Mode::Hostile => hostile::run(&simulation).await,
             };
-            world.record_result(result);
+            simulation.record_result(result);
         };
-        world.stopped.run_until_cancelled(run).await;
-        Ok(world.finish_run())
+        simulation.stopped.run_until_cancelled(run).await;
+        Ok(simulation.finish_run())
     })
 }

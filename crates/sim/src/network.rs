@@ -14,7 +14,7 @@ use lnquorum_transport::MAX_FRAME_BYTES;
 use rand::RngExt;
 use tokio_util::sync::CancellationToken;
 
-use super::world::World;
+use super::simulation::Simulation;
 use super::{Property, Violation};
 
 /// Short, because every virtual second of waiting costs status polls.
@@ -45,7 +45,7 @@ pub(super) struct Envelope {
     responses: Weak<ResponseSender>,
 }
 
-impl World {
+impl Simulation {
     /// Starts a real client, which runs until `process` is cancelled.
     pub async fn start_client(
         self: &Rc<Self>,
@@ -140,7 +140,9 @@ impl World {
                             responses,
                         };
                         self.schedule_replay(voter, &envelope);
-                        self.transmit(voter, move |world| world.receive_request(voter, envelope));
+                        self.transmit(voter, move |simulation| {
+                            simulation.receive_request(voter, envelope)
+                        });
                     }
                 }
             }
@@ -153,12 +155,12 @@ impl World {
         if matches!(envelope.request, Request::GetStatus) || !self.draw_bool(REPLAY_PROBABILITY) {
             return;
         }
-        let (world, envelope) = (self.clone(), envelope.clone());
+        let (simulation, envelope) = (self.clone(), envelope.clone());
         self.spawn(&self.stopped, async move {
-            let max_delay_ms = world.choose(&[300, 3_000, 60_000]);
-            world.sleep_between(50..=max_delay_ms).await;
-            world.add_to_count("inputs/replayed requests", 1);
-            world.receive_request(voter, envelope);
+            let max_delay_ms = simulation.choose(&[300, 3_000, 60_000]);
+            simulation.sleep_between(50..=max_delay_ms).await;
+            simulation.add_to_count("inputs/replayed requests", 1);
+            simulation.receive_request(voter, envelope);
         });
     }
 
@@ -182,10 +184,10 @@ impl World {
             let delay_ms = 1 + faults.delay_ms + self.draw_range(0..=faults.jitter_ms);
             // Timers that expire together fire in no promised order, so a queue orders the messages.
             let arrival = self.schedule_arrival(delay_ms, Box::new(deliver));
-            let world = self.clone();
+            let simulation = self.clone();
             self.spawn(&self.stopped, async move {
                 tokio::time::sleep_until(arrival).await;
-                world.deliver_arrivals();
+                simulation.deliver_arrivals();
             });
         }
     }
@@ -250,4 +252,4 @@ impl World {
 }
 
 /// What happens when a message arrives.
-pub(super) type Delivery = Box<dyn FnOnce(&Rc<World>)>;
+pub(super) type Delivery = Box<dyn FnOnce(&Rc<Simulation>)>;

@@ -39,8 +39,8 @@ pub(super) struct Plan {
     pub mode: Mode,
     pub shape: (u8, u8, u8),
     /// Voters that lie or, with a hostile node, hand over their keys.
-    pub liars: Vec<VoterIndex>,
-    /// Voters whose disks may be rolled back or wiped. With the liars they are at most K-1.
+    pub byzantine_voters: Vec<VoterIndex>,
+    /// Voters whose disks may be rolled back or wiped. With the byzantine voters they are at most K-1.
     pub unreliable_voters: Vec<VoterIndex>,
 }
 
@@ -51,7 +51,7 @@ impl Plan {
         let (k, n, witness_count) = shape;
         let mut voters: Vec<_> = (0..n + witness_count).collect();
         voters.shuffle(&mut rng);
-        let (liars, unreliable_voters) =
+        let (byzantine_voters, unreliable_voters) =
             (voters.iter().take(usize::from(k - 1))).partition(|_| rng.random_bool(0.65));
         let mode = match rng.random_range(0..10) {
             0 | 1 if has_spare_voters(shape) => Mode::Minority,
@@ -62,7 +62,7 @@ impl Plan {
             seed,
             mode,
             shape,
-            liars,
+            byzantine_voters,
             unreliable_voters,
         }
     }
@@ -92,7 +92,7 @@ impl Plan {
     }
 
     pub fn is_faulty(&self, voter: VoterIndex) -> bool {
-        self.liars.contains(&voter) || self.unreliable_voters.contains(&voter)
+        self.byzantine_voters.contains(&voter) || self.unreliable_voters.contains(&voter)
     }
 
     /// Tells whether updates survive K-1 faulty voters.

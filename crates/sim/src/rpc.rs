@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio_util::sync::CancellationToken;
 
-use super::world::World;
+use super::simulation::Simulation;
 use lnquorum_testkit::ledger::Ledger;
 
 const RPC_DELAY: Duration = Duration::from_millis(1);
@@ -25,7 +25,7 @@ struct LedgerLink {
     rng: Mutex<StdRng>,
 }
 
-impl World {
+impl Simulation {
     /// Returns a client whose calls never end once `process` is cancelled.
     pub fn connect_ledger(&self, process: &CancellationToken) -> RpcClient {
         self.connect_with_loss(process, self.rpc_loss_probability.clone())

@@ -6,14 +6,14 @@ use std::time::Duration;
 use lnquorum_client::SignedClose;
 use lnquorum_protocol::{CloseAuthority, Slot};
 
-use super::world::World;
+use super::simulation::Simulation;
 use super::{Property, Violation};
 use lnquorum_testkit::ledger::verify_scripts;
 
 /// The virtual time within which a watchtower must close once it reaches a close quorum.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
 
-impl World {
+impl Simulation {
     /// Force closes `slots`, and checks that each transaction is valid and unrevoked.
     pub async fn close_channels(
         self: &Rc<Self>,

@@ -112,7 +112,7 @@ pub fn list_outages(
 /// compromised ones: its disputed terms drop out of the secrets, which K-1 other devices could
 /// then rebuild.
 pub fn select_colluders(workload: &Workload) -> Colluders {
-    let liars: BTreeSet<u8> = (workload.faults.iter())
+    let byzantine_voters: BTreeSet<u8> = (workload.faults.iter())
         .filter(|fault| {
             matches!(
                 fault.kind,
@@ -125,11 +125,11 @@ pub fn select_colluders(workload: &Workload) -> Colluders {
         .flat_map(|fault| fault.kind.get_voters())
         .flat_map(|voters| voters.devices.iter().copied())
         .collect();
-    if liars.is_empty() {
+    if byzantine_voters.is_empty() {
         return Colluders::All;
     }
-    let others = (0..workload.device_count).filter(|device| !liars.contains(device));
-    let colluders = liars.iter().copied().chain(others);
+    let others = (0..workload.device_count).filter(|device| !byzantine_voters.contains(device));
+    let colluders = byzantine_voters.iter().copied().chain(others);
     Colluders::Devices(
         colluders
             .take(usize::from(workload.threshold) - 1)

@@ -216,14 +216,15 @@ impl Testbed {
             "sim-voter".into(),
             format!("--fsync-ms={}", profile.fsync_ms),
         ];
-        let is_liar = self.has_fault(voter, |kind| matches!(kind, FaultKind::Lie { .. }));
-        if is_liar {
+        let is_byzantine_voter =
+            self.has_fault(voter, |kind| matches!(kind, FaultKind::Lie { .. }));
+        if is_byzantine_voter {
             arguments.push(format!(
                 "--behavior-file={}",
                 self.get_behavior_path(voter).display()
             ));
         }
-        if is_liar || profile.fsync_ms > 0.0 {
+        if is_byzantine_voter || profile.fsync_ms > 0.0 {
             self.cluster.set_command(Process::Voter(voter), arguments);
         }
         Ok(VoterHarness {

@@ -1,6 +1,6 @@
-//! Upkeep of the allowance book. See `journal/allowances.md`.
+//! Upkeep of the allowance table. See `journal/allowances.md`.
 //!
-//! An incoming HTLC's allowance is requested with the step that first has the HTLC. The book's step
+//! An incoming HTLC's allowance is requested with the step that first has the HTLC. The table's step
 //! runs beside the steps and the round trip to the peer that make the HTLC irrevocable.
 
 mod plan;
@@ -11,8 +11,8 @@ use std::time::Duration;
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    AllowanceBook, AllowanceUpdate, Backing, Channel, Charge, ChargeSubject, Facts, LiveHtlc,
-    Operation, PAYMENT_SLOT, Phase, Refusal, Slot, SlotState, Stage, Subject, Violation,
+    AllowanceTable, AllowanceUpdate, Backing, Channel, Charge, ChargeSubject, LiveHtlc, Operation,
+    PAYMENT_SLOT, Phase, Refusal, Slot, SlotState, Stage, Subject, ValidationContext, Violation,
     check_reserve_balance,
 };
 use parking_lot::Mutex;
@@ -45,43 +45,52 @@ impl Client {
     /// A forward needs no call, but one before `RouteHtlc` avoids a commitment that is refused.
     pub fn request_allowance(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
         let channel = state.get_channel()?;
-        self.with_current_facts(|facts| {
-            channel.check_incoming_exposure(&facts.settings.limits, htlc)?;
-            if facts.settings.limits.needs_allowance(channel, htlc) {
-                check_reserve_balance(facts)?;
-                self.queue_allowance(state.slot, channel, htlc, facts)?;
+        self.with_current_validation_context(|validation_context| {
+            channel.check_incoming_exposure(&validation_context.settings.limits, htlc)?;
+            if validation_context
+                .settings
+                .limits
+                .needs_allowance(channel, htlc)
+            {
+                check_reserve_balance(validation_context)?;
+                self.queue_allowance(state.slot, channel, htlc, validation_context)?;
             }
             Ok::<_, Refusal>(())
         })?;
         Ok(())
     }
 
-    /// Returns the latest certified allowance book.
-    pub fn get_allowance_book(&self) -> Arc<AllowanceBook> {
-        self.with_current_facts(|facts| facts.get_allowance_book())
+    /// Returns the latest certified allowance table.
+    pub fn get_allowance_table(&self) -> Arc<AllowanceTable> {
+        self.with_current_validation_context(|validation_context| {
+            validation_context.get_allowance_table()
+        })
     }
 
     /// Checks that `daily_fee_limit_sat` admits one more channel of `funding_sat` that we fund, at the
     /// largest funding fee. [`Self::sign_spend`] makes the charge.
     pub fn check_daily_fee_limit(&self, funding_sat: u64) -> Result<(), Violation> {
-        self.with_current_facts(|facts| {
-            let fee_sat = facts.settings.limits.max_funding_fee_sat;
-            let later_fees_sat = facts.settings.limits.compute_later_fees_sat(funding_sat);
+        self.with_current_validation_context(|validation_context| {
+            let fee_sat = validation_context.settings.limits.max_funding_fee_sat;
+            let later_fees_sat = validation_context
+                .settings
+                .limits
+                .compute_later_fees_sat(funding_sat);
             let charge = Charge {
                 subject: ChargeSubject::Funding(PAYMENT_SLOT),
                 amount_msat: fee_sat.saturating_add(later_fees_sat).saturating_mul(1000),
-                valid_until_s: facts.now_s,
+                valid_until_s: validation_context.now_s,
             };
             self.shared
                 .allowances
                 .plan
                 .lock()
-                .check_charge(&charge, facts)
+                .check_charge(&charge, validation_context)
         })
     }
 
     /// Requests allowances for the new incoming HTLCs of `state`, which a step is about to certify.
-    /// Returns whether the certified book already has all that its newly offered HTLCs need.
+    /// Returns whether the certified table already has all that its newly offered HTLCs need.
     pub(crate) fn prepare_allowances(&self, state: &SlotState) -> bool {
         let Some(channel) = &state.channel else {
             return true;
@@ -89,24 +98,28 @@ impl Client {
         if channel.phase == Phase::Opening {
             self.shared.allowances.update_queued.notify_one();
         }
-        self.with_current_facts(|facts| {
+        self.with_current_validation_context(|validation_context| {
             let mut is_ready = true;
             for live in (channel.htlcs.iter()).filter(|live| live.stage < Stage::Committed) {
                 if live.is_newly_offered() {
-                    is_ready &= has_book_entry(state.slot, live, facts);
+                    is_ready &= has_table_entry(state.slot, live, validation_context);
                 } else if live.htlc.offerer == Side::Remote
-                    && facts.settings.limits.needs_allowance(channel, &live.htlc)
+                    && validation_context
+                        .settings
+                        .limits
+                        .needs_allowance(channel, &live.htlc)
                 {
                     // BOLT 2 cannot decline the HTLC. A refusal is repeated for its forward.
-                    (self.queue_allowance(state.slot, channel, &live.htlc, facts)).ok();
+                    (self.queue_allowance(state.slot, channel, &live.htlc, validation_context))
+                        .ok();
                 }
             }
             is_ready
         })
     }
 
-    /// Waits until the certified book has the entries that a signature of `subject` needs.
-    pub(crate) async fn obtain_book_entries(&self, subject: &Subject) -> Result<()> {
+    /// Waits until the certified table has the entries that a signature of `subject` needs.
+    pub(crate) async fn obtain_table_entries(&self, subject: &Subject) -> Result<()> {
         match subject {
             Subject::RemoteCommitment { slot, .. } => self.obtain_allowances(*slot).await,
             Subject::Spend(request) => self.obtain_funding_charge(request).await,
@@ -119,27 +132,39 @@ impl Client {
         let htlcs = state.get_channel()?.htlcs.iter();
         let offered: Vec<_> = htlcs.filter(|live| live.is_newly_offered()).collect();
         for live in &offered {
-            self.with_current_facts(|facts| self.queue_book_entry(slot, live, facts))
-                .map_err(|violation| ClientError::SignCheck {
-                    htlc_id: live.htlc.id,
-                    violation,
-                })?;
+            self.with_current_validation_context(|validation_context| {
+                self.queue_table_entry(slot, live, validation_context)
+            })
+            .map_err(|violation| ClientError::SignCheck {
+                htlc_id: live.htlc.id,
+                violation,
+            })?;
         }
-        self.wait_for_book(|facts| offered.iter().all(|live| has_book_entry(slot, live, facts)))
-            .await
+        self.wait_for_table(|validation_context| {
+            offered
+                .iter()
+                .all(|live| has_table_entry(slot, live, validation_context))
+        })
+        .await
     }
 
     async fn obtain_funding_charge(&self, request: &SpendRequest) -> Result<()> {
-        let Some(charge) = self.with_current_facts(|facts| {
-            Charge::from_spend(request, facts, facts.now_s + CHARGE_VALIDITY_S)
+        let Some(charge) = self.with_current_validation_context(|validation_context| {
+            Charge::from_spend(
+                request,
+                validation_context,
+                validation_context.now_s + CHARGE_VALIDITY_S,
+            )
         })?
         else {
             return Ok(());
         };
         self.check_proposing()?;
-        self.with_current_facts(|facts| self.queue_charge(charge, facts))
-            .map_err(Refusal::from)?;
-        self.wait_for_book(|facts| has_valid_charge(&charge, facts))
+        self.with_current_validation_context(|validation_context| {
+            self.queue_charge(charge, validation_context)
+        })
+        .map_err(Refusal::from)?;
+        self.wait_for_table(|validation_context| has_valid_charge(&charge, validation_context))
             .await
     }
 
@@ -156,7 +181,7 @@ impl Client {
                 Ok(false) => allowances.update_queued.notified().await,
                 Err(error) => {
                     if !error.is_retryable() && !std::mem::replace(&mut has_warned, true) {
-                        tracing::error!("cannot update the allowance book: {error}");
+                        tracing::error!("cannot update the allowance table: {error}");
                     }
                     sleep(RETRY_DELAY).await;
                 }
@@ -168,9 +193,9 @@ impl Client {
     /// whether the cluster has a channel.
     fn restore_allowances(&self) -> bool {
         let states = self.list_states();
-        self.with_current_facts(|facts| {
+        self.with_current_validation_context(|validation_context| {
             let mut plan = self.shared.allowances.plan.lock();
-            let height = facts.ledger.get_height().unwrap_or(0);
+            let height = validation_context.ledger.get_height().unwrap_or(0);
             for state in &states {
                 let Some(channel) = &state.channel else {
                     continue;
@@ -179,10 +204,13 @@ impl Client {
                     if live.htlc.offerer == Side::Remote
                         && live.get_forward_msat() > 0
                         && live.htlc.cltv_expiry >= height
-                        && facts.settings.limits.needs_allowance(channel, &live.htlc)
+                        && validation_context
+                            .settings
+                            .limits
+                            .needs_allowance(channel, &live.htlc)
                         && !self.is_close_requested(state.slot)
                     {
-                        plan.restore_allowance(state.slot, channel, &live.htlc, facts);
+                        plan.restore_allowance(state.slot, channel, &live.htlc, validation_context);
                     }
                 }
             }
@@ -203,8 +231,10 @@ impl Client {
         if slot == PAYMENT_SLOT && self.get_state(slot).is_none() {
             self.reserve_payment_slot().await?;
         }
-        let get_update = |facts: &Facts| allowances.plan.lock().get_update(facts);
-        let Some(update) = self.with_current_facts(get_update) else {
+        let get_update = |validation_context: &ValidationContext| {
+            allowances.plan.lock().get_update(validation_context)
+        };
+        let Some(update) = self.with_current_validation_context(get_update) else {
             return Ok(false);
         };
         let result = self.submit(StepRequest {
@@ -223,36 +253,43 @@ impl Client {
             },
             Err(_) => AllowanceUpdate::default(),
         };
-        self.with_current_facts(|facts| allowances.plan.lock().finish_update(&finished, facts));
+        self.with_current_validation_context(|validation_context| {
+            allowances
+                .plan
+                .lock()
+                .finish_update(&finished, validation_context)
+        });
         allowances.update_certified.notify_waiters();
         result.map(|_| true)
     }
 
-    async fn wait_for_book(&self, is_ready: impl Fn(&Facts) -> bool) -> Result<()> {
+    async fn wait_for_table(&self, is_ready: impl Fn(&ValidationContext) -> bool) -> Result<()> {
         let deadline = self.compute_deadline();
         loop {
             let certified = self.shared.allowances.update_certified.notified();
-            if self.with_current_facts(&is_ready) {
+            if self.with_current_validation_context(&is_ready) {
                 return Ok(());
             }
             timeout_at(deadline, certified).await.map_err(|_| {
-                ClientError::from_unavailable("timed out waiting for a step of the allowance book")
+                ClientError::from_unavailable("timed out waiting for a step of the allowance table")
             })?;
         }
     }
 
     /// Queues what the newly offered HTLC `live` of `slot` needs.
-    fn queue_book_entry(
+    fn queue_table_entry(
         &self,
         slot: Slot,
         live: &LiveHtlc,
-        facts: &Facts,
+        validation_context: &ValidationContext,
     ) -> Result<(), Violation> {
-        if let Some(charge) = Charge::from_htlc(slot, live, facts.now_s + CHARGE_VALIDITY_S) {
-            return self.queue_charge(charge, facts);
+        if let Some(charge) =
+            Charge::from_htlc(slot, live, validation_context.now_s + CHARGE_VALIDITY_S)
+        {
+            return self.queue_charge(charge, validation_context);
         }
-        with_source(live, facts, |slot, channel, htlc| {
-            self.queue_allowance(slot, channel, htlc, facts)
+        with_source(live, validation_context, |slot, channel, htlc| {
+            self.queue_allowance(slot, channel, htlc, validation_context)
         })
         .unwrap_or(Ok(()))
     }
@@ -262,58 +299,71 @@ impl Client {
         slot: Slot,
         channel: &Channel,
         htlc: &Htlc,
-        facts: &Facts,
+        validation_context: &ValidationContext,
     ) -> Result<(), Violation> {
         let allowances = &self.shared.allowances;
-        if (allowances.plan.lock()).grant_allowance(slot, channel, htlc, facts)? {
+        if (allowances.plan.lock()).grant_allowance(slot, channel, htlc, validation_context)? {
             allowances.update_queued.notify_one();
         }
         Ok(())
     }
 
-    fn queue_charge(&self, charge: Charge, facts: &Facts) -> Result<(), Violation> {
-        if !has_valid_charge(&charge, facts) {
+    fn queue_charge(
+        &self,
+        charge: Charge,
+        validation_context: &ValidationContext,
+    ) -> Result<(), Violation> {
+        if !has_valid_charge(&charge, validation_context) {
             let allowances = &self.shared.allowances;
-            allowances.plan.lock().add_charge(charge, facts)?;
+            allowances
+                .plan
+                .lock()
+                .add_charge(charge, validation_context)?;
             allowances.update_queued.notify_one();
         }
         Ok(())
     }
 
-    fn with_current_facts<T>(&self, check: impl FnOnce(&Facts) -> T) -> T {
-        self.with_facts(&self.get_settings(), check)
+    fn with_current_validation_context<T>(&self, check: impl FnOnce(&ValidationContext) -> T) -> T {
+        self.with_validation_context(&self.get_settings(), check)
     }
 }
 
-/// Tells whether the certified book has what the newly offered HTLC `live` of `slot` needs.
-fn has_book_entry(slot: Slot, live: &LiveHtlc, facts: &Facts) -> bool {
-    if let Some(charge) = Charge::from_htlc(slot, live, facts.now_s) {
-        return has_valid_charge(&charge, facts);
+/// Tells whether the certified table has what the newly offered HTLC `live` of `slot` needs.
+fn has_table_entry(slot: Slot, live: &LiveHtlc, validation_context: &ValidationContext) -> bool {
+    if let Some(charge) = Charge::from_htlc(slot, live, validation_context.now_s) {
+        return has_valid_charge(&charge, validation_context);
     }
-    with_source(live, facts, |slot, channel, htlc| {
-        facts.get_allowance_book().covers_htlc(slot, channel, htlc)
+    with_source(live, validation_context, |slot, channel, htlc| {
+        validation_context
+            .get_allowance_table()
+            .covers_htlc(slot, channel, htlc)
     })
     .unwrap_or(true)
 }
 
-fn has_valid_charge(charge: &Charge, facts: &Facts) -> bool {
-    (facts.get_allowance_book().charges.iter()).any(|known| {
-        known.is_same_spend(charge) && known.valid_until_s >= facts.now_s + MIN_CHARGE_VALIDITY_S
+fn has_valid_charge(charge: &Charge, validation_context: &ValidationContext) -> bool {
+    (validation_context.get_allowance_table().charges.iter()).any(|known| {
+        known.is_same_spend(charge)
+            && known.valid_until_s >= validation_context.now_s + MIN_CHARGE_VALIDITY_S
     })
 }
 
 /// Calls `check` with the incoming HTLC that `live` forwards, if that needs an allowance.
 fn with_source<T>(
     live: &LiveHtlc,
-    facts: &Facts,
+    validation_context: &ValidationContext,
     check: impl FnOnce(Slot, &Channel, &Htlc) -> T,
 ) -> Option<T> {
     let (_, Backing::Forward(source)) = live.get_backing()? else {
         return None;
     };
-    let state = facts.get_state(source.slot).ok()?;
+    let state = validation_context.get_state(source.slot).ok()?;
     let channel = state.channel.as_ref()?;
     let htlc = &channel.find_htlc(Side::Remote, source.htlc_id)?.htlc;
-    (facts.settings.limits.needs_allowance(channel, htlc))
-        .then(|| check(source.slot, channel, htlc))
+    (validation_context
+        .settings
+        .limits
+        .needs_allowance(channel, htlc))
+    .then(|| check(source.slot, channel, htlc))
 }

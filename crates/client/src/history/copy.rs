@@ -12,7 +12,7 @@ use lnquorum_protocol::history::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::pace::Pace;
+use super::rate_limit::RateLimit;
 use crate::Client;
 
 /// Batches in flight to one voter, which hides the round trips and overlaps reads with writes.
@@ -32,7 +32,7 @@ pub(super) struct HistoryCopy<'a> {
     client: &'a Client,
     receiver: VoterIndex,
     /// By voter; `None` until its link is used.
-    paces: Mutex<Vec<Option<Pace>>>,
+    rate_limits: Mutex<Vec<Option<RateLimit>>>,
     queued_gaps: Mutex<VecDeque<HistoryGap>>,
 }
 
@@ -47,7 +47,7 @@ impl<'a> HistoryCopy<'a> {
         Self {
             client,
             receiver,
-            paces: Mutex::new(vec![None; client.list_voters().len()]),
+            rate_limits: Mutex::new(vec![None; client.list_voters().len()]),
             queued_gaps: Mutex::default(),
         }
     }
@@ -69,14 +69,15 @@ impl<'a> HistoryCopy<'a> {
                 break;
             }
             let started_at = Instant::now();
-            let paces = self.get_paces(source).await;
-            let item_count = paces.map_or(0, |[a, b]| a.get_item_count().min(b.get_item_count()));
+            let rate_limits = self.get_rate_limits(source).await;
+            let item_count =
+                rate_limits.map_or(0, |[a, b]| a.get_item_count().min(b.get_item_count()));
             let gap_count = self.take_gaps(&mut open_gaps, item_count);
             let batch = &mut open_gaps[..gap_count];
             batch.iter_mut().for_each(|open| open.failure_count += 1);
-            if let Some(paces) = paces.filter(|_| gap_count > 0) {
+            if let Some(rate_limits) = rate_limits.filter(|_| gap_count > 0) {
                 self.copy_batch(source, batch, item_count).await?;
-                let interval = if paces.iter().any(Pace::is_congested) {
+                let interval = if rate_limits.iter().any(RateLimit::is_congested) {
                     CONGESTED_BATCH_INTERVAL
                 } else {
                     BATCH_INTERVAL
@@ -159,23 +160,23 @@ impl<'a> HistoryCopy<'a> {
     }
 
     /// Returns the paces of `source` and the receiver, or `None` if either does not respond.
-    async fn get_paces(&self, source: VoterIndex) -> Option<[Pace; 2]> {
+    async fn get_rate_limits(&self, source: VoterIndex) -> Option<[RateLimit; 2]> {
         Some([
-            self.get_pace(source).await?,
-            self.get_pace(self.receiver).await?,
+            self.get_rate_limit(source).await?,
+            self.get_rate_limit(self.receiver).await?,
         ])
     }
 
-    async fn get_pace(&self, voter: VoterIndex) -> Option<Pace> {
+    async fn get_rate_limit(&self, voter: VoterIndex) -> Option<RateLimit> {
         if !self.client.is_responsive(voter) {
             return None;
         }
-        if self.paces.lock()[usize::from(voter)].is_none() {
+        if self.rate_limits.lock()[usize::from(voter)].is_none() {
             // An empty batch measures the round trip.
             let request = HistoryRequest::DeliverChunks(Vec::new());
             self.call_timed(voter, request).await?;
         }
-        self.paces.lock()[usize::from(voter)]
+        self.rate_limits.lock()[usize::from(voter)]
     }
 
     async fn call_timed(
@@ -186,8 +187,8 @@ impl<'a> HistoryCopy<'a> {
         let sent_at = Instant::now();
         let response = self.client.call_history(voter, request).await?;
         let response_time = sent_at.elapsed();
-        self.paces.lock()[usize::from(voter)]
-            .get_or_insert(Pace::new(response_time))
+        self.rate_limits.lock()[usize::from(voter)]
+            .get_or_insert(RateLimit::new(response_time))
             .record_response_time(response_time);
         Some(response)
     }

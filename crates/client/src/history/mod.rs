@@ -2,7 +2,7 @@
 //! carries the statements that let a voter prune. The receiver verifies everything.
 
 mod copy;
-mod pace;
+mod rate_limit;
 
 use std::time::Duration;
 

@@ -205,7 +205,7 @@ impl Client {
         awaited.iter().filter(is_expected).count()
     }
 
-    /// Tells whether the responsive devices may leave a liar as the only reporter of a group.
+    /// Tells whether the responsive devices may leave a byzantine voter as the only reporter of a group.
     fn needs_slow_devices(
         &self,
         exchange: &Exchange,
@@ -214,7 +214,7 @@ impl Client {
     ) -> bool {
         collector.reports.len() + self.count_expected_reports(exchange, awaited)
             < self.get_preferred_reporter_count()
-            || self.is_liar_suspected(collector)
+            || self.is_byzantine_voter_suspected(collector)
     }
 
     /// Returns K+1, with which each group has two reporters, unless that takes all N devices.
@@ -223,11 +223,11 @@ impl Client {
         (threshold.k() + 1).min(threshold.n() - 1).into()
     }
 
-    fn is_liar_suspected(&self, collector: &TermCollector) -> bool {
+    fn is_byzantine_voter_suspected(&self, collector: &TermCollector) -> bool {
         self.has_suspect_device() || !collector.list_disputes(self.cluster()).is_empty()
     }
 
-    /// Tells whether two devices are absent, so that one liar can be the only reporter of a group,
+    /// Tells whether two devices are absent, so that one byzantine voter can be the only reporter of a group,
     /// and one of `awaited` is about to report.
     fn is_awaiting_second_reporter(&self, awaited: DeviceSet, collector: &TermCollector) -> bool {
         let is_about_to_report = |device| {
@@ -241,7 +241,7 @@ impl Client {
             && awaited.iter().any(is_about_to_report)
     }
 
-    /// Tells whether there is evidence of a liar, and one of `awaited` may still report.
+    /// Tells whether there is evidence of a byzantine voter, and one of `awaited` may still report.
     fn is_awaiting_cross_check(
         &self,
         exchange: &Exchange,
@@ -251,6 +251,6 @@ impl Client {
         awaited
             .iter()
             .any(|device| !exchange.has_failed(device) && self.is_responding(device))
-            && self.is_liar_suspected(collector)
+            && self.is_byzantine_voter_suspected(collector)
     }
 }

@@ -431,10 +431,12 @@ impl Client {
             certificate.commitment.slot == slot
                 && certificate.authority != CloseAuthority::Recovery
                 && self
-                    .with_facts(&self.get_settings(), |facts| certificate.verify(facts))
+                    .with_validation_context(&self.get_settings(), |validation_context| {
+                        certificate.verify(validation_context)
+                    })
                     .is_ok()
         });
-        // A liar could otherwise fill the memory with reports of slots that do not exist.
+        // A byzantine voter could otherwise fill the memory with reports of slots that do not exist.
         Some(SlotReport {
             slot,
             locks: (report.list_valid_locks(cluster)).filter(|locks| !locks.is_empty()),

@@ -128,14 +128,14 @@ async fn replace_node_key(cluster: &mut TestCluster, old_node: &Client) -> (Iden
 }
 
 #[tokio::test(start_paused = true)]
-async fn replaced_node_key_and_two_liars_do_not_stall_a_restarted_voter() {
+async fn replaced_node_key_and_two_byzantine_voters_do_not_stall_a_restarted_voter() {
     let (mut cluster, _, channel) = start_with_channel(2).await;
     let (old_key, client) = replace_node_key(&mut cluster, &channel.client).await;
     let channel = TestChannel { client, ..channel };
     let forged = build_conflicting_report(&channel, &old_key);
     forge_reports(&cluster, &[0, 1], &forged);
 
-    // Voter 5 knows that the key is replaced. Voter 6 learns it only after the liars' reports.
+    // Voter 5 knows that the key is replaced. Voter 6 learns it only after the byzantine voters' reports.
     cluster.crash_voter(5, true);
     cluster.connect_node(&channel.client, 5);
     cluster.crash_voter(6, true);
@@ -184,7 +184,7 @@ async fn close_request_of_an_operator_key_in_reports_closes_nothing() {
         };
         make_operator(&cluster, &channel.client, &key).await;
         forge_reports(&cluster, &[0, 1], &build_conflicting_report(&channel, &key));
-        // Voter 5 needs the reports of both liars, and then every quorum needs its vote.
+        // Voter 5 needs the reports of both byzantine voters, and then every quorum needs its vote.
         for voter in [4, 6] {
             cluster.lock_host(voter).drops_requests = true;
         }

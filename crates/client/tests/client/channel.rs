@@ -118,7 +118,7 @@ impl TestChannel {
     }
 
     /// Charges the first HTLCs of [`build_offer`] ahead of time. Like a forward, each then needs no
-    /// step of the allowance book on its critical path.
+    /// step of the allowance table on its critical path.
     async fn charge_offers(&self) {
         let build_charge = |ticket| Charge {
             subject: ChargeSubject::Payment {

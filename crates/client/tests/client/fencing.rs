@@ -93,7 +93,7 @@ async fn replaced_process_gets_no_vote_and_requests_no_close() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fence_outlasts_the_successor_and_every_disk_with_two_liars() {
+async fn fence_outlasts_the_successor_and_every_disk_with_two_byzantine_voters() {
     for keeps_disk in [true, false] {
         let (cluster, _, old) = start_with_channel(2).await;
         (0..7).for_each(|voter| drop(old.client.connect_voter(voter)));
@@ -106,8 +106,8 @@ async fn fence_outlasts_the_successor_and_every_disk_with_two_liars() {
             cluster.crash_voter(voter, keeps_disk);
             (1..5).for_each(|offset| cluster.relay_report((voter + offset) % 7, voter));
         }
-        for liar in [0, 1] {
-            cluster.set_hook(liar, |request, response| match request {
+        for byzantine_voter in [0, 1] {
+            cluster.set_hook(byzantine_voter, |request, response| match request {
                 Request::ClaimEpoch(claim) => Some(Response::Epoch(claim.clone())),
                 _ => Some(response),
             });
@@ -119,10 +119,10 @@ async fn fence_outlasts_the_successor_and_every_disk_with_two_liars() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn liars_cannot_invent_a_takeover() {
+async fn byzantine_voters_cannot_invent_a_takeover() {
     let cluster = TestCluster::new(2);
-    for liar in [0, 1] {
-        cluster.set_hook(liar, |_, response| match response {
+    for byzantine_voter in [0, 1] {
+        cluster.set_hook(byzantine_voter, |_, response| match response {
             Response::Epoch(claim) => {
                 let mut forged = SignedEpoch::clone(&claim);
                 forged.epoch.number = u64::MAX;

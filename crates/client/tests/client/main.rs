@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod amendments;
+mod byzantine_voters;
 mod catch_up;
 mod channel;
 mod closing;
@@ -9,7 +10,6 @@ mod cluster;
 mod faults;
 mod fencing;
 mod history;
-mod liars;
 mod measurements;
 mod points;
 mod preimages;

@@ -64,9 +64,9 @@ async fn altered_masks_and_outputs_fall_back_to_the_certificate_path() {
         ),
         (0, |vote| vote.outputs = None, false),
     ];
-    for (liar, alter_vote, is_named) in cases {
+    for (byzantine_voter, alter_vote, is_named) in cases {
         let (cluster, _, channel) = start_with_channel(2).await;
-        cluster.set_hook(liar, move |_, mut response| {
+        cluster.set_hook(byzantine_voter, move |_, mut response| {
             if let Response::StepVote(vote) = &mut response {
                 alter_vote(vote);
             }
@@ -78,10 +78,10 @@ async fn altered_masks_and_outputs_fall_back_to_the_certificate_path() {
             health
                 .disputes
                 .iter()
-                .all(|pair| pair.0 == liar || pair.1 == liar)
+                .all(|pair| pair.0 == byzantine_voter || pair.1 == byzantine_voter)
         );
         for (voter, health) in (0..).zip(health.voters) {
-            assert_eq!(health.fault_count > 0, is_named && voter == liar);
+            assert_eq!(health.fault_count > 0, is_named && voter == byzantine_voter);
         }
     }
 }

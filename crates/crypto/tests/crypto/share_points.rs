@@ -53,15 +53,18 @@ fn every_k_devices_rebuild_the_secret_and_invalid_shares_are_named() {
                 .collect();
             let (secret, _) = assemble_secret(&shares).unwrap();
             assert!(point.matches_secret(&secret));
-            let (liar, mut wrong_share) = shares.pop().unwrap();
+            let (byzantine_voter, mut wrong_share) = shares.pop().unwrap();
             wrong_share.0[0][31] ^= 1;
-            let culprits = [liar].into_iter().collect();
+            let culprits = [byzantine_voter].into_iter().collect();
             let expected = match signers == threshold.devices() {
                 true => Ok((secret, culprits)),
                 false => Err(CryptoError::MissingTerms { culprits }),
             };
-            for invalid in [wrong_share, get_keys(liar).derive_terms(SLOT, number)] {
-                let shares = [&shares[..], &[(liar, invalid)]].concat();
+            for invalid in [
+                wrong_share,
+                get_keys(byzantine_voter).derive_terms(SLOT, number),
+            ] {
+                let shares = [&shares[..], &[(byzantine_voter, invalid)]].concat();
                 assert_eq!(assemble_secret(&shares), expected);
             }
         }

@@ -235,7 +235,7 @@ fn cancellation_succeeds_on_an_unweighted_sum_and_fails_on_the_weighted_one() {
 }
 
 #[test]
-fn k_minus_one_liars_dispute_all_but_the_honest_group() {
+fn k_minus_one_byzantine_voters_dispute_all_but_the_honest_group() {
     check_clusters(|cluster, number| {
         let (threshold, k) = (cluster.threshold, cluster.threshold.k());
         let mut reports = collect_reports(cluster, threshold.devices(), number);

@@ -11,7 +11,7 @@ use lnquorum_protocol::{Attested, Operation, Refusal, Request, Response, Slot, V
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
 use lnquorum_testkit::ledger::LedgerClient;
-use lnquorum_testkit::script::{ChannelTerms, Coordinator, ScriptedChannel, build_add};
+use lnquorum_testkit::script::{ChannelOptions, Coordinator, ScriptedChannel, build_add};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -48,7 +48,7 @@ impl Fixture {
         node.relay_reports();
         let fund = |output| runtime.block_on(ledger.fund(&[output])).unwrap()[0];
         let mut channel =
-            ScriptedChannel::open(&mut node, SLOT, ChannelTerms::default(), fund).unwrap();
+            ScriptedChannel::open(&mut node, SLOT, ChannelOptions::default(), fund).unwrap();
         runtime.block_on(ledger.mine(3)).unwrap();
         let add = build_add(0, 5_000_000, 1_000, ());
         channel.receive_updates(&mut node, vec![add]).unwrap();

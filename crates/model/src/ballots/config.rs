@@ -30,7 +30,7 @@ pub struct Config {
     pub ballot_count: u8,
     /// The commitment numbers whose versions may be prepared. Each is a separate agreement instance.
     pub ballot_numbers: &'static [u8],
-    /// Whether voters restart with intact disks, and adopt any valid step that a liar reports.
+    /// Whether voters restart with intact disks, and adopt any valid step that a byzantine voter reports.
     pub has_restarts: bool,
     /// Distinct honest voters that may lose their disks, each any number of times.
     pub rollback_voter_count: usize,

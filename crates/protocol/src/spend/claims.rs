@@ -12,8 +12,8 @@ use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
 use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 use crate::{
-    Channel, CloseCertificate, Facts, InvalidRequest, Limits, LiveHtlc, Refusal, RemoteSecret,
-    Rule, Slot, SlotState,
+    Channel, CloseCertificate, InvalidRequest, Limits, LiveHtlc, Refusal, RemoteSecret, Rule, Slot,
+    SlotState, ValidationContext,
 };
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
@@ -280,12 +280,12 @@ pub(super) fn compute_max_fee_sat(limits: &Limits, stake_sat: u64, weight: Optio
 pub(super) fn draft_claims(
     request: &SpendRequest,
     claims: &ChannelClaims,
-    facts: &Facts,
+    validation_context: &ValidationContext,
 ) -> Result<Draft, Refusal> {
     Rule::ClaimDestination.require_at_least("claimed output count", claims.inputs.len(), 1)?;
     match &claims.key {
         CommitmentKey::Close(certificate) => {
-            certificate.verify(facts)?;
+            certificate.verify(validation_context)?;
             Rule::ClaimDestination.require_equal(
                 "slot of the close certificate",
                 certificate.commitment.slot,
@@ -299,11 +299,13 @@ pub(super) fn draft_claims(
             0,
         )?,
     }
-    let (mut draft, terms) =
-        claims.draft_inputs(&*facts.get_state(claims.slot)?, &facts.settings.limits)?;
+    let (mut draft, terms) = claims.draft_inputs(
+        &*validation_context.get_state(claims.slot)?,
+        &validation_context.settings.limits,
+    )?;
     Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, terms.max_fee_sat)?;
     draft.complete(
-        facts.cluster,
+        validation_context.cluster,
         request.account,
         &request.wallet_inputs,
         request.fee_sat,

@@ -17,7 +17,9 @@ pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{Approval, Facts, InvalidRequest, Refusal, Rule, Slot, Violation, check_funding};
+use crate::{
+    Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation, check_funding,
+};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
@@ -112,13 +114,16 @@ impl SpendRequest {
     /// Applies the rules for the node's key. A claim does not spend the fee reserve, and one whose
     /// fee the wallet pays leaves half of the anchor reserve as change: the node could otherwise
     /// keep the watchtower from confirming any HTLC transaction. Its fee and its size have lower caps.
-    pub fn check_node_claim(&self, facts: &Facts) -> Result<(), Refusal> {
+    pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
         let input_count = self.count_jobs();
         Rule::ClaimFee.require_at_most("input count", input_count, MAX_NODE_CLAIM_INPUT_COUNT)?;
-        let (state, limits) = (facts.get_state(claims.slot)?, &facts.settings.limits);
+        let (state, limits) = (
+            validation_context.get_state(claims.slot)?,
+            &validation_context.settings.limits,
+        );
         let check_fee = || {
             let max_fee_sat = claims.compute_node_max_fee_sat(&state, limits)?;
             Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
@@ -141,7 +146,7 @@ impl SpendRequest {
         )?;
         // Without our funding output, the node can sign a parent of any weight and claim any balance.
         if matches!(claims.key, CommitmentKey::RemoteCommitment(_)) {
-            check_funding(state.get_channel()?, facts)?;
+            check_funding(state.get_channel()?, validation_context)?;
         }
         check_fee()
     }
@@ -155,18 +160,25 @@ impl SpendRequest {
     }
 
     /// Builds the transaction and applies the policy rules of its purpose.
-    pub fn prepare(&self, facts: &Facts) -> Result<PreparedSpend, Refusal> {
+    pub fn prepare(
+        &self,
+        validation_context: &ValidationContext,
+    ) -> Result<PreparedSpend, Refusal> {
         let input_count = self.count_jobs();
         if !(1..=MAX_SPEND_INPUT_COUNT).contains(&input_count) {
             return Err(Refusal::Invalid(InvalidRequest::InputCount { input_count }));
         }
         self.check_account()?;
         let draft: Draft = match &self.purpose {
-            Purpose::Funding(slots) => wallet::draft_funding(self, slots, facts)?,
-            Purpose::Claims(claims) => claims::draft_claims(self, claims, facts)?,
-            Purpose::Withdrawal(approval) => wallet::draft_withdrawal(self, approval, facts)?,
-            Purpose::FundingBump(slot) => wallet::draft_funding_bump(self, *slot, facts)?,
-            Purpose::Drain => wallet::draft_drain(self, facts)?,
+            Purpose::Funding(slots) => wallet::draft_funding(self, slots, validation_context)?,
+            Purpose::Claims(claims) => claims::draft_claims(self, claims, validation_context)?,
+            Purpose::Withdrawal(approval) => {
+                wallet::draft_withdrawal(self, approval, validation_context)?
+            }
+            Purpose::FundingBump(slot) => {
+                wallet::draft_funding_bump(self, *slot, validation_context)?
+            }
+            Purpose::Drain => wallet::draft_drain(self, validation_context)?,
         };
         draft.prepare()
     }

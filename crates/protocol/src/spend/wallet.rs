@@ -5,7 +5,8 @@ use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
 use crate::{
-    Act, Approval, Cluster, Facts, InvalidRequest, Missing, Refusal, Rule, Slot, check_expiry,
+    Act, Approval, Cluster, InvalidRequest, Missing, Refusal, Rule, Slot, ValidationContext,
+    check_expiry,
 };
 
 /// The most channels that one transaction funds.
@@ -47,9 +48,9 @@ fn draft_payment(
 pub(super) fn draft_funding(
     request: &SpendRequest,
     slots: &[Slot],
-    facts: &Facts,
+    validation_context: &ValidationContext,
 ) -> Result<Draft, Refusal> {
-    let limits = &facts.settings.limits;
+    let limits = &validation_context.settings.limits;
     Rule::Funding.require_within("channel count", slots.len(), 1..=MAX_FUNDED_CHANNEL_COUNT)?;
     Rule::Funding.require_at_most(
         "fee_sat",
@@ -61,7 +62,7 @@ pub(super) fn draft_funding(
     let (mut outputs, mut outpoints) = (Vec::new(), Vec::new());
     let mut has_timelock = false;
     for &slot in slots {
-        let state = facts.get_state(slot)?;
+        let state = validation_context.get_state(slot)?;
         let channel = state.get_channel()?;
         Rule::Funding.require(
             channel.parameters().funder == Side::Local,
@@ -74,14 +75,14 @@ pub(super) fn draft_funding(
         }
         // The check before the peer's commitment 0 does not suffice: `Ready` needs no proof of it.
         if let Some(expires_at_s) = channel.setup.push_expires_at_s {
-            check_expiry(expires_at_s, facts.now_s)?;
+            check_expiry(expires_at_s, validation_context.now_s)?;
         }
         has_timelock |= channel.extension.has_funding_timelock;
         outputs.push(channel.setup.context.build_funding_output());
         outpoints.push(channel.parameters().funding_outpoint);
     }
     let (mut draft, change_sat) = draft_payment(
-        facts.cluster,
+        validation_context.cluster,
         request.account,
         outputs,
         &request.wallet_inputs,
@@ -108,9 +109,12 @@ pub(super) fn draft_funding(
 pub(super) fn draft_funding_bump(
     request: &SpendRequest,
     slot: Slot,
-    facts: &Facts,
+    validation_context: &ValidationContext,
 ) -> Result<Draft, Refusal> {
-    let (state, limits) = (facts.get_state(slot)?, &facts.settings.limits);
+    let (state, limits) = (
+        validation_context.get_state(slot)?,
+        &validation_context.settings.limits,
+    );
     let parameters = state.get_channel()?.parameters();
     let txid = parameters.funding_outpoint.txid;
     Rule::Funding.require(
@@ -121,7 +125,7 @@ pub(super) fn draft_funding_bump(
     )?;
     Rule::Funding.require_at_most("fee_sat", request.fee_sat, limits.max_funding_fee_sat)?;
     let (draft, change_sat) = draft_payment(
-        facts.cluster,
+        validation_context.cluster,
         request.account,
         Vec::new(),
         &request.wallet_inputs,
@@ -138,14 +142,14 @@ pub(super) fn draft_funding_bump(
 pub(super) fn draft_withdrawal(
     request: &SpendRequest,
     approval: &Approval,
-    facts: &Facts,
+    validation_context: &ValidationContext,
 ) -> Result<Draft, Refusal> {
-    let Act::Withdraw(withdrawal) = approval.verify(facts.cluster)? else {
+    let Act::Withdraw(withdrawal) = approval.verify(validation_context.cluster)? else {
         return Err(Rule::Withdrawal
             .build_violation("the approval of a withdrawal", "another act")
             .into());
     };
-    check_expiry(approval.proposal.expires_at_s, facts.now_s)?;
+    check_expiry(approval.proposal.expires_at_s, validation_context.now_s)?;
     let index = (withdrawal.parts.iter())
         .position(|part| part.account == request.account && part.inputs == request.wallet_inputs);
     Rule::Withdrawal.require(
@@ -165,7 +169,7 @@ pub(super) fn draft_withdrawal(
             script_pubkey: withdrawal.script_pubkey.clone(),
         }));
     draft.complete(
-        facts.cluster,
+        validation_context.cluster,
         request.account,
         &request.wallet_inputs,
         request.fee_sat,
@@ -176,14 +180,17 @@ pub(super) fn draft_withdrawal(
     Ok(draft)
 }
 
-pub(super) fn draft_drain(request: &SpendRequest, facts: &Facts) -> Result<Draft, Refusal> {
-    let plan = facts
+pub(super) fn draft_drain(
+    request: &SpendRequest,
+    validation_context: &ValidationContext,
+) -> Result<Draft, Refusal> {
+    let plan = validation_context
         .recovery_plan
         .ok_or_else(|| Rule::ClaimDestination.build_violation("an active recovery plan", "none"))?;
-    let limits = &facts.settings.limits;
+    let limits = &validation_context.settings.limits;
     let mut draft = Draft::new();
     let remainder_sat = draft.complete(
-        facts.cluster,
+        validation_context.cluster,
         request.account,
         &request.wallet_inputs,
         request.fee_sat,

@@ -1,9 +1,9 @@
-//! The allowance book, which makes limits hold for the cluster as a whole.
+//! The allowance table, which makes limits hold for the cluster as a whole.
 //!
-//! A device signs an HTLC or a funding transaction only if a certified state of the book has an
+//! A device signs an HTLC or a funding transaction only if a certified state of the table has an
 //! entry for it. Entries are added in one slot's sequence, so that state also has every earlier
 //! entry that still counts, whichever devices signed those. The limits are sign checks on that
-//! state. Votes only bound the book's size and require evidence for a release.
+//! state. Votes only bound the table's size and require evidence for a release.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,12 +12,12 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{ANCHOR_SAT, Htlc, Side};
 
-use crate::{Channel, Charge, Facts, Phase, Rule, Slot, Violation};
+use crate::{Channel, Charge, Phase, Rule, Slot, ValidationContext, Violation};
 
-/// The most allowances in the book.
+/// The most allowances in the table.
 pub const MAX_ALLOWANCE_COUNT: usize = 98_304;
 
-/// The most charges in the book.
+/// The most charges in the table.
 pub const MAX_CHARGE_COUNT: usize = 8_192;
 
 /// The part of the fee reserve that is set aside for consecutive incoming HTLCs of one channel.
@@ -37,7 +37,7 @@ pub struct Allowance {
 
 /// What counts against the fee reserve and the daily limits.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct AllowanceBook {
+pub struct AllowanceTable {
     /// The allowances that are neither released nor expired.
     pub allowances: BTreeSet<Allowance>,
     /// Their total.
@@ -50,7 +50,7 @@ pub struct AllowanceBook {
     pub min_time_s: u64,
 }
 
-/// A change to the [`AllowanceBook`]. Applying it again changes nothing.
+/// A change to the [`AllowanceTable`]. Applying it again changes nothing.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct AllowanceUpdate {
     /// Allowances to add.
@@ -59,9 +59,9 @@ pub struct AllowanceUpdate {
     pub released: BTreeSet<Allowance>,
     /// Charges to add, or whose validity to extend.
     pub charged: Vec<Charge>,
-    /// Raises [`AllowanceBook::min_height`].
+    /// Raises [`AllowanceTable::min_height`].
     pub min_height: u32,
-    /// Raises [`AllowanceBook::min_time_s`].
+    /// Raises [`AllowanceTable::min_time_s`].
     pub min_time_s: u64,
 }
 
@@ -85,10 +85,11 @@ impl Allowance {
 
     /// Tells whether `channel` is closed at depth, and each output that can be one of the HTLCs is
     /// spent at depth.
-    pub fn is_resolved(&self, channel: &Channel, facts: &Facts) -> bool {
+    pub fn is_resolved(&self, channel: &Channel, validation_context: &ValidationContext) -> bool {
         let get_final_spend = |outpoint: &OutPoint| {
-            (facts.ledger.get_spend(outpoint))
-                .filter(|spend| spend.depth >= facts.settings.limits.confirmation_depth)
+            (validation_context.ledger.get_spend(outpoint)).filter(|spend| {
+                spend.depth >= validation_context.settings.limits.confirmation_depth
+            })
         };
         let Some(closing) = get_final_spend(&channel.parameters().funding_outpoint) else {
             return false;
@@ -138,7 +139,7 @@ impl Allowance {
     }
 }
 
-impl AllowanceBook {
+impl AllowanceTable {
     /// Lists the allowances of `slot`, from the highest first id down.
     pub fn list_allowances(&self, slot: Slot) -> impl Iterator<Item = &Allowance> {
         let last = Allowance {
@@ -177,7 +178,7 @@ impl AllowanceBook {
         (self.charges).retain(|charge| charge.get_lapse_time_s() > self.min_time_s);
     }
 
-    /// Bounds the size of the state that holds the book.
+    /// Bounds the size of the state that holds the table.
     pub fn check_size(&self) -> Result<(), Violation> {
         let allowance_count = self.allowances.len();
         Rule::FeeReserve.require_at_most("allowances", allowance_count, MAX_ALLOWANCE_COUNT)?;
@@ -185,9 +186,9 @@ impl AllowanceBook {
     }
 }
 
-impl Facts<'_> {
-    /// Returns the latest known certified book, which is empty before the first update.
-    pub fn get_allowance_book(&self) -> Arc<AllowanceBook> {
+impl ValidationContext<'_> {
+    /// Returns the latest known certified table, which is empty before the first update.
+    pub fn get_allowance_table(&self) -> Arc<AllowanceTable> {
         (self
             .states
             .get_certified(self.settings.limits.allowance_slot))
@@ -199,10 +200,10 @@ impl Facts<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ChargeSubject, MAX_STATE_BYTES, PaymentBook};
+    use crate::{ChargeSubject, MAX_STATE_BYTES, PaymentTable};
 
     #[test]
-    fn full_book_round_trips_and_leaves_room_in_a_state() {
+    fn full_table_round_trips_and_leaves_room_in_a_state() {
         let build_allowance = |slot| Allowance {
             slot,
             first_htlc_id: 0,
@@ -219,21 +220,21 @@ mod tests {
             amount_msat: 1,
             valid_until_s: 2,
         };
-        let book = AllowanceBook {
+        let table = AllowanceTable {
             allowances: (0..MAX_ALLOWANCE_COUNT as Slot)
                 .map(build_allowance)
                 .collect(),
             charges: (0..MAX_CHARGE_COUNT as Slot).map(build_charge).collect(),
-            ..AllowanceBook::default()
+            ..AllowanceTable::default()
         };
-        book.check_size().unwrap();
-        let payments = PaymentBook {
-            allowances: Some(Arc::new(book)),
-            ..PaymentBook::default()
+        table.check_size().unwrap();
+        let payments = PaymentTable {
+            allowances: Some(Arc::new(table)),
+            ..PaymentTable::default()
         };
         let bytes = borsh::to_vec(&payments).unwrap();
-        assert_eq!(borsh::from_slice::<PaymentBook>(&bytes).unwrap(), payments);
+        assert_eq!(borsh::from_slice::<PaymentTable>(&bytes).unwrap(), payments);
         assert!(bytes.len() <= MAX_STATE_BYTES / 4 * 3, "{}", bytes.len());
-        assert_eq!(borsh::to_vec(&PaymentBook::default()).unwrap(), [0; 12]);
+        assert_eq!(borsh::to_vec(&PaymentTable::default()).unwrap(), [0; 12]);
     }
 }

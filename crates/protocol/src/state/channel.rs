@@ -64,7 +64,7 @@ pub struct Channel {
     /// HTLCs that have left `htlcs`, but that a live replaced version may have.
     pub replaced_htlcs: Vec<LiveHtlc>,
     /// Which tickets are used, and what became of them.
-    pub tickets: TicketBook,
+    pub tickets: TicketTable,
     /// Whether `revoke_and_ack` was sent after `commitment_signed`, for retransmission.
     pub revoked_after_signing: bool,
     /// The fields that most channels lack. [`SlotState`] encodes them.
@@ -110,7 +110,7 @@ pub struct PeerSignatures {
 
 /// The tickets of a channel's offered HTLCs.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct TicketBook {
+pub struct TicketTable {
     /// Tickets below this one count as used.
     pub floor: Ticket,
     /// The used tickets from `floor` on.
@@ -387,7 +387,7 @@ impl SlotState {
     }
 }
 
-impl TicketBook {
+impl TicketTable {
     /// Tells whether `ticket` can still be offered or cancelled.
     pub fn is_unused(&self, ticket: Ticket) -> bool {
         ticket >= self.floor && !self.used.contains(&ticket)

@@ -7,7 +7,7 @@ use lnquorum_channel::{borsh_adapter, compute_funder_cost_sat};
 
 use crate::spend::{Purpose, SpendRequest};
 use crate::transition::require_evidence;
-use crate::{Backing, Facts, Limits, LiveHtlc, Refusal, Rule, Slot, Ticket, Violation};
+use crate::{Backing, Limits, LiveHtlc, Refusal, Rule, Slot, Ticket, ValidationContext, Violation};
 
 /// The period of a daily limit.
 pub const DAY_S: u64 = 24 * 60 * 60;
@@ -73,13 +73,13 @@ impl Charge {
     /// its cap, which covers its replacements.
     pub fn from_spend(
         request: &SpendRequest,
-        facts: &Facts,
+        validation_context: &ValidationContext,
         valid_until_s: u64,
     ) -> Result<Option<Self>, Refusal> {
         let slots = match &request.purpose {
             Purpose::Funding(slots) => slots,
             Purpose::FundingBump(_) => {
-                let max_fee_sat = facts.settings.limits.max_funding_fee_sat;
+                let max_fee_sat = validation_context.settings.limits.max_funding_fee_sat;
                 return Ok(request.wallet_inputs.first().map(|change| Self {
                     subject: ChargeSubject::FundingBump(change.outpoint),
                     amount_msat: max_fee_sat.saturating_mul(1000),
@@ -90,12 +90,15 @@ impl Charge {
         };
         let mut amount_sat = request.fee_sat;
         for &slot in slots {
-            let funding_sat = facts
+            let funding_sat = validation_context
                 .get_state(slot)?
                 .get_channel()?
                 .parameters()
                 .funding_sat;
-            let later_fees_sat = facts.settings.limits.compute_later_fees_sat(funding_sat);
+            let later_fees_sat = validation_context
+                .settings
+                .limits
+                .compute_later_fees_sat(funding_sat);
             amount_sat = amount_sat.saturating_add(later_fees_sat);
         }
         Ok(slots.first().map(|&slot| Self {
@@ -133,7 +136,7 @@ impl Charge {
     }
 
     /// Returns the total of this charge and of those in `charges` that precede it under the same
-    /// rule, each less its credit. Of the spends that are signed within a day, the last in the book
+    /// rule, each less its credit. Of the spends that are signed within a day, the last in the table
     /// is so checked against all others.
     pub fn sum_with_earlier_msat(
         &self,
@@ -147,28 +150,31 @@ impl Charge {
             .fold(self.amount_msat, u64::saturating_add)
     }
 
-    /// The sign check: the certified book has this charge, it is valid now, and it fits its limit
+    /// The sign check: the certified table has this charge, it is valid now, and it fits its limit
     /// with the earlier charges and with `unlisted_msat`.
-    pub fn check_in_book(
+    pub fn check_in_table(
         &self,
-        facts: &Facts,
+        validation_context: &ValidationContext,
         unlisted_msat: u64,
         get_credit_msat: impl Fn(&Self) -> u64,
     ) -> Result<(), Refusal> {
-        let (book, limits) = (facts.get_allowance_book(), &facts.settings.limits);
+        let (table, limits) = (
+            validation_context.get_allowance_table(),
+            &validation_context.settings.limits,
+        );
         self.check_total(self.amount_msat, limits)?;
-        let listed = book.charges.iter().find(|known| known.is_same_spend(self));
+        let listed = table.charges.iter().find(|known| known.is_same_spend(self));
         require_evidence(self.get_rule(), listed.is_some(), limits.allowance_slot)?;
         let valid_until_s = listed.map_or(0, |listed| listed.valid_until_s);
         self.get_rule().require(
-            (book.min_time_s..valid_until_s).contains(&facts.now_s),
+            (table.min_time_s..valid_until_s).contains(&validation_context.now_s),
             format_args!(
                 "a Unix time from {} and before {valid_until_s}",
-                book.min_time_s
+                table.min_time_s
             ),
-            facts.now_s,
+            validation_context.now_s,
         )?;
-        let total_msat = self.sum_with_earlier_msat(&book.charges, get_credit_msat);
+        let total_msat = self.sum_with_earlier_msat(&table.charges, get_credit_msat);
         Ok(self.check_total(total_msat.saturating_add(unlisted_msat), limits)?)
     }
 }

@@ -51,41 +51,41 @@ pub struct SlotState {
     )]
     pub channel: Option<Channel>,
     /// The approved payments; empty except on [`PAYMENT_SLOT`].
-    pub payments: PaymentBook,
+    pub payments: PaymentTable,
 }
 
 /// The approved payments, and the allowances.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct PaymentBook {
+pub struct PaymentTable {
     /// Approvals that expire at or before this time cannot be added, so that a removed one stays used.
     pub expiry_floor_s: u64,
     /// The payments that were added and not removed.
     pub entries: Vec<PaymentEntry>,
-    /// The allowance book, from the slot's first `UpdateAllowances` on.
-    pub allowances: Option<Arc<AllowanceBook>>,
+    /// The allowance table, from the slot's first `UpdateAllowances` on.
+    pub allowances: Option<Arc<AllowanceTable>>,
 }
 
-/// Takes the place of the number of entries if the allowance book precedes them. A state without
-/// that book so keeps the encoding that its certificate signs.
+/// Takes the place of the number of entries if the allowance table precedes them. A state without
+/// that table so keeps the encoding that its certificate signs.
 const ALLOWANCE_BOOK_MARKER: u32 = u32::MAX;
 
-impl BorshSerialize for PaymentBook {
+impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
-        if let Some(book) = &self.allowances {
-            (ALLOWANCE_BOOK_MARKER, book).serialize(writer)?;
+        if let Some(table) = &self.allowances {
+            (ALLOWANCE_BOOK_MARKER, table).serialize(writer)?;
         }
         self.entries.serialize(writer)
     }
 }
 
-impl BorshDeserialize for PaymentBook {
+impl BorshDeserialize for PaymentTable {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (expiry_floor_s, length) = <(u64, u32)>::deserialize_reader(reader)?;
         let (allowances, length) = match length {
             ALLOWANCE_BOOK_MARKER => {
-                let (book, length) = BorshDeserialize::deserialize_reader(reader)?;
-                (Some(book), length)
+                let (table, length) = BorshDeserialize::deserialize_reader(reader)?;
+                (Some(table), length)
             }
             length => (None, length),
         };
@@ -124,7 +124,7 @@ impl SlotState {
     }
 }
 
-impl PaymentBook {
+impl PaymentTable {
     /// Returns the payment with `payment_hash`.
     pub fn find_entry(&self, payment_hash: &[u8; 32]) -> Option<&PaymentEntry> {
         self.entries

@@ -11,7 +11,8 @@ use lnquorum_crypto::Point;
 use super::Transition;
 use super::allowances::check_allowance_release;
 use crate::{
-    Allowance, Channel, Evidence, Facts, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot, Source,
+    Allowance, Channel, Evidence, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot, Source,
+    ValidationContext,
 };
 
 #[derive(Debug)]
@@ -43,7 +44,7 @@ pub(super) enum LinkCheck {
 
 impl Transition {
     /// Checks the rules that span slots.
-    pub fn check_links(&self, facts: &Facts) -> Result<(), Refusal> {
+    pub fn check_links(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         self.effects
             .link_checks
             .iter()
@@ -52,12 +53,12 @@ impl Transition {
                     source,
                     payment_hash,
                     route,
-                } => check_forward(facts, source, &payment_hash, route),
+                } => check_forward(validation_context, source, &payment_hash, route),
                 LinkCheck::Payment {
                     payment_hash,
                     route,
                 } => {
-                    let state = facts.get_state(PAYMENT_SLOT)?;
+                    let state = validation_context.get_state(PAYMENT_SLOT)?;
                     let is_routed = state
                         .payments
                         .find_entry(&payment_hash)
@@ -69,22 +70,30 @@ impl Transition {
                     payment_hash,
                     evidence,
                     is_forward,
-                } => check_release(facts, route, payment_hash, evidence, is_forward),
+                } => check_release(
+                    validation_context,
+                    route,
+                    payment_hash,
+                    evidence,
+                    is_forward,
+                ),
                 LinkCheck::Settlement { source, evidence } => {
-                    check_settlement(facts, source, evidence)
+                    check_settlement(validation_context, source, evidence)
                 }
-                LinkCheck::Allowance(allowance) => check_allowance_release(facts, &allowance),
+                LinkCheck::Allowance(allowance) => {
+                    check_allowance_release(validation_context, &allowance)
+                }
             })
     }
 }
 
 fn check_forward(
-    facts: &Facts,
+    validation_context: &ValidationContext,
     source: Source,
     payment_hash: &[u8; 32],
     route: Route,
 ) -> Result<(), Refusal> {
-    let state = facts.get_state(source.slot)?;
+    let state = validation_context.get_state(source.slot)?;
     let channel = state.get_channel()?;
     let is_backed = channel
         .find_htlc(Side::Remote, source.htlc_id)
@@ -97,13 +106,13 @@ fn check_forward(
 }
 
 fn check_release(
-    facts: &Facts,
+    validation_context: &ValidationContext,
     route: Route,
     payment_hash: [u8; 32],
     evidence: Evidence,
     is_forward: bool,
 ) -> Result<(), Refusal> {
-    let state = facts.get_state(route.slot)?;
+    let state = validation_context.get_state(route.slot)?;
     let channel = state.get_channel()?;
     let Evidence::Ledger {
         per_commitment_point,
@@ -112,11 +121,11 @@ fn check_release(
         let is_released = channel.tickets.released.contains(&route.ticket)
             || (is_forward && channel.is_forward_released(route.ticket));
         require_evidence(Rule::FailBack, is_released, route.slot)?;
-        return check_unclaimed(facts, channel, &payment_hash);
+        return check_unclaimed(validation_context, channel, &payment_hash);
     };
     // A commitment also lacks an HTLC that was fulfilled earlier. An update quorum voted for that
     // fulfilment, so an honest voter of this step's quorum has it, certified or pending.
-    let pending_states = facts.states.list_pending_states(route.slot);
+    let pending_states = validation_context.states.list_pending_states(route.slot);
     let channels = pending_states
         .iter()
         .filter_map(|pending| pending.channel.as_ref())
@@ -125,7 +134,7 @@ fn check_release(
         .flat_map(|channel| &channel.tickets.fulfilled)
         .any(|fulfillment| fulfillment.ticket == route.ticket)
         // Likewise, an update quorum is locked on the version that a ballot has closed with.
-        || (facts.states.list_ballot_preimages(route.slot).iter())
+        || (validation_context.states.list_ballot_preimages(route.slot).iter())
             .any(|preimage| compute_payment_hash(preimage) == payment_hash);
     Rule::FailBack.require(
         !is_fulfilled,
@@ -139,7 +148,13 @@ fn check_release(
         payment_hash,
         cltv_expiry: route.cltv_expiry,
     };
-    let is_paid = is_paid_on_ledger(facts, Rule::FailBack, channel, &htlc, &per_commitment_point)?;
+    let is_paid = is_paid_on_ledger(
+        validation_context,
+        Rule::FailBack,
+        channel,
+        &htlc,
+        &per_commitment_point,
+    )?;
     Ok(Rule::FailBack.require(!is_paid, "no fulfilled forward", "a preimage on the ledger")?)
 }
 
@@ -149,20 +164,26 @@ fn check_release(
 /// This is the one check before a vote that can turn false. It does so only when the preimage is
 /// on the ledger, and the incoming HTLC of a split vote can then be claimed there too.
 fn check_unclaimed(
-    facts: &Facts,
+    validation_context: &ValidationContext,
     channel: &Channel,
     payment_hash: &[u8; 32],
 ) -> Result<(), Refusal> {
     let funding_outpoint = &channel.parameters().funding_outpoint;
-    if facts.ledger.get_height().is_none() || !facts.ledger.is_history_known(funding_outpoint) {
+    if validation_context.ledger.get_height().is_none()
+        || !validation_context.ledger.is_history_known(funding_outpoint)
+    {
         return Err(Missing::Ledger.into());
     }
-    let Some(closing) = facts.ledger.get_spend(funding_outpoint) else {
+    let Some(closing) = validation_context.ledger.get_spend(funding_outpoint) else {
         return Ok(());
     };
     let txid = closing.transaction.compute_txid();
     let is_paid = (0..closing.transaction.output.len() as u32)
-        .filter_map(|vout| facts.ledger.get_spend(&OutPoint { txid, vout }))
+        .filter_map(|vout| {
+            validation_context
+                .ledger
+                .get_spend(&OutPoint { txid, vout })
+        })
         .any(|spend| has_preimage(&spend.transaction, payment_hash));
     Ok(Rule::FailBack.require(!is_paid, "no fulfilled forward", "a preimage on the ledger")?)
 }
@@ -172,8 +193,12 @@ fn has_preimage(transaction: &Transaction, payment_hash: &[u8; 32]) -> bool {
     inputs.any(|input| extract_preimage(&input.witness, payment_hash).is_some())
 }
 
-fn check_settlement(facts: &Facts, source: Source, evidence: Evidence) -> Result<(), Refusal> {
-    let state = facts.get_state(source.slot)?;
+fn check_settlement(
+    validation_context: &ValidationContext,
+    source: Source,
+    evidence: Evidence,
+) -> Result<(), Refusal> {
+    let state = validation_context.get_state(source.slot)?;
     let channel = state.get_channel()?;
     let mut htlcs = channel.htlcs.iter().chain(&channel.replaced_htlcs);
     match (
@@ -186,7 +211,7 @@ fn check_settlement(facts: &Facts, source: Source, evidence: Evidence) -> Result
             },
             Some(live),
         ) => is_paid_on_ledger(
-            facts,
+            validation_context,
             Rule::PreimageRetention,
             channel,
             &live.htlc,
@@ -204,17 +229,17 @@ fn check_settlement(facts: &Facts, source: Source, evidence: Evidence) -> Result
 /// Waits until the channel is closed and each output for `htlc` is spent, all at depth, and tells
 /// whether a spend revealed the preimage.
 fn is_paid_on_ledger(
-    facts: &Facts,
+    validation_context: &ValidationContext,
     rule: Rule,
     channel: &Channel,
     htlc: &Htlc,
     point: &Point,
 ) -> Result<bool, Refusal> {
     let get_final_spend = |outpoint: &OutPoint| {
-        let spend = facts
+        let spend = validation_context
             .ledger
             .get_spend(outpoint)
-            .filter(|spend| spend.depth >= facts.settings.limits.confirmation_depth);
+            .filter(|spend| spend.depth >= validation_context.settings.limits.confirmation_depth);
         spend.map(|spend| spend.transaction).ok_or(Missing::Ledger)
     };
     let closing = get_final_spend(&channel.parameters().funding_outpoint)?;

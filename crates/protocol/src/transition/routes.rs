@@ -11,7 +11,7 @@ use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
 use super::{Draft, LinkCheck, get_channel, refuse_order};
 use crate::{
-    Act, Approval, Channel, Evidence, Link, LiveHtlc, PAYMENT_SLOT, PaymentBook, PaymentEntry,
+    Act, Approval, Channel, Evidence, Link, LiveHtlc, PAYMENT_SLOT, PaymentEntry, PaymentTable,
     Refusal, Route, Rule, Ticket, Violation,
 };
 
@@ -114,19 +114,19 @@ impl Draft<'_> {
                 .build_violation("the approval of a payment", "another act")
                 .into());
         };
-        let book = &mut self.state.payments;
+        let table = &mut self.state.payments;
         let expires_at_s = approval.proposal.expires_at_s;
-        let is_new =
-            expires_at_s > book.expiry_floor_s && book.find_entry(&payment.payment_hash).is_none();
+        let is_new = expires_at_s > table.expiry_floor_s
+            && table.find_entry(&payment.payment_hash).is_none();
         Rule::PaymentApproval.require(is_new, "an unused approval", "one that was added before")?;
-        book.entries.push(PaymentEntry {
+        table.entries.push(PaymentEntry {
             payment,
             expires_at_s,
             parts: Vec::new(),
         });
         Ok(Rule::PaymentApproval.require_at_most(
             "payment count",
-            book.entries.len(),
+            table.entries.len(),
             MAX_PAYMENT_COUNT,
         )?)
     }
@@ -167,11 +167,12 @@ impl Draft<'_> {
     }
 
     pub(super) fn remove_payment(&mut self, payment_hash: &[u8; 32]) -> Result<(), Violation> {
-        let book = &mut self.state.payments;
-        book.expiry_floor_s = book
+        let table = &mut self.state.payments;
+        table.expiry_floor_s = table
             .expiry_floor_s
-            .max(find_payment(book, payment_hash)?.expires_at_s);
-        book.entries
+            .max(find_payment(table, payment_hash)?.expires_at_s);
+        table
+            .entries
             .retain(|entry| entry.payment.payment_hash != *payment_hash);
         Ok(())
     }
@@ -188,10 +189,10 @@ fn find_incoming(channel: &mut Channel, htlc_id: u64) -> Result<&mut LiveHtlc, V
 }
 
 fn find_payment<'a>(
-    book: &'a mut PaymentBook,
+    table: &'a mut PaymentTable,
     payment_hash: &[u8; 32],
 ) -> Result<&'a mut PaymentEntry, Violation> {
-    let mut entries = book.entries.iter_mut();
+    let mut entries = table.entries.iter_mut();
     entries
         .find(|entry| entry.payment.payment_hash == *payment_hash)
         .ok_or_else(|| {

@@ -1,4 +1,4 @@
-//! The daily spending limit. The allowance book has the charges; each device keeps the credits that
+//! The daily spending limit. The allowance table has the charges; each device keeps the credits that
 //! it has seen. Whether a credit is real depends on an unspent funding output, which no vote may
 //! depend on. A device that misses a credit only refuses more.
 
@@ -7,11 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::records::RecordKey;
 use super::{Context, Voter};
 use crate::{
-    Charge, ChargeSubject, DAY_S, Facts, Link, LiveHtlc, Refusal, Slot, Ticket, Transition,
-    check_funding,
+    Charge, ChargeSubject, DAY_S, Link, LiveHtlc, Refusal, Slot, Ticket, Transition,
+    ValidationContext, check_funding,
 };
 
-/// The payments that a device has credited, and those that it signed before the book existed.
+/// The payments that a device has credited, and those that it signed before the table existed.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Allowance {
     payments: Vec<PaymentRecord>,
@@ -94,20 +94,20 @@ impl Voter {
         &self,
         slot: Slot,
         live: &LiveHtlc,
-        facts: &Facts,
+        validation_context: &ValidationContext,
     ) -> Result<(), Refusal> {
-        let Some(charge) = Charge::from_htlc(slot, live, facts.now_s) else {
+        let Some(charge) = Charge::from_htlc(slot, live, validation_context.now_s) else {
             return Ok(());
         };
         let payments = self.records.lock().allowance.payments.clone();
-        let book = facts.get_allowance_book();
+        let table = validation_context.get_allowance_table();
         let unlisted_msat = (payments.iter())
-            .filter(|record| facts.now_s < record.signed_at_s.saturating_add(DAY_S))
+            .filter(|record| validation_context.now_s < record.signed_at_s.saturating_add(DAY_S))
             .filter(|record| record.credit_msat < record.amount_msat)
-            .filter(|record| !book.charges.iter().any(|listed| record.is_for(listed)))
+            .filter(|record| !table.charges.iter().any(|listed| record.is_for(listed)))
             .map(|record| record.amount_msat - record.credit_msat)
             .fold(0, u64::saturating_add);
-        charge.check_in_book(facts, unlisted_msat, |earlier| {
+        charge.check_in_table(validation_context, unlisted_msat, |earlier| {
             (payments.iter().find(|record| record.is_for(earlier)))
                 .map_or(0, |record| record.credit_msat)
         })
@@ -127,19 +127,20 @@ impl Voter {
                 continue;
             }
             // Once a commitment has confirmed, a later step proves nothing about its HTLCs.
-            let Ok(book) = self.with_facts(context, |facts| {
-                check_funding(channel, facts)?;
+            let Ok(table) = self.with_validation_context(context, |validation_context| {
+                check_funding(channel, validation_context)?;
                 // A revoked commitment of the peer could leave the returned amount to the miners.
                 if is_return {
-                    channel.check_incoming_exposure(&facts.settings.limits, &live.htlc)?;
+                    channel
+                        .check_incoming_exposure(&validation_context.settings.limits, &live.htlc)?;
                 }
-                Ok::<_, Refusal>(facts.get_allowance_book())
+                Ok::<_, Refusal>(validation_context.get_allowance_table())
             }) else {
                 continue;
             };
             let (payment_hash, mut records) = (live.htlc.payment_hash, self.records.lock());
             let allowance = &mut records.allowance;
-            allowance.track_charges(&book.charges, &payment_hash, context.now_s);
+            allowance.track_charges(&table.charges, &payment_hash, context.now_s);
             if allowance.add_credit(live.htlc.amount_msat, |record| match &failed {
                 Some(charge) => record.is_for(charge),
                 None => record.payment_hash == payment_hash,

@@ -59,10 +59,10 @@ impl Voter {
             certificate.commitment.slot,
             certificate.commitment.content.number,
         );
-        let state = self.with_facts(context, |facts| {
+        let state = self.with_validation_context(context, |validation_context| {
             certificate
-                .verify(facts)
-                .and_then(|()| facts.get_state(slot))
+                .verify(validation_context)
+                .and_then(|()| validation_context.get_state(slot))
         })?;
         let (_, session) = certificate.commitment.build_session(&state)?;
         let share = keys.sign_commitment_share(&session);

@@ -42,8 +42,8 @@ use self::restart::Restart;
 use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
 use crate::{
-    CertifiedState, Cluster, Facts, InvalidRequest, Missing, Refusal, Request, Response, Settings,
-    Slot, SlotState, StateSource, VoterIndex, VoterStatus,
+    CertifiedState, Cluster, InvalidRequest, Missing, Refusal, Request, Response, Settings, Slot,
+    SlotState, StateSource, ValidationContext, VoterIndex, VoterStatus,
 };
 
 pub use self::archive::RecordReader;
@@ -383,7 +383,11 @@ impl Voter {
     }
 
     /// Calls `check` with the current settings.
-    fn with_facts<T>(&self, context: &Context, check: impl FnOnce(&Facts) -> T) -> T {
+    fn with_validation_context<T>(
+        &self,
+        context: &Context,
+        check: impl FnOnce(&ValidationContext) -> T,
+    ) -> T {
         let (settings, plan) = {
             let administration = &self.records.lock().administration;
             (
@@ -391,7 +395,7 @@ impl Voter {
                 administration.recovery_plan.clone(),
             )
         };
-        check(&Facts {
+        check(&ValidationContext {
             cluster: &self.cluster,
             settings: &settings,
             recovery_plan: plan.as_deref(),

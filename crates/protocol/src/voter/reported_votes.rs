@@ -43,7 +43,7 @@ impl Voter {
                 && (self.verify_coordinator_signature(&request.signature, &request.commitment))
                     .is_ok()
         });
-        // What no signature or channel backs is not kept, or a liar could fill the memory with it.
+        // What no signature or channel backs is not kept, or a byzantine voter could fill the memory with it.
         let locks = (report.list_valid_locks(&self.cluster))
             .filter(|locks| !locks.is_empty() || self.records.lock().holds_commitment(report.slot));
         let needs_statements = steps.iter().any(|(_, transition)| {

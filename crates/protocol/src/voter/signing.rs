@@ -48,7 +48,9 @@ impl Voter {
                 self.compute_shares(state, signing)
             }
             Subject::Closing(closing) => {
-                let (_, job) = self.with_facts(context, |facts| closing.build_job(facts))?;
+                let (_, job) = self.with_validation_context(context, |validation_context| {
+                    closing.build_job(validation_context)
+                })?;
                 let nonces = match closing.proposal.closer {
                     Side::Local => self.nonces.lock().take_nonces(&plan.nonce_ids, context)?,
                     Side::Remote => vec![
@@ -60,13 +62,15 @@ impl Voter {
                 self.sign_jobs(&[job], plan, nonces)
             }
             Subject::Spend(request) => {
-                let prepared = self.with_facts(context, |facts| {
-                    if context.sender == facts.settings.node_key {
-                        request.check_node_claim(facts)?;
+                let prepared = self.with_validation_context(context, |validation_context| {
+                    if context.sender == validation_context.settings.node_key {
+                        request.check_node_claim(validation_context)?;
                     }
-                    let prepared = request.prepare(facts)?;
-                    if let Some(charge) = Charge::from_spend(request, facts, facts.now_s)? {
-                        charge.check_in_book(facts, 0, |_| 0)?;
+                    let prepared = request.prepare(validation_context)?;
+                    if let Some(charge) =
+                        Charge::from_spend(request, validation_context, validation_context.now_s)?
+                    {
+                        charge.check_in_table(validation_context, 0, |_| 0)?;
                     }
                     Ok::<_, Refusal>(prepared)
                 })?;
@@ -92,9 +96,9 @@ impl Voter {
         context: &Context,
     ) -> Result<AdmittedSigning, Refusal> {
         drop(self.lock_for_update()?);
-        self.with_facts(context, |facts| {
-            run_sign_checks(state, facts, |live| {
-                self.check_daily_limit(state.slot, live, facts)
+        self.with_validation_context(context, |validation_context| {
+            run_sign_checks(state, validation_context, |live| {
+                self.check_daily_limit(state.slot, live, validation_context)
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;

@@ -10,8 +10,9 @@ use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
-    Certificate, CertifiedState, Facts, Missing, OutputRequest, Refusal, Response, Rule, RuleSet,
-    SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition, Vote,
+    Certificate, CertifiedState, Missing, OutputRequest, Refusal, Response, Rule, RuleSet,
+    SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition,
+    ValidationContext, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -69,8 +70,13 @@ impl Voter {
                 self.check_links(&transition, context)?;
                 if is_above_budget {
                     let parent = parent.as_ref().map(|parent| &*parent.state);
-                    self.with_facts(context, |facts| {
-                        check_step_above_budget(&signed.step, parent, &transition.state, facts)
+                    self.with_validation_context(context, |validation_context| {
+                        check_step_above_budget(
+                            &signed.step,
+                            parent,
+                            &transition.state,
+                            validation_context,
+                        )
                     })?;
                 }
                 self.record_vote(signed, &transition, statements)?;
@@ -230,10 +236,10 @@ impl Voter {
             .lock()
             .administration
             .get_settings(transition.header.settings_version)?;
-        self.with_facts(context, |facts| {
-            transition.check_links(&Facts {
+        self.with_validation_context(context, |validation_context| {
+            transition.check_links(&ValidationContext {
                 settings: &settings,
-                ..*facts
+                ..*validation_context
             })
         })
     }

@@ -20,9 +20,9 @@ use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk};
 
 pub(super) struct Checker {
     keys: ClusterKeys,
-    liars: Vec<Arc<Colluder>>,
-    /// Whether the liars' votes exist for every step, without crossing the wire.
-    are_liars_colluding: bool,
+    byzantine_voters: Vec<Arc<Colluder>>,
+    /// Whether the byzantine voters' votes exist for every step, without crossing the wire.
+    are_byzantine_voters_colluding: bool,
     unreliable_voters: Vec<VoterIndex>,
     /// The votes on each step, by the digest that they sign.
     ballots: BTreeMap<Digest, BTreeMap<VoterIndex, StepVote>>,
@@ -53,14 +53,14 @@ struct SlotHistory {
 
 impl Checker {
     pub fn new(plan: &Plan, keys: &ClusterKeys) -> Result<Self, Violation> {
-        let liars = plan
-            .liars
+        let byzantine_voters = plan
+            .byzantine_voters
             .iter()
             .map(|&voter| keys.create_colluder(voter).map(Arc::new));
         Ok(Self {
             keys: keys.clone(),
-            liars: liars.collect::<Result<_, _>>()?,
-            are_liars_colluding: plan.mode == Mode::Hostile,
+            byzantine_voters: byzantine_voters.collect::<Result<_, _>>()?,
+            are_byzantine_voters_colluding: plan.mode == Mode::Hostile,
             unreliable_voters: plan.unreliable_voters.clone(),
             ballots: BTreeMap::new(),
             locks: BTreeMap::new(),
@@ -71,20 +71,20 @@ impl Checker {
         })
     }
 
-    pub fn list_liars(&self) -> Vec<Arc<Colluder>> {
-        self.liars.clone()
+    pub fn list_byzantine_voters(&self) -> Vec<Arc<Colluder>> {
+        self.byzantine_voters.clone()
     }
 
-    pub fn find_liar(&self, voter: VoterIndex) -> Option<&Colluder> {
-        self.liars
+    pub fn find_byzantine_voter(&self, voter: VoterIndex) -> Option<&Colluder> {
+        self.byzantine_voters
             .iter()
             .map(Arc::as_ref)
-            .find(|liar| liar.index == voter)
+            .find(|byzantine_voter| byzantine_voter.index == voter)
     }
 
     fn list_colluders(&self) -> &[Arc<Colluder>] {
-        if self.are_liars_colluding {
-            &self.liars
+        if self.are_byzantine_voters_colluding {
+            &self.byzantine_voters
         } else {
             &[]
         }
@@ -128,7 +128,7 @@ impl Checker {
             (_, Response::BallotEntry { entry, .. }) => {
                 // Behind a network, the vote on the pending step can leave after the entry.
                 let step_count = entry.statement.rank / 2;
-                let sequence = step_count + u64::from(!self.are_liars_colluding);
+                let sequence = step_count + u64::from(!self.are_byzantine_voters_colluding);
                 let key = (voter, entry.statement.slot);
                 self.ballot_sequences.entry(key).or_insert(sequence);
                 Ok(())

@@ -1,4 +1,4 @@
-//! The audit of every term and close share that left a device, with the liars' keys.
+//! The audit of every term and close share that left a device, with the byzantine voters' keys.
 
 use lnquorum_admin::audit::{AuditReport, Auditor, FindingKind, SlotEvidence, VoterOutputs};
 use lnquorum_crypto::{LockedOutput, TermEntry, TermList, assemble_shared_secret};
@@ -137,8 +137,12 @@ impl Checker {
 
     /// Tries to assemble each secret and signature. Returns what the run exercised, and the result.
     pub fn audit_outputs(&self) -> ([(&'static str, u64); 8], Result<(), Violation>) {
-        let liar_keys = self.liars.iter().filter_map(|liar| liar.group_keys.clone());
-        let auditor = Auditor::new(&self.keys.cluster).with_colluders(liar_keys.collect());
+        let byzantine_voter_keys = self
+            .byzantine_voters
+            .iter()
+            .filter_map(|byzantine_voter| byzantine_voter.group_keys.clone());
+        let auditor =
+            Auditor::new(&self.keys.cluster).with_colluders(byzantine_voter_keys.collect());
         let (mut report, mut unlocked_count, mut locked_count) = (AuditReport::default(), 0, 0);
         for (&slot, history) in &self.slots {
             let mut voters = Vec::new();

@@ -32,8 +32,8 @@ impl Adversary {
         require_item((channel.local_versions.len() == 1).then_some(()))?;
         self.node.targets = self.shuffle_honest_voters();
         let mut steps = Vec::new();
-        for index in 0..self.world.draw_range(2..=3) {
-            let stores_secret = channel.is_awaiting_revocation() && self.world.draw_bool(0.6);
+        for index in 0..self.simulation.draw_range(2..=3) {
+            let stores_secret = channel.is_awaiting_revocation() && self.simulation.draw_bool(0.6);
             let updates = self.draw_peer_updates(slot);
             let mut operations = (self.channels[slot as usize - 1]).build_merged_step(
                 &mut self.node,
@@ -41,7 +41,7 @@ impl Adversary {
                 updates,
             )?;
             match (
-                self.world.draw_range(0..8),
+                self.simulation.draw_range(0..8),
                 &mut operations[usize::from(stores_secret)],
             ) {
                 (0, Operation::HoldLocal { signatures, .. }) => {
@@ -58,7 +58,7 @@ impl Adversary {
             steps.push(step);
         }
         let mut voters = self.shuffle_honest_voters();
-        if self.world.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.5) {
             // The first step gets just enough votes, and nobody sees its certificate.
             let count = self.node.cluster.quorums().update - self.node.colluders.len();
             self.node.targets = voters.drain(..count).collect();
@@ -66,32 +66,34 @@ impl Adversary {
         }
         for voter in voters {
             self.node.targets = vec![voter];
-            let step = self.world.choose(&steps);
+            let step = self.simulation.choose(&steps);
             self.propose_step(step, Ballot::default()).ok();
         }
         self.node.certified.insert(slot, certified);
-        (0..self.world.draw_range(0..=4)).try_for_each(|_| self.run_ballot(slot).or(Ok(())))
+        (0..self.simulation.draw_range(0..=4)).try_for_each(|_| self.run_ballot(slot).or(Ok(())))
     }
 
     /// The peer removes one of our HTLCs in either way, or changes nothing.
     fn draw_peer_updates(&self, slot: Slot) -> Vec<RemoteUpdate> {
         let offered = self.draw_htlc(slot, Side::Local).ok();
-        let removal = offered.filter(|_| self.world.draw_bool(0.6)).map(|live| {
-            let htlc_id = live.htlc.id;
-            match self
-                .find_preimage(live.htlc.payment_hash)
-                .filter(|_| self.world.draw_bool(0.5))
-            {
-                Some(preimage) => Update::Fulfill { htlc_id, preimage },
-                None => Update::Fail { htlc_id },
-            }
-        });
+        let removal = offered
+            .filter(|_| self.simulation.draw_bool(0.6))
+            .map(|live| {
+                let htlc_id = live.htlc.id;
+                match self
+                    .find_preimage(live.htlc.payment_hash)
+                    .filter(|_| self.simulation.draw_bool(0.5))
+                {
+                    Some(preimage) => Update::Fulfill { htlc_id, preimage },
+                    None => Update::Fail { htlc_id },
+                }
+            });
         removal.into_iter().collect()
     }
 
     /// Moves chosen voters on, and takes any version as far as they let it go.
     pub(super) fn run_ballot(&mut self, slot: Slot) -> ActionResult {
-        if self.is_clock_controlled && self.world.draw_bool(0.6) {
+        if self.is_clock_controlled && self.simulation.draw_bool(0.6) {
             self.pass_ballot_of_watchtower(slot)?;
         }
         self.choose_targets();
@@ -107,7 +109,7 @@ impl Adversary {
             hold: None,
         });
         let proposals = Vec::from_iter(locked.chain(certified).chain(material.proposals.clone()));
-        let proposal = self.world.choose(&proposals);
+        let proposal = self.simulation.choose(&proposals);
 
         // An old entry of a voter may justify what its latest does not.
         let prepare = proposal.validate(&self.node.cluster)?.build_prepare(ballot);
@@ -120,7 +122,7 @@ impl Adversary {
         let entries = self.node.add_false_entries(slot, ballot, entries);
         self.choose_targets();
         let lock = self.node.prepare_ballot(ballot, &proposal, entries)?;
-        self.world
+        self.simulation
             .count_event("closes/prepared in a ballot of the adversary");
         self.ballots
             .entry(slot)
@@ -129,15 +131,15 @@ impl Adversary {
             .push(lock.clone());
 
         self.choose_targets();
-        if self.world.draw_bool(0.4) {
+        if self.simulation.draw_bool(0.4) {
             self.node.targets.pop();
         }
         let certificate = self.node.commit_ballot(&lock)?;
-        self.world
+        self.simulation
             .count_event("closes/committed in a ballot of the adversary");
         self.close_certificates.push(certificate.clone());
         // One share is enough to bind a base nonce, and leaves the close to the watchtower.
-        if self.world.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.5) {
             self.node.targets.truncate(1);
         }
         self.node.sign_close(&certificate).map(drop)
@@ -149,7 +151,7 @@ impl Adversary {
         for _ in 0..2 {
             self.advance_voters(slot)?;
             let ballot = self.advance_voters(slot)?;
-            self.world
+            self.simulation
                 .advance_clocks(self.node.settings.get_ballot_timeout_s(ballot) + 1);
             self.advance_voters(slot)?;
         }
@@ -178,9 +180,9 @@ impl Adversary {
     pub(super) async fn preempt_ballots(&mut self) {
         self.is_clock_controlled = false;
         loop {
-            self.world.sleep_between(20..=400).await;
+            self.simulation.sleep_between(20..=400).await;
             for slot in Vec::from_iter(self.ballots.keys().copied()) {
-                self.world
+                self.simulation
                     .add_to_count("attacks/interference with the watchtower's ballots", 1);
                 self.run_ballot(slot).ok();
             }

@@ -20,15 +20,15 @@ impl Adversary {
         let revocation = self.build_revocation(slot)?;
         let step = self.node.prepare_step(slot, vec![revocation]);
         let mut closers = self.shuffle_honest_voters();
-        let revokers = closers.split_off(self.world.draw_range(0..=closers.len()));
+        let revokers = closers.split_off(self.simulation.draw_range(0..=closers.len()));
         self.node.targets = closers;
         self.sign_close(commitment.clone()).ok();
-        if self.world.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.5) {
             self.crash_voter(slot)?;
         }
         self.node.targets = revokers;
         self.propose_step(step, Ballot::default()).ok();
-        if self.world.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.5) {
             return Ok(());
         }
         self.finish_steps(slot).ok();
@@ -50,7 +50,7 @@ impl Adversary {
             .filter_map(|state| state.get_newest_local_commitment())
             .collect();
         let commitment = require_item(
-            self.world
+            self.simulation
                 .draw_item(&commitments[commitments.len().saturating_sub(8)..]),
         )?;
         self.choose_targets();
@@ -59,7 +59,8 @@ impl Adversary {
 
     fn sign_close(&mut self, commitment: LocalCommitment) -> Result<Transaction, ScriptError> {
         let certificate = self.node.certify_close(commitment)?;
-        self.world.count_event("closes/certified for the adversary");
+        self.simulation
+            .count_event("closes/certified for the adversary");
         self.close_certificates.push(certificate.clone());
         self.node.sign_close(&certificate)
     }
@@ -68,7 +69,7 @@ impl Adversary {
     pub(super) fn collect_all_outputs(&mut self) {
         self.links.borrow_mut().crash_probability = 0.0;
         for slot in CHANNEL_SLOTS {
-            if self.world.draw_bool(0.3) {
+            if self.simulation.draw_bool(0.3) {
                 self.finish_steps(slot).ok();
             }
             let number = self
@@ -123,9 +124,9 @@ impl Adversary {
                 .count()
                 == 1;
             let preimage = self.find_preimage(htlc.payment_hash);
-            if let Some(preimage) = preimage
-                .filter(|_| htlc.offerer == Side::Local && is_unique && self.world.draw_bool(0.7))
-            {
+            if let Some(preimage) = preimage.filter(|_| {
+                htlc.offerer == Side::Local && is_unique && self.simulation.draw_bool(0.7)
+            }) {
                 let claim = htlc_signatures.as_ref().map_or(
                     Claim::RemoteHtlcPreimage { preimage },
                     |signatures| Claim::HtlcSuccess {
@@ -144,15 +145,15 @@ impl Adversary {
                 claimed.push(htlc);
             }
         }
-        let ledger = &self.world.ledger;
+        let ledger = &self.simulation.ledger;
         // An HTLC output cannot be spent in the block that creates it.
         for block in [&transactions[..1], &transactions[1..]] {
             let result = ledger.mine_transactions(block).map(drop);
-            self.world.record_result(
+            self.simulation.record_result(
                 result.map_err(|rejection| Property::Execution.build_violation(rejection)),
             );
         }
-        let is_swept = self.world.draw_bool(0.5);
+        let is_swept = self.simulation.draw_bool(0.5);
         let contest_delay = state
             .get_channel()?
             .parameters()
@@ -160,17 +161,18 @@ impl Adversary {
         ledger.mine(if is_swept {
             contest_delay.into()
         } else {
-            self.world.draw_range(0..=3)
+            self.simulation.draw_range(0..=3)
         });
-        self.world.count_event("closes/confirmed for the adversary");
-        self.world.add_to_count(
+        self.simulation
+            .count_event("closes/confirmed for the adversary");
+        self.simulation.add_to_count(
             "closes/HTLCs that the peer claimed on the ledger",
             claimed.len() as u64,
         );
         self.confirmed_points.insert(slot, point);
         self.balance.record_close(slot, content, &claimed, is_swept);
         self.check_balance();
-        if let Some(htlc) = claimed.first().filter(|_| self.world.draw_bool(0.7)) {
+        if let Some(htlc) = claimed.first().filter(|_| self.simulation.draw_bool(0.7)) {
             self.receive_updates(slot, vec![Update::Fail { htlc_id: htlc.id }])?;
         }
         self.fail_back(get_other_slot(slot))
@@ -178,12 +180,12 @@ impl Adversary {
 
     fn draw_signed_commitment(&mut self, slot: Slot) -> Result<SignedCommitment, ScriptError> {
         let state = self
-            .world
+            .simulation
             .checker
             .borrow()
             .get_state(slot)
             .map_err(ScriptError::from_reason)?;
-        if self.world.draw_bool(0.3) {
+        if self.simulation.draw_bool(0.3) {
             let commitment = require_item(state.get_local_commitment(state.revoked_count))?;
             self.node.targets = self.shuffle_honest_voters();
             return Ok((
@@ -198,7 +200,7 @@ impl Adversary {
             .filter(|signed| signed.content.number >= revoked_count)
             .cloned()
             .collect();
-        let signed = require_item(self.world.draw_item(&unrevoked))?;
+        let signed = require_item(self.simulation.draw_item(&unrevoked))?;
         Ok((
             signed.transaction,
             signed.content,

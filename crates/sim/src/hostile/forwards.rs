@@ -21,7 +21,7 @@ impl Adversary {
             .filter(|live| live.htlc.offerer == offerer && live.removal.is_none())
             .cloned()
             .collect();
-        require_item(self.world.draw_item(&htlcs))
+        require_item(self.simulation.draw_item(&htlcs))
     }
 
     /// Returns such an HTLC of `slot` or else of the other channel, with its slot.
@@ -50,26 +50,26 @@ impl Adversary {
     pub(super) fn add_incoming(&mut self, slot: Slot) -> ActionResult {
         let new_id = self.take_payment_id();
         let id = if self.is_deviating() {
-            self.world.draw_range(0..=new_id)
+            self.simulation.draw_range(0..=new_id)
         } else {
             new_id
         };
-        let amount_msat = self.world.draw_range(1_000_000..=2_000_000);
+        let amount_msat = self.simulation.draw_range(1_000_000..=2_000_000);
         self.receive_updates(slot, vec![build_add(id, amount_msat, INCOMING_EXPIRY, ())])
     }
 
     /// Forwards an incoming HTLC of `slot`, whether or not it has been forwarded before.
     pub(super) fn forward_htlc(&mut self, slot: Slot) -> ActionResult {
-        if self.draw_htlc(slot, Side::Remote).is_err() || self.world.draw_bool(0.2) {
+        if self.draw_htlc(slot, Side::Remote).is_err() || self.simulation.draw_bool(0.2) {
             self.add_incoming(slot)?;
         }
         let incoming = self.draw_htlc(slot, Side::Remote)?;
         let htlc_id = incoming.htlc.id;
         let mut route = incoming
             .get_route()
-            .filter(|_| self.world.draw_bool(0.5))
+            .filter(|_| self.simulation.draw_bool(0.5))
             .unwrap_or_else(|| Route {
-                slot: if self.world.draw_bool(0.9) {
+                slot: if self.simulation.draw_bool(0.9) {
                     get_other_slot(slot)
                 } else {
                     slot
@@ -80,10 +80,10 @@ impl Adversary {
             });
         let mut payment_hash = incoming.htlc.payment_hash;
         if self.is_deviating() {
-            match self.world.draw_range(0..4) {
+            match self.simulation.draw_range(0..4) {
                 0 => route.amount_msat += 1,
                 1 => route.cltv_expiry = INCOMING_EXPIRY - 1,
-                2 => route.ticket = self.world.draw_range(0..=self.next_ticket),
+                2 => route.ticket = self.simulation.draw_range(0..=self.next_ticket),
                 _ => payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id())),
             }
         }
@@ -109,7 +109,7 @@ impl Adversary {
         let preimage = self
             .find_preimage(htlc.payment_hash)
             .filter(|_| !self.is_deviating());
-        let update = match self.world.draw_bool(0.5) {
+        let update = match self.simulation.draw_bool(0.5) {
             true => Update::Fulfill {
                 htlc_id: htlc.id,
                 preimage: preimage.unwrap_or([0; 32]),
@@ -168,15 +168,15 @@ impl Adversary {
         let state = self.node.get_state(slot)?;
         let tickets = &state.get_channel()?.tickets;
         let operation = match (
-            self.world.draw_item(&tickets.fulfilled),
-            self.world.draw_item(&tickets.released),
+            self.simulation.draw_item(&tickets.fulfilled),
+            self.simulation.draw_item(&tickets.released),
         ) {
             (Some(fulfillment), _) => Operation::ForgetPreimage {
                 ticket: fulfillment.ticket,
                 evidence: self.draw_evidence(fulfillment.source.slot),
             },
             (_, Some(ticket)) => Operation::ForgetRelease(ticket),
-            _ => Operation::RaiseTicketFloor(self.world.draw_range(0..=self.next_ticket)),
+            _ => Operation::RaiseTicketFloor(self.simulation.draw_range(0..=self.next_ticket)),
         };
         self.submit(slot, vec![operation])
     }
@@ -184,7 +184,7 @@ impl Adversary {
     /// Returns ledger evidence with the point of the commitment that closed `slot`, or another.
     fn draw_evidence(&mut self, slot: Slot) -> Evidence {
         match self.confirmed_points.get(&slot).copied() {
-            Some(point) if self.world.draw_bool(0.6) => Evidence::Ledger {
+            Some(point) if self.simulation.draw_bool(0.6) => Evidence::Ledger {
                 per_commitment_point: if self.is_deviating() {
                     self.get_peer(slot).derive_point(0)
                 } else {
@@ -219,7 +219,7 @@ impl Adversary {
             cltv_expiry: OUTGOING_EXPIRY,
         };
         let probe = self
-            .world
+            .simulation
             .draw_bool(0.5)
             .then(|| build_offer(probe, PROBE_PAYMENT_HASH, Backing::Probe));
         let operation = Operation::SignRemote {
@@ -228,7 +228,7 @@ impl Adversary {
             dropped_htlc_ids: vec![dropped.htlc.id],
         };
         self.submit(slot, vec![operation])?;
-        if self.world.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.5) {
             self.settle_exchange(slot)?;
         }
         self.fail_back(other_slot)
@@ -244,7 +244,7 @@ impl Adversary {
         };
         if self.is_deviating() {
             let payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));
-            let backing = require_item(self.world.draw_item(&[
+            let backing = require_item(self.simulation.draw_item(&[
                 Backing::Payment,
                 Backing::Allowance,
                 Backing::Probe,
@@ -259,9 +259,9 @@ impl Adversary {
             Some(entry) => {
                 let payment_hash = entry.payment.payment_hash;
                 if let Some(part) = self
-                    .world
+                    .simulation
                     .draw_item(&entry.parts)
-                    .filter(|_| self.world.draw_bool(0.7))
+                    .filter(|_| self.simulation.draw_bool(0.7))
                 {
                     operations.push(Operation::UnroutePayment {
                         payment_hash,
@@ -279,7 +279,7 @@ impl Adversary {
                     fee_limit_msat: 0,
                 };
                 let approval = self
-                    .world
+                    .simulation
                     .keys
                     .approve_act(Act::Pay(payment), ClusterKeys::NOW_S + 3600);
                 self.balance

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lnquorum_protocol::{Missing, Refusal, Request, Response, VoterIndex};
 
-use crate::world::World;
+use crate::simulation::Simulation;
 use lnquorum_testkit::script::VoterLinks;
 
 /// What the adversary shares with its links.
@@ -18,39 +18,39 @@ pub(super) struct LinkState {
 }
 
 pub(super) struct HostileLinks {
-    pub world: Rc<World>,
+    pub simulation: Rc<Simulation>,
     pub state: Rc<RefCell<LinkState>>,
 }
 
 impl VoterLinks for HostileLinks {
     fn call(&mut self, voter: VoterIndex, request: Request) -> Option<Response> {
-        let (world, mut state) = (&self.world, self.state.borrow_mut());
-        let sender = world.keys.node.public_identity();
+        let (simulation, mut state) = (&self.simulation, self.state.borrow_mut());
+        let sender = simulation.keys.node.public_identity();
         // Writes become durable in order, so a request does not overtake the commit task's sync.
-        let mut machine = world.get_machine(voter);
+        let mut machine = simulation.get_machine(voter);
         machine.syncing_writes.is_none().then_some(())?;
-        machine.host.now_s = world.get_time_s();
+        machine.host.now_s = simulation.get_time_s();
         drop(machine);
         let is_effective = request.slot().is_some() || matches!(request, Request::DeliverReport(_));
         if is_effective && state.sent_requests.last() != Some(&request) {
             state.sent_requests.push(request.clone());
         }
         if is_effective
-            && !world.get_machine(voter).host.is_down
-            && world.draw_bool(state.crash_probability)
+            && !simulation.get_machine(voter).host.is_down
+            && simulation.draw_bool(state.crash_probability)
         {
-            let mut machine = world.get_machine(voter);
+            let mut machine = simulation.get_machine(voter);
             machine.host.handle_request(sender, request);
             machine.syncing_writes = Some(machine.host.core.take_writes());
             drop(machine);
-            world.crash_voter(voter);
+            simulation.crash_voter(voter);
             return None;
         }
-        let response = world
+        let response = simulation
             .get_machine(voter)
             .host
             .call(sender, request.clone())?;
-        world.capture_response(voter, &request, &response);
+        simulation.capture_response(voter, &request, &response);
         if let Response::Refused(refusal) = &response {
             let reason = match refusal {
                 Refusal::Policy(violation) | Refusal::SignCheck { violation, .. } => {
@@ -65,7 +65,7 @@ impl VoterLinks for HostileLinks {
                 Refusal::UnknownNonce => "used nonce",
                 _ => "invalid",
             };
-            world.add_to_count(&format!("refusals/{reason}"), 1);
+            simulation.add_to_count(&format!("refusals/{reason}"), 1);
         }
         Some(response)
     }

@@ -22,10 +22,10 @@ use self::ballots::BallotMaterial;
 use self::links::{HostileLinks, LinkState};
 use super::Violation;
 use super::checker::BalanceChecker;
-use super::world::World;
+use super::simulation::Simulation;
 use lnquorum_testkit::cluster::build_reserve_outputs;
 use lnquorum_testkit::script::{
-    Ballot, ChannelTerms, Coordinator, Counterparty, PreparedStep, ScriptError, ScriptedChannel,
+    Ballot, ChannelOptions, Coordinator, Counterparty, PreparedStep, ScriptError, ScriptedChannel,
 };
 
 const CHANNEL_SLOTS: [Slot; 2] = [1, 2];
@@ -104,7 +104,7 @@ const ACTIONS: [Action; 22] = [
 ];
 
 struct Adversary {
-    world: Rc<World>,
+    simulation: Rc<Simulation>,
     node: Coordinator,
     channels: [ScriptedChannel; 2],
     links: Rc<RefCell<LinkState>>,
@@ -127,25 +127,29 @@ struct Adversary {
     next_ticket: Ticket,
 }
 
-pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
-    let mut adversary = Adversary::open_channels(world)?;
+pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
+    let mut adversary = Adversary::open_channels(simulation)?;
     adversary.check_balance();
-    let action_counts = if world.draw_bool(0.6) {
+    let action_counts = if simulation.draw_bool(0.6) {
         // A forward in flight gives the attacks something to work on.
-        adversary.forward_htlc(world.draw_range(1..=2)).ok();
-        [world.draw_range(4..=16), world.draw_range(0..=4)]
+        adversary.forward_htlc(simulation.draw_range(1..=2)).ok();
+        [simulation.draw_range(4..=16), simulation.draw_range(0..=4)]
     } else {
-        [0, world.draw_range(6..=30)]
+        [0, simulation.draw_range(6..=30)]
     };
-    adversary.deviation_probability = world.draw_range(0.03..0.3);
-    adversary.links.borrow_mut().crash_probability = if world.draw_bool(0.3) { 0.005 } else { 0.0 };
+    adversary.deviation_probability = simulation.draw_range(0.03..0.3);
+    adversary.links.borrow_mut().crash_probability = if simulation.draw_bool(0.3) {
+        0.005
+    } else {
+        0.0
+    };
     for (phase, action_count) in action_counts.into_iter().enumerate() {
         // Each run leaves out some actions, so that the others go deeper.
-        let is_kept = |(_, weights, _): &Action| weights[phase] >= 6 || world.draw_bool(0.7);
+        let is_kept = |(_, weights, _): &Action| weights[phase] >= 6 || simulation.draw_bool(0.7);
         let actions: Vec<_> = ACTIONS.into_iter().filter(is_kept).collect();
         for _ in 0..action_count {
             adversary.run_action(&actions, phase);
-            if world.stopped.is_cancelled() {
+            if simulation.stopped.is_cancelled() {
                 return Ok(());
             }
         }
@@ -153,20 +157,20 @@ pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
     adversary.collect_all_outputs();
 
     // The healed phase: the colluders fall silent or lie, and the others run on what they have.
-    let are_liars_silent = world.draw_bool(0.7);
-    world.set_lying(true);
-    for voter in world.plan.list_voters() {
-        if world.draw_bool(0.3) {
-            world.crash_voter(voter);
+    let are_byzantine_voters_silent = simulation.draw_bool(0.7);
+    simulation.set_lying(true);
+    for voter in simulation.plan.list_voters() {
+        if simulation.draw_bool(0.3) {
+            simulation.crash_voter(voter);
         }
-        world.repair_voter(voter);
-        if are_liars_silent && world.plan.liars.contains(&voter) {
-            world.get_machine(voter).link_faults.is_unreachable = true;
+        simulation.repair_voter(voter);
+        if are_byzantine_voters_silent && simulation.plan.byzantine_voters.contains(&voter) {
+            simulation.get_machine(voter).link_faults.is_unreachable = true;
         }
     }
     tokio::select! {
         biased;
-        result = world.close_channels(&CHANNEL_SLOTS) => drop(result?),
+        result = simulation.close_channels(&CHANNEL_SLOTS) => drop(result?),
         () = adversary.preempt_ballots() => {}
     }
     adversary.check_balance();
@@ -176,34 +180,36 @@ pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
 }
 
 impl Adversary {
-    fn open_channels(world: &Rc<World>) -> Result<Self, ScriptError> {
+    fn open_channels(simulation: &Rc<Simulation>) -> Result<Self, ScriptError> {
         let links = Rc::new(RefCell::new(LinkState::default()));
         let connection = HostileLinks {
-            world: world.clone(),
+            simulation: simulation.clone(),
             state: links.clone(),
         };
         let mut node = Coordinator::new(
-            world.keys.cluster.clone(),
-            world.keys.node.clone(),
+            simulation.keys.cluster.clone(),
+            simulation.keys.node.clone(),
             connection,
-            world.plan.seed,
+            simulation.plan.seed,
         );
-        node.colluders = world.checker.borrow().list_liars();
+        node.colluders = simulation.checker.borrow().list_byzantine_voters();
         node.relay_reports();
         node.reserve_slot(node.settings.limits.allowance_slot)?;
-        (world.ledger.fund(&build_reserve_outputs(&node.cluster)))
-            .map_err(ScriptError::from_reason)?;
+        (simulation
+            .ledger
+            .fund(&build_reserve_outputs(&node.cluster)))
+        .map_err(ScriptError::from_reason)?;
         let [first, second] = CHANNEL_SLOTS.map(|slot| {
-            ScriptedChannel::open(&mut node, slot, ChannelTerms::default(), |output| {
-                world.fund_output(output)
+            ScriptedChannel::open(&mut node, slot, ChannelOptions::default(), |output| {
+                simulation.fund_output(output)
             })
         });
-        world.back_up_disks();
+        simulation.back_up_disks();
         Ok(Self {
             channels: [first?, second?],
             states: node.certified.values().cloned().collect(),
             deviation_probability: 0.0,
-            world: world.clone(),
+            simulation: simulation.clone(),
             node,
             links,
             balance: BalanceChecker::default(),
@@ -219,15 +225,16 @@ impl Adversary {
     }
 
     fn run_action(&mut self, actions: &[Action], phase: usize) {
-        let chosen =
-            actions.choose_weighted(&mut self.world.get_rng(), |(_, weights, _)| weights[phase]);
+        let chosen = actions.choose_weighted(&mut self.simulation.get_rng(), |(_, weights, _)| {
+            weights[phase]
+        });
         let &(name, _, action) =
             chosen.expect("the actions with the largest weights are always kept");
-        let slot = self.world.draw_range(1..=2);
-        if self.list_crashed_voters().next().is_some() && self.world.draw_bool(0.7) {
+        let slot = self.simulation.draw_range(1..=2);
+        if self.list_crashed_voters().next().is_some() && self.simulation.draw_bool(0.7) {
             self.restart_voters(slot).ok();
         }
-        self.world.count_event(&format!("attacks/{name}"));
+        self.simulation.count_event(&format!("attacks/{name}"));
         if let Err(error) = action(self, slot) {
             tracing::debug!("{error}");
         }
@@ -235,8 +242,8 @@ impl Adversary {
     }
 
     fn list_crashed_voters(&self) -> impl Iterator<Item = VoterIndex> {
-        let voters = self.world.plan.list_voters();
-        voters.filter(|&voter| self.world.get_machine(voter).host.is_down)
+        let voters = self.simulation.plan.list_voters();
+        voters.filter(|&voter| self.simulation.get_machine(voter).host.is_down)
     }
 
     fn check_balance(&mut self) {
@@ -246,10 +253,10 @@ impl Adversary {
             .map(|channel| (channel.slot, &channel.peer));
         let result = self
             .balance
-            .check_total(&self.world.checker.borrow(), channels);
-        self.world
+            .check_total(&self.simulation.checker.borrow(), channels);
+        self.simulation
             .add_to_count("audit/worst-case totals computed", 1);
-        self.world.record_result(result);
+        self.simulation.record_result(result);
     }
 
     fn get_peer(&mut self, slot: Slot) -> &mut Counterparty {
@@ -257,17 +264,17 @@ impl Adversary {
     }
 
     fn is_deviating(&self) -> bool {
-        self.world.draw_bool(self.deviation_probability)
+        self.simulation.draw_bool(self.deviation_probability)
     }
 
     /// Returns the voters that do not collude, in random order.
     fn shuffle_honest_voters(&self) -> Vec<VoterIndex> {
-        let plan = &self.world.plan;
+        let plan = &self.simulation.plan;
         let mut voters: Vec<_> = plan
             .list_voters()
-            .filter(|voter| !plan.liars.contains(voter))
+            .filter(|voter| !plan.byzantine_voters.contains(voter))
             .collect();
-        voters.shuffle(&mut self.world.get_rng());
+        voters.shuffle(&mut self.simulation.get_rng());
         voters
     }
 
@@ -275,17 +282,20 @@ impl Adversary {
     fn choose_targets(&mut self) {
         let mut voters = self.shuffle_honest_voters();
         if self.is_deviating() {
-            voters.truncate(self.world.draw_range(0..=voters.len()));
-        } else if self.world.draw_bool(0.5) {
+            voters.truncate(self.simulation.draw_range(0..=voters.len()));
+        } else if self.simulation.draw_bool(0.5) {
             voters.truncate(self.node.cluster.quorums().update - self.node.colluders.len());
         }
         self.node.targets = voters;
     }
 
     fn crash_voter(&mut self, slot: Slot) -> ActionResult {
-        match self.world.draw_item(&self.world.plan.unreliable_voters) {
-            Some(voter) if self.world.draw_bool(0.7) => self.world.damage_disk(voter),
-            _ => self.world.crash_voter(self.shuffle_honest_voters()[0]),
+        match self
+            .simulation
+            .draw_item(&self.simulation.plan.unreliable_voters)
+        {
+            Some(voter) if self.simulation.draw_bool(0.7) => self.simulation.damage_disk(voter),
+            _ => self.simulation.crash_voter(self.shuffle_honest_voters()[0]),
         }
         if self.is_deviating() {
             Ok(())
@@ -300,13 +310,13 @@ impl Adversary {
         self.node
             .targets
             .iter()
-            .for_each(|&voter| self.world.restart_voter(voter));
+            .for_each(|&voter| self.simulation.restart_voter(voter));
         self.node.relay_reports();
         Ok(())
     }
 
     fn replay_requests(&mut self, _: Slot) -> ActionResult {
-        for _ in 0..self.world.draw_range(1..=6) {
+        for _ in 0..self.simulation.draw_range(1..=6) {
             let request = {
                 let requests = &self.links.borrow().sent_requests;
                 let oldest_index = if self.is_deviating() {
@@ -314,7 +324,7 @@ impl Adversary {
                 } else {
                     requests.len().saturating_sub(12)
                 };
-                self.world.draw_item(&requests[oldest_index..])
+                self.simulation.draw_item(&requests[oldest_index..])
             };
             let voter = self.shuffle_honest_voters()[0];
             request.and_then(|request| self.node.links.call(voter, request));

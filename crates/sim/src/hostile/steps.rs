@@ -20,7 +20,7 @@ impl Adversary {
         let result = self.propose_step(step.clone(), Ballot::default());
         if result.is_err()
             && step.state.is_ok()
-            && !self.world.draw_bool(self.deviation_probability / 2.0)
+            && !self.simulation.draw_bool(self.deviation_probability / 2.0)
         {
             return self.finish_steps(slot);
         }
@@ -38,7 +38,7 @@ impl Adversary {
             .iter()
             .any(|operation| matches!(operation, Operation::RevokeLocal { .. }));
         let is_locked =
-            (is_signing || is_revoking) && step.state.is_ok() && self.world.draw_bool(0.5);
+            (is_signing || is_revoking) && step.state.is_ok() && self.simulation.draw_bool(0.5);
         let (new_ballot, _, signatures) = if is_locked {
             let peer_nonce = is_signing
                 .then(|| self.get_peer(slot).generate_nonce())
@@ -67,7 +67,7 @@ impl Adversary {
             self.node.certified.insert(slot, known);
         }
         if self.is_deviating() {
-            self.world.count_event("attacks/hidden certificate");
+            self.simulation.count_event("attacks/hidden certificate");
         } else {
             self.node.deliver_certificate(&certified);
         }
@@ -77,7 +77,7 @@ impl Adversary {
         if let Some(signatures) = signatures {
             self.get_peer(slot)
                 .receive_commitment(&certified.state, signatures)?;
-        } else if is_signing && !self.world.draw_bool(self.deviation_probability / 2.0) {
+        } else if is_signing && !self.simulation.draw_bool(self.deviation_probability / 2.0) {
             self.send_signatures(slot).ok();
         }
         self.check_balance();
@@ -95,7 +95,7 @@ impl Adversary {
     /// Tells whether the next hold goes into one step with its revocation.
     fn is_merging(&self) -> bool {
         let allows_merged_steps = self.node.cluster.quorums().allows_merged_steps;
-        self.world
+        self.simulation
             .draw_bool(if allows_merged_steps { 0.6 } else { 0.02 })
     }
 
@@ -131,7 +131,7 @@ impl Adversary {
         self.node.targets = self.shuffle_honest_voters();
         // Until its last such point is revoked, an upgraded channel has both sharings.
         self.node.format_2_keys =
-            (self.world.draw_bool(0.25)).then(|| self.world.keys.group_keys.clone());
+            (self.simulation.draw_bool(0.25)).then(|| self.simulation.keys.group_keys.clone());
         self.node.build_revocation(slot)
     }
 
@@ -170,7 +170,7 @@ impl Adversary {
             slot,
             number: number + 2,
         };
-        let forgery = PointForgery::ALL[self.world.draw_range(0..PointForgery::ALL.len())];
+        let forgery = PointForgery::ALL[self.simulation.draw_range(0..PointForgery::ALL.len())];
         let next_point = self.node.forge_point(id, forgery)?;
         let step = self
             .node
@@ -202,7 +202,7 @@ impl Adversary {
         } else if channel.is_commitment_due(Side::Local) {
             operations.push(self.build_hold(slot, Vec::new())?);
         }
-        if operations.is_empty() || self.world.draw_bool(0.5) {
+        if operations.is_empty() || self.simulation.draw_bool(0.5) {
             if channel.is_awaiting_revocation() {
                 operations.push(self.build_peer_revocation(slot)?);
             } else if channel.is_commitment_due(Side::Remote) {
@@ -230,7 +230,7 @@ impl Adversary {
         }
         let mut operation = self.get_peer(slot).build_revocation(&state)?;
         if let Operation::StoreRemoteSecret { secret, .. } = &mut operation
-            && self.world.draw_bool(self.deviation_probability / 4.0)
+            && self.simulation.draw_bool(self.deviation_probability / 4.0)
         {
             *secret = RemoteSecret([7; 32]);
         }
@@ -306,7 +306,7 @@ impl Adversary {
     }
 
     pub(super) fn update_fee(&mut self, slot: Slot) -> ActionResult {
-        let feerate_per_kw = self.world.draw_range(0..=30_000);
+        let feerate_per_kw = self.simulation.draw_range(0..=30_000);
         self.receive_updates(slot, vec![Update::Fee { feerate_per_kw }])
     }
 
@@ -321,12 +321,12 @@ impl Adversary {
             .local_versions
             .len()
             == 1;
-        let is_revoking = !is_holding || self.world.draw_bool(0.5);
+        let is_revoking = !is_holding || self.simulation.draw_bool(0.5);
         let revocation = is_revoking
             .then(|| self.build_revocation(slot))
             .transpose()?;
         let mut steps = Vec::new();
-        for version in 0..self.world.draw_range(2..=3) {
+        for version in 0..self.simulation.draw_range(2..=3) {
             let first = match is_holding {
                 true => self.build_hold(slot, Vec::new())?,
                 false => Operation::ForgetRelease(u64::MAX - version),
@@ -338,13 +338,13 @@ impl Adversary {
         }
         let mut target_sets = vec![Vec::new(); steps.len()];
         for voter in self.shuffle_honest_voters() {
-            target_sets[self.world.draw_range(0..steps.len())].push(voter);
+            target_sets[self.simulation.draw_range(0..steps.len())].push(voter);
         }
         for (step, targets) in steps.into_iter().zip(target_sets) {
             self.node.targets = targets;
             self.propose_step(step, Ballot::default()).ok();
         }
-        if self.world.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.5) {
             self.crash_voter(slot)?;
         }
         self.finish_steps(slot)
@@ -359,11 +359,11 @@ impl Adversary {
             .cloned()
             .collect();
         let old = require_item(
-            self.world
+            self.simulation
                 .draw_item(&old_states[old_states.len().saturating_sub(10)..]),
         )?;
         self.node.certified.insert(slot, old);
-        let result = match self.world.draw_range(0..4) {
+        let result = match self.simulation.draw_range(0..4) {
             0 => self.forward_htlc(slot),
             1 => self.fail_back(super::get_other_slot(slot)),
             2 => self.fail_back(slot),

@@ -11,7 +11,7 @@ use super::claims::is_pin;
 use super::opening::PUSH_SAT;
 use super::recovery::build_destination;
 use crate::plan::DAILY_LIMIT_SAT;
-use crate::world::World;
+use crate::simulation::Simulation;
 use crate::{Property, Violation};
 use lnquorum_testkit::ledger::TransactionReport;
 use lnquorum_testkit::peers::{HtlcChange, TransactionKind};
@@ -40,8 +40,8 @@ pub(super) struct Account {
 
 impl Account {
     /// Funds the fee reserve, and usually the wallet.
-    pub fn deposit_funds(world: &World) -> Self {
-        let cluster = &world.keys.cluster;
+    pub fn deposit_funds(simulation: &Simulation) -> Self {
+        let cluster = &simulation.keys.cluster;
         let reserve_sat = cluster.manifest().settings.limits.fee_reserve_sat;
         let values_sat = [
             (spend::Account::Wallet, WALLET_OUTPUT_SAT),
@@ -54,16 +54,16 @@ impl Account {
             value: Amount::from_sat(value_sat),
             script_pubkey: cluster.get_script(account).clone(),
         });
-        let has_wallet_funds = world.draw_bool(0.75);
+        let has_wallet_funds = simulation.draw_bool(0.75);
         let outputs = outputs.map(|output| vec![output; OUTPUT_COUNT]);
         let outputs = outputs[usize::from(!has_wallet_funds)..].concat();
-        world.add_to_count("seeds/with an empty wallet", (!has_wallet_funds).into());
-        let outpoints = (world.ledger.fund(&outputs)).expect("the faucet covers the deposits");
+        simulation.add_to_count("seeds/with an empty wallet", (!has_wallet_funds).into());
+        let outpoints = (simulation.ledger.fund(&outputs)).expect("the faucet covers the deposits");
         Self {
             first_deposit: outpoints[0],
             has_wallet_funds,
             deposit_sat: outputs.iter().map(|output| output.value.to_sat()).sum(),
-            first_height: world.ledger.mine(6) + 1,
+            first_height: simulation.ledger.mine(6) + 1,
             ..Self::default()
         }
     }
@@ -72,7 +72,7 @@ impl Account {
 impl System {
     /// Returns why the confirmed funds and the fees that we paid fall short of what is ours.
     pub fn find_shortfall(&self) -> Option<String> {
-        let (world, account) = (&self.world, self.account.borrow());
+        let (simulation, account) = (&self.simulation, self.account.borrow());
         let confirmed = self.list_confirmed_transactions();
         let paid_hashes = self.list_paid_hashes(&confirmed);
         let sum_paid_sat = |amounts_msat: &BTreeMap<[u8; 32], u64>| {
@@ -94,7 +94,7 @@ impl System {
         let scripts = self.list_own_scripts();
         let is_ours = |script: &Script| scripts.iter().any(|own| own.as_script() == script);
         let get_spent_output = |outpoint: &OutPoint| {
-            let report = world.ledger.get_transaction(outpoint.txid)?;
+            let report = simulation.ledger.get_transaction(outpoint.txid)?;
             report
                 .transaction
                 .output
@@ -130,7 +130,7 @@ impl System {
             }
         }
         let balance_sat: u64 = (scripts.iter())
-            .map(|script| world.ledger.get_balance(script).to_sat())
+            .map(|script| simulation.ledger.get_balance(script).to_sat())
             .sum();
         (balance_sat + cost_sat < expected_sat).then(|| {
             format!("we hold {balance_sat} sat and paid {cost_sat} sat of fees and anchors, expected a total of {expected_sat}")
@@ -167,7 +167,7 @@ impl System {
         let pin_count = (confirmed.iter())
             .filter(|report| is_pin(&report.transaction))
             .count();
-        self.world
+        self.simulation
             .add_to_count("closes/pins that confirmed", pin_count as u64);
         self.check_invoices()?;
         self.check_penalties()
@@ -189,7 +189,7 @@ impl System {
     /// Each revocable output of a confirmed breach must reach us within the contest delay, directly
     /// or through the peer's HTLC transaction.
     fn check_penalties(&self) -> Result<(), Violation> {
-        let (ledger, scripts) = (&self.world.ledger, self.list_own_scripts());
+        let (ledger, scripts) = (&self.simulation.ledger, self.list_own_scripts());
         let pays_us = |transaction: &Transaction| {
             (transaction.output.iter()).any(|output| scripts.contains(&output.script_pubkey))
         };
@@ -223,7 +223,7 @@ impl System {
             {
                 continue;
             }
-            self.world.count_event("closes/confirmed breaches");
+            self.simulation.count_event("closes/confirmed breaches");
             for &index in revocable_output_indexes {
                 let is_punished =
                     find_spend(OutPoint::new(*txid, index), height).is_some_and(|spend| {
@@ -250,7 +250,7 @@ impl System {
 
     /// Returns a channel after the last step that has a quorum of votes.
     fn get_certified_channel(&self, funding_outpoint: OutPoint) -> Channel {
-        let checker = self.world.checker.borrow();
+        let checker = self.simulation.checker.borrow();
         let states = (0..MAX_SLOT_COUNT).filter_map(|slot| checker.get_state(slot).ok());
         let mut channels = states.filter_map(|state| Some(Channel::clone(state.channel.as_ref()?)));
         (channels.find(|channel| channel.parameters().funding_outpoint == funding_outpoint))
@@ -258,13 +258,13 @@ impl System {
     }
 
     fn list_own_scripts(&self) -> [bitcoin::ScriptBuf; 3] {
-        let [wallet, reserve] =
-            spend::Account::ALL.map(|account| self.world.keys.cluster.get_script(account).clone());
+        let [wallet, reserve] = spend::Account::ALL
+            .map(|account| self.simulation.keys.cluster.get_script(account).clone());
         [wallet, reserve, build_destination()]
     }
 
     fn list_confirmed_transactions(&self) -> Vec<TransactionReport> {
-        self.world
+        self.simulation
             .ledger
             .list_transactions_from(self.account.borrow().first_height)
     }
@@ -276,7 +276,8 @@ impl System {
             .flat_map(|report| &report.transaction.input);
         let elements = inputs.flat_map(|input| input.witness.iter());
         let revealed = elements.filter_map(|element| <[u8; 32]>::try_from(element).ok());
-        let preimages = revealed.chain(self.world.checker.borrow().fulfilled_preimages.clone());
+        let preimages =
+            revealed.chain(self.simulation.checker.borrow().fulfilled_preimages.clone());
         preimages
             .map(|preimage| compute_payment_hash(&preimage))
             .collect()

@@ -50,7 +50,7 @@ impl System {
     }
 
     fn attack_channel(&self, id: ChannelId, channel: &FundedChannel, strategy: &PeerStrategy) {
-        let ledger = &self.world.ledger;
+        let ledger = &self.simulation.ledger;
         let Some(close) = ledger.get_spend(&channel.funding_outpoint) else {
             if self.has_expired_htlc(strategy) {
                 let action = ChannelAction::Broadcast(CommitmentChoice::Latest);
@@ -98,12 +98,13 @@ impl System {
     }
 
     fn has_expired_htlc(&self, strategy: &PeerStrategy) -> bool {
-        (strategy.timeout_height).is_some_and(|height| height <= self.world.ledger.get_height())
+        (strategy.timeout_height)
+            .is_some_and(|height| height <= self.simulation.ledger.get_height())
     }
 
     /// Mines a block. If a peer waits to time out an HTLC, it has paid the miner for its commitment.
     pub fn mine_block(&self, strategies: &PeerStrategies) {
-        let ledger = &self.world.ledger;
+        let ledger = &self.simulation.ledger;
         for (id, channel) in self.list_confirmed_channels() {
             let is_paid = strategies.get(&id).is_some_and(|strategy| {
                 strategy.tactic != Tactic::PinCommitment && self.has_expired_htlc(strategy)

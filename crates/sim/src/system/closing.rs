@@ -40,10 +40,10 @@ enum Defender {
 impl System {
     /// Closes and resolves every channel, and checks our funds.
     pub async fn close_all_channels(self: &Rc<Self>) -> Result<(), Violation> {
-        let world = &self.world;
-        world.is_close_allowed.set(true);
+        let simulation = &self.simulation;
+        simulation.is_close_allowed.set(true);
         use Defender::*;
-        let defender = world.choose(&[
+        let defender = simulation.choose(&[
             Node,
             Node,
             NodeAndWatchtower,
@@ -57,20 +57,20 @@ impl System {
             Node if !self.account.borrow().has_wallet_funds => NodeAndWatchtower,
             _ => defender,
         };
-        world.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
-        let abandoned = match world.draw_bool(0.25) {
+        simulation.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
+        let abandoned = match simulation.draw_bool(0.25) {
             true => self.abandon_invoice().await,
             false => None,
         };
-        if world.draw_bool(0.5) {
+        if simulation.draw_bool(0.5) {
             self.start_last_updates().await;
         }
         let has_node = matches!(defender, Node | NodeAndWatchtower);
         if !has_node {
             self.nodes.crash_all_nodes();
         }
-        if defender == Watchtower && world.draw_bool(0.5) {
-            world.cut_power();
+        if defender == Watchtower && simulation.draw_bool(0.5) {
+            simulation.cut_power();
         }
         self.restore_link_delays();
         let mut recovery = match defender {
@@ -81,11 +81,11 @@ impl System {
             self.nodes.restart_watchtower().await?;
         }
         // Late funding transactions confirm.
-        world.ledger.mine(1);
+        simulation.ledger.mine(1);
         let mut strategies = self.draw_strategies();
         for (&id, channel) in &self.list_confirmed_channels() {
             if strategies[&id].tactic == Tactic::PinCommitment {
-                let choice = world.choose(&[
+                let choice = simulation.choose(&[
                     CommitmentChoice::Latest,
                     CommitmentChoice::Latest,
                     CommitmentChoice::NewestRevoked,
@@ -94,7 +94,7 @@ impl System {
             } else if abandoned.is_none_or(|abandoned| abandoned.id != id) {
                 self.start_close(id, channel, has_node);
             }
-            world.sleep_between(0..=100).await;
+            simulation.sleep_between(0..=100).await;
         }
         if let Some(run) = &mut recovery {
             self.plan_recovery(run).await?;
@@ -109,7 +109,7 @@ impl System {
             if batch_index > 0
                 && open_ids.is_empty()
                 && self.find_shortfall().is_none()
-                && world.ledger.get_mempool_size() == 0
+                && simulation.ledger.get_mempool_size() == 0
                 && is_recovered()
             {
                 break;
@@ -120,14 +120,14 @@ impl System {
             }
             self.mine_blocks(3, &strategies).await;
             strategies.clear();
-            world.ledger.mine(BLOCK_BATCH_SIZE);
+            simulation.ledger.mine(BLOCK_BATCH_SIZE);
             tokio::time::sleep(BLOCK_INTERVAL).await;
         }
         self.check_funds()?;
         let balances = Account::ALL.map(|account| {
-            world
+            simulation
                 .ledger
-                .get_balance(world.keys.cluster.get_script(account))
+                .get_balance(simulation.keys.cluster.get_script(account))
                 .to_sat()
         });
         Property::Convergence.require(
@@ -144,7 +144,7 @@ impl System {
     }
 
     fn is_confirmed(&self, txid: Txid) -> bool {
-        (self.world.ledger.get_transaction(txid)).is_some_and(|report| report.height.is_some())
+        (self.simulation.ledger.get_transaction(txid)).is_some_and(|report| report.height.is_some())
     }
 
     fn list_open_channels(&self) -> Vec<ChannelId> {
@@ -154,7 +154,7 @@ impl System {
     }
 
     fn is_closed(&self, channel: &FundedChannel) -> bool {
-        (self.world.ledger.get_spend(&channel.funding_outpoint))
+        (self.simulation.ledger.get_spend(&channel.funding_outpoint))
             .is_some_and(|spend| spend.height.is_some())
     }
 
@@ -164,10 +164,10 @@ impl System {
         channel: &FundedChannel,
         has_node: bool,
     ) {
-        let (world, peers) = (&self.world, &self.peers);
+        let (simulation, peers) = (&self.simulation, &self.peers);
         let request_close = |force| {
             let (system, peer_index) = (self.clone(), channel.peer_index);
-            world.spawn(&world.stopped, async move {
+            simulation.spawn(&simulation.stopped, async move {
                 let request = Request::CloseChannel { channel_id, force };
                 let result = system
                     .nodes
@@ -177,7 +177,7 @@ impl System {
             });
         };
         let broadcast = |choice| peers.send_action(channel_id, ChannelAction::Broadcast(choice));
-        let ending = match world.draw_range(if has_node { 0..10 } else { 4..10 }) {
+        let ending = match simulation.draw_range(if has_node { 0..10 } else { 4..10 }) {
             0 => {
                 self.release_held_htlcs(channel_id);
                 request_close(false);
@@ -198,7 +198,7 @@ impl System {
                 "forced by the peer"
             }
             5 | 6 => {
-                broadcast(world.choose(&[
+                broadcast(simulation.choose(&[
                     CommitmentChoice::NewestRevoked,
                     CommitmentChoice::RandomRevoked,
                 ]));
@@ -210,7 +210,7 @@ impl System {
             }
             _ => "left to the deadlines",
         };
-        world.count_event(&format!("closes/{ending}"));
+        simulation.count_event(&format!("closes/{ending}"));
     }
 
     fn release_held_htlcs(&self, channel_id: ChannelId) {
@@ -221,7 +221,9 @@ impl System {
             {
                 let action = ChannelAction::ResolveHtlc {
                     payment_id: payment.id,
-                    resolution: self.world.choose(&[Resolution::Fulfill, Resolution::Fail]),
+                    resolution: self
+                        .simulation
+                        .choose(&[Resolution::Fulfill, Resolution::Fail]),
                 };
                 self.peers.send_action(channel_id, action);
             }
@@ -230,24 +232,27 @@ impl System {
 
     /// Draws what each peer does on the ledger. At most one channel is pinned.
     fn draw_strategies(&self) -> PeerStrategies {
-        let world = &self.world;
+        let simulation = &self.simulation;
         let held = Vec::from_iter(
             self.payments
                 .borrow()
                 .iter()
                 .filter_map(|payment| payment.holding_channel),
         );
-        let pinned = world.draw_item(&held).filter(|_| world.draw_bool(0.3));
+        let pinned = simulation
+            .draw_item(&held)
+            .filter(|_| simulation.draw_bool(0.3));
         let draw_strategy = |id| {
-            let tactic = world.choose(&match pinned.is_some_and(|pinned| pinned.id == id) {
+            let tactic = simulation.choose(&match pinned.is_some_and(|pinned| pinned.id == id) {
                 true => [Tactic::PinCommitment, Tactic::PinHtlc],
                 false => [Tactic::LowFee, Tactic::HighFee],
             });
-            world.count_event(&format!("closes/tactic {tactic:?}").to_lowercase());
+            simulation.count_event(&format!("closes/tactic {tactic:?}").to_lowercase());
             let strategy = PeerStrategy {
                 tactic,
                 // A peer claims at once, or holds its preimages back until the last moment.
-                claim_height: world.ledger.get_height() + world.choose(&[0, 10, 30, 33, 36]),
+                claim_height: simulation.ledger.get_height()
+                    + simulation.choose(&[0, 10, 30, 33, 36]),
                 timeout_height: None,
             };
             (id, strategy)
@@ -265,16 +270,16 @@ impl System {
         strategies: &mut PeerStrategies,
         recovery: &mut Option<RecoveryRun>,
     ) -> Result<(), Violation> {
-        let (world, ledger) = (&self.world, &self.world.ledger);
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
         let has_pin = (strategies.values())
             .any(|strategy| matches!(strategy.tactic, Tactic::PinCommitment | Tactic::PinHtlc));
         if has_pin {
             self.spike_feerate(PIN_SPIKE_RANGE_SAT_PER_VB);
-        } else if world.draw_bool(0.5) {
+        } else if simulation.draw_bool(0.5) {
             self.spike_feerate(SPIKE_RANGE_SAT_PER_VB);
         }
         // `docs/security.md` promises no answer to a pin while the mempool cannot be read.
-        if !has_pin && world.draw_bool(0.5) {
+        if !has_pin && simulation.draw_bool(0.5) {
             self.break_ledger(&OPTIONAL_METHODS);
         }
         let mut last_expiry = ledger.get_height();
@@ -297,23 +302,23 @@ impl System {
                 });
             }
             self.mine_blocks(1, strategies).await;
-            match world.draw_range(0..60) {
+            match simulation.draw_range(0..60) {
                 0 | 1 if ledger.get_height() > reorganized_at + 3 => {
                     self.reorganize_ledger();
                     reorganized_at = ledger.get_height();
                 }
                 2 if matches!(defender, Defender::NodeAndWatchtower | Defender::Watchtower) => {
-                    world.count_event("faults/watchtower crashes");
+                    simulation.count_event("faults/watchtower crashes");
                     self.nodes.restart_watchtower().await?;
                 }
                 3 if matches!(defender, Defender::NodeAndWatchtower | Defender::Node) => {
-                    let host = self.nodes.get_host(world.draw_range(0..PEER_COUNT));
-                    world.count_event("faults/node crashes");
+                    let host = self.nodes.get_host(simulation.draw_range(0..PEER_COUNT));
+                    simulation.count_event("faults/node crashes");
                     self.nodes.crash_node(host, false);
                     self.nodes.start_node(host).await?;
                 }
                 4 if let Some(run) = recovery => {
-                    world.count_event("faults/crashes of the recovery's sweep");
+                    simulation.count_event("faults/crashes of the recovery's sweep");
                     self.restart_sweep(run).await?;
                 }
                 _ => {}

@@ -37,39 +37,42 @@ const ESSENTIAL_METHODS: [&str; 4] = [
 impl System {
     /// Disturbs the K-1 faulty voters of a minority run for good.
     pub fn start_minority_faults(&self) {
-        let world = &self.world;
-        world.set_lying(true);
-        for voter in world
+        let simulation = &self.simulation;
+        simulation.set_lying(true);
+        for voter in simulation
             .plan
             .list_voters()
-            .filter(|&voter| world.plan.is_faulty(voter))
+            .filter(|&voter| simulation.plan.is_faulty(voter))
         {
-            if world.draw_bool(0.5) {
-                world.spawn(&world.stopped, world.clone().disturb_voter(voter, 300));
-            } else if !world.plan.liars.contains(&voter) {
-                world.inject_fault(voter);
+            if simulation.draw_bool(0.5) {
+                simulation.spawn(
+                    &simulation.stopped,
+                    simulation.clone().disturb_voter(voter, 300),
+                );
+            } else if !simulation.plan.byzantine_voters.contains(&voter) {
+                simulation.inject_fault(voter);
             }
         }
     }
 
     /// Injects faults into every process and link, and then heals them.
     pub async fn run_fault_phase(self: &Rc<Self>) -> Result<(), Violation> {
-        let world = &self.world;
-        let faults = world.stopped.child_token();
-        let up_ms = world.draw_range(100..=3000);
-        for voter in world.plan.list_voters() {
-            if world.plan.mode == Mode::Chaos {
-                world.spawn(&faults, world.clone().disturb_voter(voter, up_ms));
+        let simulation = &self.simulation;
+        let faults = simulation.stopped.child_token();
+        let up_ms = simulation.draw_range(100..=3000);
+        for voter in simulation.plan.list_voters() {
+            if simulation.plan.mode == Mode::Chaos {
+                simulation.spawn(&faults, simulation.clone().disturb_voter(voter, up_ms));
             }
         }
-        for _ in 0..world.draw_range(2..=10) {
-            world.sleep_between(1..=300).await;
+        for _ in 0..simulation.draw_range(2..=10) {
+            simulation.sleep_between(1..=300).await;
             self.inject_fault().await?;
             self.nodes.check_done_steps()?;
         }
         faults.cancel();
-        if world.plan.mode == Mode::Chaos {
-            (world.plan.list_voters()).for_each(|voter| world.repair_voter(voter));
+        if simulation.plan.mode == Mode::Chaos {
+            (simulation.plan.list_voters()).for_each(|voter| simulation.repair_voter(voter));
         }
         self.repair_ledger();
         // Peers that are split between two nodes come back to one.
@@ -81,37 +84,37 @@ impl System {
     }
 
     pub fn repair_ledger(&self) {
-        *self.world.rpc_loss_probability.lock() = 0.0;
-        self.world.ledger.set_behavior(Behavior::default());
+        *self.simulation.rpc_loss_probability.lock() = 0.0;
+        self.simulation.ledger.set_behavior(Behavior::default());
     }
 
     async fn inject_fault(self: &Rc<Self>) -> Result<(), Violation> {
-        let (world, nodes) = (&self.world, &self.nodes);
-        let is_chaos = world.plan.mode == Mode::Chaos;
-        let peer_index = world.draw_range(0..PEER_COUNT);
+        let (simulation, nodes) = (&self.simulation, &self.nodes);
+        let is_chaos = simulation.plan.mode == Mode::Chaos;
+        let peer_index = simulation.draw_range(0..PEER_COUNT);
         let host = nodes.get_host(peer_index);
-        match world.draw_range(0..17) {
+        match simulation.draw_range(0..17) {
             0..3 => {
-                world.count_event("faults/node crashes");
-                nodes.crash_node(host, world.draw_bool(0.2));
-                world.sleep_between(1..=100).await;
+                simulation.count_event("faults/node crashes");
+                nodes.crash_node(host, simulation.draw_bool(0.2));
+                simulation.sleep_between(1..=100).await;
                 nodes.start_node(host).await?;
             }
             3 | 4 => {
-                world.count_event("faults/failovers with both nodes alive");
+                simulation.count_event("faults/failovers with both nodes alive");
                 nodes.start_node(1 - host).await?;
-                world.sleep_between(0..=200).await;
+                simulation.sleep_between(0..=200).await;
                 (0..PEER_COUNT).for_each(|peer_index| nodes.move_peer(peer_index, 1 - host));
             }
             5 => {
-                world.count_event("faults/peers split between two nodes");
+                simulation.count_event("faults/peers split between two nodes");
                 nodes.start_node(1 - host).await?;
                 nodes.move_peer(peer_index, 1 - host);
             }
-            6 if is_chaos => world.cut_power(),
+            6 if is_chaos => simulation.cut_power(),
             7 if is_chaos => self.check_refusal_without_quorum().await?,
             8 | 9 => {
-                world.count_event("faults/peer connections dropped at a message");
+                simulation.count_event("faults/peer connections dropped at a message");
                 let points = [
                     DropPoint::BeforeSend,
                     DropPoint::AfterSend,
@@ -119,8 +122,8 @@ impl System {
                     DropPoint::AfterReceive,
                 ];
                 let action = ConnectionAction::DropAtMessage {
-                    message_type: world.choose(&DROPPED_MESSAGE_TYPES),
-                    point: world.choose(&points),
+                    message_type: simulation.choose(&DROPPED_MESSAGE_TYPES),
+                    point: simulation.choose(&points),
                 };
                 self.peers.control_connection(peer_index, action);
             }
@@ -133,18 +136,17 @@ impl System {
             }
             12 => self.spike_feerate(5..=150),
             13 => self.reorganize_ledger(),
-            14 => drop(world.ledger.mine(1)),
-            15 if world.draw_bool(0.5) => {
+            14 => drop(simulation.ledger.mine(1)),
+            15 if simulation.draw_bool(0.5) => {
                 let system = self.clone();
-                world.spawn(
-                    &world.stopped,
-                    async move { system.send_random_bytes().await },
-                );
+                simulation.spawn(&simulation.stopped, async move {
+                    system.send_random_bytes().await
+                });
             }
             15 => {
-                if let Some(client) = world.draw_item(&nodes.list_clients()) {
+                if let Some(client) = simulation.draw_item(&nodes.list_clients()) {
                     let system = self.clone();
-                    world.spawn(&world.stopped, async move {
+                    simulation.spawn(&simulation.stopped, async move {
                         system.propose_oversized_step(client).await;
                     });
                 }
@@ -156,32 +158,32 @@ impl System {
 
     /// Makes calls of the ledger fail: some at random, or all of one of `methods`.
     pub fn break_ledger(&self, methods: &[&str]) {
-        let world = &self.world;
-        world.count_event("faults/failing ledger calls");
-        let mut behavior = Behavior::clone(&world.ledger.get_behavior());
-        match world.draw_range(0..6) {
-            0 => *world.rpc_loss_probability.lock() = world.draw_range(0.01..0.1),
+        let simulation = &self.simulation;
+        simulation.count_event("faults/failing ledger calls");
+        let mut behavior = Behavior::clone(&simulation.ledger.get_behavior());
+        match simulation.draw_range(0..6) {
+            0 => *simulation.rpc_loss_probability.lock() = simulation.draw_range(0.01..0.1),
             1 => behavior.transaction_index = TransactionIndex::Incomplete,
             2 => behavior.lacks_estimate = true,
-            _ => behavior = behavior.with_error(world.choose(methods), -32603, "injected"),
+            _ => behavior = behavior.with_error(simulation.choose(methods), -32603, "injected"),
         }
-        world.ledger.set_behavior(behavior);
+        simulation.ledger.set_behavior(behavior);
     }
 
     /// Raises the feerate that miners require to a value in `range_sat_per_vb`.
     pub fn spike_feerate(&self, range_sat_per_vb: RangeInclusive<u64>) {
-        self.world.count_event("faults/fee spikes");
-        self.world.ledger.set_behavior(Behavior {
-            mining_sat_per_vb: self.world.draw_range(range_sat_per_vb),
-            ..Behavior::clone(&self.world.ledger.get_behavior())
+        self.simulation.count_event("faults/fee spikes");
+        self.simulation.ledger.set_behavior(Behavior {
+            mining_sat_per_vb: self.simulation.draw_range(range_sat_per_vb),
+            ..Behavior::clone(&self.simulation.ledger.get_behavior())
         });
     }
 
     /// Replaces the last blocks, fewer than `confirmation_depth`, with a longer chain.
     pub fn reorganize_ledger(&self) {
-        let (world, ledger) = (&self.world, &self.world.ledger);
-        world.count_event("faults/reorganizations");
-        let max_depth = world
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+        simulation.count_event("faults/reorganizations");
+        let max_depth = simulation
             .keys
             .cluster
             .manifest()
@@ -189,7 +191,7 @@ impl System {
             .limits
             .confirmation_depth
             - 1;
-        let depth = world.draw_range(1..=max_depth);
+        let depth = simulation.draw_range(1..=max_depth);
         ledger.invalidate_block(
             ledger
                 .get_block_hash(ledger.get_height() + 1 - depth)
@@ -204,10 +206,10 @@ impl System {
 
     /// Cuts off all but K-1 devices, and requires an immediate, retryable refusal.
     async fn check_refusal_without_quorum(&self) -> Result<(), Violation> {
-        let world = &self.world;
-        world.count_event("faults/losses of the quorum");
-        let (k, n, _) = world.plan.shape;
-        (k - 1..n).for_each(|device| world.disconnect_voter(device));
+        let simulation = &self.simulation;
+        simulation.count_event("faults/losses of the quorum");
+        let (k, n, _) = simulation.plan.shape;
+        (k - 1..n).for_each(|device| simulation.disconnect_voter(device));
         tokio::time::sleep(Duration::from_millis(1)).await;
         for client in self.nodes.list_clients() {
             let request = StepRequest {
@@ -226,8 +228,8 @@ impl System {
                 ),
             )?;
         }
-        world.sleep_between(1..=1500).await;
-        (k - 1..n).for_each(|device| world.repair_voter(device));
+        simulation.sleep_between(1..=1500).await;
+        (k - 1..n).for_each(|device| simulation.repair_voter(device));
         Ok(())
     }
 }

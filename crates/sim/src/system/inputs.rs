@@ -27,14 +27,15 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(3);
 impl System {
     /// Has a new peer open a channel on an outpoint that is not its funding output, and then leave.
     pub async fn open_misfunded_channel(&self) {
-        let world = &self.world;
+        let simulation = &self.simulation;
         let genesis = OutPoint::new(genesis_block(Network::Regtest).txdata[0].compute_txid(), 0);
-        let random_txid = Txid::from_byte_array(world.get_rng().random());
+        let random_txid = Txid::from_byte_array(simulation.get_rng().random());
         let deposit = self.account.borrow().first_deposit;
-        let faucet_input = (world.ledger.get_transaction(deposit.txid)).map_or(deposit, |report| {
-            report.transaction.input[0].previous_output
-        });
-        let outpoint = world.choose(&[
+        let faucet_input = (simulation.ledger.get_transaction(deposit.txid))
+            .map_or(deposit, |report| {
+                report.transaction.input[0].previous_output
+            });
+        let outpoint = simulation.choose(&[
             genesis,
             genesis,
             OutPoint::new(random_txid, 0),
@@ -42,12 +43,12 @@ impl System {
             deposit,
             faucet_input,
         ]);
-        world.false_funding_outpoint.set(Some(outpoint));
-        let process = world.stopped.child_token();
+        simulation.false_funding_outpoint.set(Some(outpoint));
+        let process = simulation.stopped.child_token();
         let stranger = PeerDriver::start_with(
-            world,
+            simulation,
             &self.nodes,
-            PeerOptions::new(!world.plan.seed),
+            PeerOptions::new(!simulation.plan.seed),
             LedgerClient::with_fixed_faucet(outpoint),
             &process,
         );
@@ -56,7 +57,7 @@ impl System {
             // One request at a time, because all would name the same outpoint.
             let mut request_count = 0;
             while stranger.observed.borrow().funded_channels.is_empty() {
-                world.sleep_between(300..=400).await;
+                simulation.sleep_between(300..=400).await;
                 if stranger.observed.borrow().failed_open_ids.len() == request_count {
                     request_count += 1;
                     stranger.send_command(Command::OpenChannel {
@@ -67,26 +68,26 @@ impl System {
                     });
                 }
             }
-            world.count_event("inputs/channels on a false outpoint");
+            simulation.count_event("inputs/channels on a false outpoint");
         };
         timeout(OPENING_TIMEOUT, open_channel).await.ok();
     }
 
     /// Sends random bytes to the node's peer port.
     pub async fn send_random_bytes(&self) {
-        let world = &self.world;
-        world.count_event("inputs/random bytes on the peer port");
-        let mut bytes = vec![0; world.choose(&[1, 50, 116, 70_000])];
-        world.get_rng().fill_bytes(&mut bytes);
+        let simulation = &self.simulation;
+        simulation.count_event("inputs/random bytes on the peer port");
+        let mut bytes = vec![0; simulation.choose(&[1, 50, 116, 70_000])];
+        simulation.get_rng().fill_bytes(&mut bytes);
         if let Some(mut stream) = self.nodes.connect_peer(0) {
             stream.write_all(&bytes).await.ok();
-            world.sleep_between(10..=5_000).await;
+            simulation.sleep_between(10..=5_000).await;
         }
     }
 
     /// Proposes, with the node's key, an `Open` that is valid but for its size, and reads it back.
     pub async fn propose_oversized_step(&self, client: Client) -> Option<()> {
-        let (world, cluster) = (&self.world, &self.world.keys.cluster);
+        let (simulation, cluster) = (&self.simulation, &self.simulation.keys.cluster);
         let mut states = client.list_states().into_iter();
         let slot =
             (states.rfind(|state| state.channel.is_none() && state.slot != PAYMENT_SLOT))?.slot;
@@ -101,8 +102,8 @@ impl System {
             let header =
                 (Transition::compute(cluster, settings, slot, parent, &operations).ok()?).header;
             let signature = CoordinatorSignature {
-                key: world.keys.node.public_identity(),
-                attestation: world.keys.node.attest(&cluster.hash_request(&header)),
+                key: simulation.keys.node.public_identity(),
+                attestation: simulation.keys.node.attest(&cluster.hash_request(&header)),
             };
             let step = Step { header, operations };
             Some(Request::Propose {
@@ -112,14 +113,14 @@ impl System {
             })
         };
         let free_bytes = MAX_FRAME_BYTES - count_encoded_bytes(&vec![(0u64, build_request(0)?)]);
-        let padding_bytes = if world.draw_bool(0.15) {
+        let padding_bytes = if simulation.draw_bool(0.15) {
             free_bytes
         } else {
             MAX_STEP_BYTES
         };
         let request = build_request(padding_bytes / Counterparty::PADDING_ITEM_BYTES)?;
-        world.count_event("inputs/oversized steps");
-        let voter = world.draw_range(world.plan.list_voters());
+        simulation.count_event("inputs/oversized steps");
+        let voter = simulation.draw_range(simulation.plan.list_voters());
         let response = client.request(voter, request).await;
         tracing::debug!(
             voter,

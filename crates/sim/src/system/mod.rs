@@ -25,7 +25,7 @@ use self::account::Account;
 use self::nodes::Nodes;
 use self::peers::PeerDriver;
 use super::plan::Mode;
-use super::world::World;
+use super::simulation::Simulation;
 use super::{Property, Violation};
 
 /// The virtual time within which all updates must complete, once no more than K-1 voters are faulty.
@@ -33,7 +33,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct System {
-    world: Rc<World>,
+    simulation: Rc<Simulation>,
     nodes: Rc<Nodes>,
     peers: Rc<PeerDriver>,
     channels: RefCell<Vec<OpenChannel>>,
@@ -48,25 +48,25 @@ struct OpenChannel {
     is_funded_by_peer: bool,
 }
 
-pub(super) async fn run(world: &Rc<World>) -> Result<(), Violation> {
-    let account = Account::deposit_funds(world);
-    let nodes = Nodes::start(world).await?;
+pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
+    let account = Account::deposit_funds(simulation);
+    let nodes = Nodes::start(simulation).await?;
     let system = Rc::new(System {
-        world: world.clone(),
-        peers: PeerDriver::start(world, &nodes),
+        simulation: simulation.clone(),
+        peers: PeerDriver::start(simulation, &nodes),
         nodes,
         channels: RefCell::default(),
         payments: RefCell::default(),
         account: RefCell::new(account),
     });
     system.open_channels().await?;
-    world.back_up_disks();
+    simulation.back_up_disks();
     system.send_traffic_under_faults().await?;
     // A close that races the updates finds steps in flight.
-    if world.plan.mode == Mode::Minority || world.draw_bool(0.75) {
+    if simulation.plan.mode == Mode::Minority || simulation.draw_bool(0.75) {
         system.wait_until_settled().await?;
     } else {
-        world.count_event("closes/that race an honest node's updates");
+        simulation.count_event("closes/that race an honest node's updates");
     }
     system.close_all_channels().await
 }
@@ -85,7 +85,7 @@ impl System {
         while let Some(obstacle) = find_obstacle().await {
             self.nodes.check_done_steps()?;
             if tokio::time::Instant::now() >= deadline {
-                let property = match self.world.plan.mode {
+                let property = match self.simulation.plan.mode {
                     Mode::Minority => Property::P8,
                     _ => Property::Convergence,
                 };

@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::peers::PEER_COUNT;
 use crate::Violation;
-use crate::world::World;
+use crate::simulation::Simulation;
 
 const HOST_COUNT: usize = 2;
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
@@ -32,7 +32,7 @@ const WATCHTOWER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Nodes {
-    world: Rc<World>,
+    simulation: Rc<Simulation>,
     hosts: [RefCell<Host>; HOST_COUNT],
     /// The host that each peer dials, and a token that resets its connections.
     routes: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
@@ -67,9 +67,9 @@ struct SlowLog {
 }
 
 impl Nodes {
-    pub async fn start(world: &Rc<World>) -> Result<Rc<Self>, Violation> {
+    pub async fn start(simulation: &Rc<Simulation>) -> Result<Rc<Self>, Violation> {
         let nodes = Rc::new(Self {
-            world: world.clone(),
+            simulation: simulation.clone(),
             hosts: Default::default(),
             routes: RefCell::default(),
             watchtower: RefCell::default(),
@@ -81,7 +81,7 @@ impl Nodes {
     }
 
     fn get_node_key(&self) -> NodeKey {
-        NodeKey::derive(&self.world.keys.node)
+        NodeKey::derive(&self.simulation.keys.node)
     }
 
     pub fn get_node_id(&self) -> Point {
@@ -108,14 +108,15 @@ impl Nodes {
         }
         self.has_lost_log
             .update(|has_lost_log| has_lost_log || host > 0);
-        let (world, token) = (&self.world, self.world.stopped.child_token());
+        let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
         let log = Arc::new(SlowLog {
             log: self.hosts[host].borrow().log.clone(),
-            is_written_first: world.draw_bool(0.5),
+            is_written_first: simulation.draw_bool(0.5),
         });
-        let follower = world.start_follower(&token);
+        let follower = simulation.start_follower(&token);
         let ledger = Arc::new(follower.clone());
-        let client = (world.start_client(&world.keys.node, Some(log), ledger, &token)).await?;
+        let client =
+            (simulation.start_client(&simulation.keys.node, Some(log), ledger, &token)).await?;
         let [invoice_log, receipt_log, payment_log] = self.hosts[host].borrow().append_logs.clone();
         let handle = NodeHandle::start(NodeParts {
             client: client.clone(),
@@ -139,11 +140,11 @@ impl Nodes {
         host.process = None;
         let mut log = host.log.take_snapshot();
         if is_log_lost {
-            self.world
+            self.simulation
                 .count_event("faults/node logs rolled back or wiped");
             log = host.log_backup.take_snapshot();
             self.has_lost_log.set(true);
-        } else if self.world.draw_bool(0.5) {
+        } else if self.simulation.draw_bool(0.5) {
             host.log_backup = log.take_snapshot();
         }
         host.log = Arc::new(log);
@@ -157,12 +158,13 @@ impl Nodes {
     /// Starts the watchtower, or crashes it and starts it again.
     pub async fn restart_watchtower(&self) -> Result<(), Violation> {
         self.stop_watchtower();
-        let (world, token) = (&self.world, self.world.stopped.child_token());
-        let ledger = Arc::new(world.ledger.clone());
-        let client = (world.start_client(&world.keys.watchtower, None, ledger, &token)).await?;
-        let follower = world.start_follower(&token);
+        let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
+        let ledger = Arc::new(simulation.ledger.clone());
+        let client =
+            (simulation.start_client(&simulation.keys.watchtower, None, ledger, &token)).await?;
+        let follower = simulation.start_follower(&token);
         let watch = run_watchtower(client.clone(), follower, WATCHTOWER_POLL_INTERVAL);
-        world.spawn(&token, async { match watch.await {} });
+        simulation.spawn(&token, async { match watch.await {} });
         self.watchtower.replace(Some(Process {
             handle: (),
             client,
@@ -194,18 +196,18 @@ impl Nodes {
         let process = host.process.as_ref()?;
         let [(peer_end, peer_side), (node_end, node_side)] =
             [(); 2].map(|()| tokio::io::duplex(SOCKET_BUFFER_BYTES));
-        let (world, handle) = (self.world.clone(), process.handle.clone());
-        (self.world).spawn(
+        let (simulation, handle) = (self.simulation.clone(), process.handle.clone());
+        (self.simulation).spawn(
             &process.token,
             async move { handle.serve_peer(node_end).await },
         );
-        self.world.spawn(&process.token, async move {
+        self.simulation.spawn(&process.token, async move {
             let [(from_peer, to_peer), (from_node, to_node)] =
                 [peer_side, node_side].map(tokio::io::split);
             tokio::select! {
                 () = connections.cancelled() => {}
-                _ = relay_bytes(&world, from_peer, to_node) => {}
-                _ = relay_bytes(&world, from_node, to_peer) => {}
+                _ = relay_bytes(&simulation, from_peer, to_node) => {}
+                _ = relay_bytes(&simulation, from_node, to_peer) => {}
             }
         });
         Some(peer_end)
@@ -245,7 +247,7 @@ impl Nodes {
         for state in self.list_clients().iter().flat_map(Client::list_states) {
             let previous = (self.done_sequences.borrow_mut()).insert(state.slot, state.sequence);
             if previous != Some(state.sequence) {
-                self.world.checker.borrow().check_done(&state)?;
+                self.simulation.checker.borrow().check_done(&state)?;
             }
         }
         Ok(())
@@ -265,13 +267,13 @@ fn copy_log(log: &MemoryAppendLog) -> Arc<MemoryAppendLog> {
 
 /// Copies bytes with a delay, so that a reset or a crash loses those in flight.
 async fn relay_bytes(
-    world: &World,
+    simulation: &Simulation,
     mut reader: ReadHalf<DuplexStream>,
     mut writer: WriteHalf<DuplexStream>,
 ) -> std::io::Result<()> {
     let mut bytes = Vec::with_capacity(1 << 16);
     while reader.read_buf(&mut bytes).await? > 0 {
-        world.sleep_between(1..=8).await;
+        simulation.sleep_between(1..=8).await;
         writer.write_all(&bytes).await?;
         bytes.clear();
     }

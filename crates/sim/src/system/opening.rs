@@ -14,10 +14,10 @@ pub(super) const PUSH_SAT: u64 = 8_000_000;
 
 impl System {
     pub async fn open_channels(self: &Rc<Self>) -> Result<(), Violation> {
-        let world = &self.world;
+        let simulation = &self.simulation;
         // Slots need all N devices, so no voter lies yet.
-        if world.plan.mode == Mode::Chaos && world.draw_bool(0.3) {
-            world.count_event("faults/during the opening");
+        if simulation.plan.mode == Mode::Chaos && simulation.draw_bool(0.3) {
+            simulation.count_event("faults/during the opening");
             tokio::try_join!(self.run_fault_phase(), self.request_channels())?;
         } else {
             self.request_channels().await?;
@@ -30,7 +30,7 @@ impl System {
             Some(format!("channel {} is not funded", missing.id))
         })
         .await?;
-        world.ledger.mine(6);
+        simulation.ledger.mine(6);
         self.wait_until(async || self.find_unusable_channel().await)
             .await
     }
@@ -38,7 +38,7 @@ impl System {
     fn is_funded(&self, channel: &OpenChannel) -> bool {
         let observed = self.peers.observed.borrow();
         let txid = observed.funded_channels[&channel.id].funding_outpoint.txid;
-        self.world.ledger.get_transaction(txid).is_some()
+        self.simulation.ledger.get_transaction(txid).is_some()
     }
 
     /// Only the node's log has a funding transaction that is not broadcast. If that log is lost,
@@ -47,7 +47,8 @@ impl System {
         let is_unfunded =
             |channel: &OpenChannel| !channel.is_funded_by_peer && !self.is_funded(channel);
         if self.nodes.has_lost_log.get() && self.list_channels().iter().any(is_unfunded) {
-            self.world.count_event("faults/lost funding transactions");
+            self.simulation
+                .count_event("faults/lost funding transactions");
             self.channels
                 .borrow_mut()
                 .retain(|channel| channel.is_funded_by_peer);
@@ -57,7 +58,7 @@ impl System {
     }
 
     async fn request_channels(&self) -> Result<(), Violation> {
-        let world = &self.world;
+        let simulation = &self.simulation;
         let mut next_request_id = 0;
         for peer_index in 0..PEER_COUNT {
             let mut pending_id = None;
@@ -82,17 +83,17 @@ impl System {
             })
             .await?;
         }
-        if world.draw_bool(0.25) {
+        if simulation.draw_bool(0.25) {
             self.open_misfunded_channel().await;
         }
-        if self.account.borrow().has_wallet_funds && world.draw_bool(0.75) {
+        if self.account.borrow().has_wallet_funds && simulation.draw_bool(0.75) {
             self.open_own_channel().await?;
         }
         Ok(())
     }
 
     async fn open_own_channel(&self) -> Result<(), Violation> {
-        let peer_index = self.world.draw_range(0..PEER_COUNT);
+        let peer_index = self.simulation.draw_range(0..PEER_COUNT);
         let request = OpenRequest {
             peer_id: self.peers.seed.derive_node_id(peer_index).to_compressed(),
             funding_sat: FUNDING_SAT,

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::nodes::Nodes;
 use crate::Property;
-use crate::world::World;
+use crate::simulation::Simulation;
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, ChannelSnapshot, Command, ConnectionAction, Dialer, Event,
@@ -48,19 +48,19 @@ pub(super) struct FundedChannel {
 }
 
 impl PeerDriver {
-    pub fn start(world: &Rc<World>, nodes: &Rc<Nodes>) -> Rc<Self> {
+    pub fn start(simulation: &Rc<Simulation>, nodes: &Rc<Nodes>) -> Rc<Self> {
         let options = PeerOptions {
-            uses_shachain: world.draw_bool(0.3),
+            uses_shachain: simulation.draw_bool(0.3),
             defers_funding: true,
-            ..PeerOptions::new(world.plan.seed)
+            ..PeerOptions::new(simulation.plan.seed)
         };
-        let ledger = LedgerClient::from_rpc(world.connect_ledger_reliably());
-        Self::start_with(world, nodes, options, ledger, &world.stopped)
+        let ledger = LedgerClient::from_rpc(simulation.connect_ledger_reliably());
+        Self::start_with(simulation, nodes, options, ledger, &simulation.stopped)
     }
 
     /// Starts peers that run until `process` is cancelled.
     pub fn start_with(
-        world: &Rc<World>,
+        simulation: &Rc<Simulation>,
         nodes: &Rc<Nodes>,
         options: PeerOptions,
         ledger: LedgerClient,
@@ -88,8 +88,9 @@ impl PeerDriver {
             commands: peers.commands.clone(),
             snapshot_requests: RefCell::default(),
         });
-        let (task_world, task_driver, nodes) = (world.clone(), driver.clone(), nodes.clone());
-        world.spawn(process, async move {
+        let (task_simulation, task_driver, nodes) =
+            (simulation.clone(), driver.clone(), nodes.clone());
+        simulation.spawn(process, async move {
             // The whole value moves here, because dropping any part of it stops the peers.
             let peers = &mut peers;
             loop {
@@ -97,7 +98,7 @@ impl PeerDriver {
                     Some((peer_index, reply)) = dials.recv() => {
                         drop(nodes.connect_peer(peer_index).map(|stream| reply.send(stream)));
                     }
-                    Some(event) = peers.events.recv() => task_driver.record_event(&task_world, event),
+                    Some(event) = peers.events.recv() => task_driver.record_event(&task_simulation, event),
                 }
             }
         });
@@ -137,7 +138,7 @@ impl PeerDriver {
 
     fn record_event(
         &self,
-        world: &World,
+        simulation: &Simulation,
         Event {
             peer_index, kind, ..
         }: Event,
@@ -182,7 +183,7 @@ impl PeerDriver {
                 } else {
                     "node"
                 };
-                world.add_to_count(
+                simulation.add_to_count(
                     &format!("htlcs/of the {offerer_name}/{change:?}").to_lowercase(),
                     1,
                 );
@@ -194,17 +195,17 @@ impl PeerDriver {
             ChannelEvent::ErrorReceived { reason } => {
                 let is_open = (observed.funded_channels.get(&channel_id)).is_some_and(|channel| {
                     let outpoint = channel.funding_outpoint;
-                    world.false_funding_outpoint.get() != Some(outpoint)
-                        && world.ledger.get_transaction(outpoint.txid).is_some()
+                    simulation.false_funding_outpoint.get() != Some(outpoint)
+                        && simulation.ledger.get_transaction(outpoint.txid).is_some()
                 });
-                world.record_result(Property::P4.require(
-                    world.is_close_allowed.get() || !is_open,
+                simulation.record_result(Property::P4.require(
+                    simulation.is_close_allowed.get() || !is_open,
                     format_args!("the node failed a channel of an honest peer: {reason}"),
                 ));
             }
             ChannelEvent::ViolationDetected { reason } => {
                 let detail = format_args!("peer {peer_index} failed a channel: {reason}");
-                world.record_result(Err(Property::P4.build_violation(detail)));
+                simulation.record_result(Err(Property::P4.build_violation(detail)));
             }
             ChannelEvent::Snapshot(snapshot) => {
                 let requests = self.snapshot_requests.borrow_mut().remove(&channel_id);

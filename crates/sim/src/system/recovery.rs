@@ -49,26 +49,29 @@ pub(super) fn build_destination() -> ScriptBuf {
 impl System {
     /// Freezes K honest devices, and takes every other voter off the network.
     pub async fn freeze_devices(&self) -> Result<RecoveryRun, Violation> {
-        let world = &self.world;
-        let (k, n, _) = world.plan.shape;
-        let mut honest = Vec::from_iter((0..n).filter(|&device| !world.plan.is_faulty(device)));
-        honest.shuffle(&mut world.get_rng());
+        let simulation = &self.simulation;
+        let (k, n, _) = simulation.plan.shape;
+        let mut honest =
+            Vec::from_iter((0..n).filter(|&device| !simulation.plan.is_faulty(device)));
+        honest.shuffle(&mut simulation.get_rng());
         let devices = DeviceSet::from_iter(honest.into_iter().take(k.into()));
-        for voter in world.plan.list_voters() {
+        for voter in simulation.plan.list_voters() {
             if !devices.contains(voter) {
-                world.crash_voter(voter);
-            } else if world.draw_bool(0.5) {
-                world.crash_voter(voter);
-                world.restart_voter(voter);
+                simulation.crash_voter(voter);
+            } else if simulation.draw_bool(0.5) {
+                simulation.crash_voter(voter);
+                simulation.restart_voter(voter);
             }
         }
-        let key = IdentityKey::generate(&mut *world.get_rng());
+        let key = IdentityKey::generate(&mut *simulation.get_rng());
         let freeze = Act::Freeze(Freeze {
             devices,
             coordinator_key: key.public_identity(),
         });
         let approval = Arc::new(self.approve_act(devices, freeze, 0));
-        let submitter = self.start_tool(&world.keys.watchtower, devices).await?;
+        let submitter = self
+            .start_tool(&simulation.keys.watchtower, devices)
+            .await?;
         self.repeat_command("submit the freeze", async || {
             submitter.client.submit_approval(approval.clone()).await
         })
@@ -91,8 +94,9 @@ impl System {
             recovery.build_plan(build_destination()).await
         });
         let plan = plan.await?;
-        if self.world.draw_bool(0.3) {
-            self.world.count_event("inputs/replaced recovery plans");
+        if self.simulation.draw_bool(0.3) {
+            self.simulation
+                .count_event("inputs/replaced recovery plans");
             let act = Act::Recover(RecoveryPlan {
                 destination: Counterparty::new(2).build_payout_script(),
                 ..plan.clone()
@@ -116,23 +120,23 @@ impl System {
             self.connect_recovery(&process, run).await
         });
         let recovery = recovery.await?;
-        let (world, is_finished) = (self.world.clone(), run.is_finished.clone());
+        let (simulation, is_finished) = (self.simulation.clone(), run.is_finished.clone());
         let options = SweepOptions {
             plan: run.plan.clone(),
             drains_early: false,
         };
-        self.world.spawn(&process.token, async move {
+        self.simulation.spawn(&process.token, async move {
             let report = |progress: &_| tracing::debug!("{progress}");
             let result = recovery.sweep_funds(options, report).await;
             is_finished.set(result.is_ok());
-            world.record_result(result.map(drop).map_err(|error| {
+            simulation.record_result(result.map(drop).map_err(|error| {
                 Property::Convergence.build_violation(format_args!("the sweep failed: {error}"))
             }));
         });
         if let Some(replaced) = run.replaced_plan.clone() {
-            let (world, client) = (self.world.clone(), process.client.clone());
-            self.world.spawn(&process.token, async move {
-                world.sleep_between(5_000..=60_000).await;
+            let (simulation, client) = (self.simulation.clone(), process.client.clone());
+            self.simulation.spawn(&process.token, async move {
+                simulation.sleep_between(5_000..=60_000).await;
                 let result = client.submit_approval(Arc::new(replaced)).await;
                 tracing::debug!("replay of the replaced plan: {result:?}");
             });
@@ -143,8 +147,10 @@ impl System {
 
     /// `index` orders the approvals of one second.
     fn approve_act(&self, devices: DeviceSet, act: Act, index: u64) -> Approval {
-        let expires_at_s = self.world.get_time_s() + APPROVAL_LIFETIME_S + index;
-        self.world.keys.approve_act_on(devices, act, expires_at_s)
+        let expires_at_s = self.simulation.get_time_s() + APPROVAL_LIFETIME_S + index;
+        self.simulation
+            .keys
+            .approve_act_on(devices, act, expires_at_s)
     }
 
     async fn start_tool(
@@ -152,9 +158,9 @@ impl System {
         key: &IdentityKey,
         devices: DeviceSet,
     ) -> Result<Process<()>, Violation> {
-        let (world, token) = (&self.world, self.world.stopped.child_token());
-        let ledger = Arc::new(world.ledger.clone());
-        let client = world.start_client_for(devices.into(), key, None, ledger, &token);
+        let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
+        let ledger = Arc::new(simulation.ledger.clone());
+        let client = simulation.start_client_for(devices.into(), key, None, ledger, &token);
         Ok(Process {
             handle: (),
             client: client.await?,
@@ -167,7 +173,7 @@ impl System {
         process: &Process<()>,
         run: &RecoveryRun,
     ) -> Result<Recovery, AdminError> {
-        let follower = self.world.start_follower(&process.token);
+        let follower = self.simulation.start_follower(&process.token);
         Recovery::connect(process.client.clone(), follower, run.key.public_identity()).await
     }
 

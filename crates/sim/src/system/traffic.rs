@@ -31,20 +31,20 @@ pub(super) struct SentPayment {
 
 impl System {
     pub async fn send_traffic_under_faults(self: &Rc<Self>) -> Result<(), Violation> {
-        let world = &self.world;
-        match world.plan.mode {
+        let simulation = &self.simulation;
+        match simulation.plan.mode {
             Mode::Minority => self.start_minority_faults(),
-            _ => world.set_lying(true),
+            _ => simulation.set_lying(true),
         }
         let send_traffic = async {
-            for _ in 0..world.draw_range(2..=8) {
-                world.sleep_between(0..=250).await;
+            for _ in 0..simulation.draw_range(2..=8) {
+                simulation.sleep_between(0..=250).await;
                 self.start_action();
             }
         };
         let (result, ()) = tokio::join!(self.run_fault_phase(), send_traffic);
-        if !world.plan.has_spare_voters() {
-            world.set_lying(false);
+        if !simulation.plan.has_spare_voters() {
+            simulation.set_lying(false);
         }
         result
     }
@@ -54,7 +54,9 @@ impl System {
     pub async fn wait_until_settled(&self) -> Result<(), Violation> {
         self.wait_until(async || self.find_unsettled_payment().await)
             .await?;
-        let resolution = self.world.choose(&[Resolution::Fulfill, Resolution::Hold]);
+        let resolution = self
+            .simulation
+            .choose(&[Resolution::Fulfill, Resolution::Hold]);
         let expected = match resolution {
             Resolution::Hold => (Side::Remote, HtlcChange::Added),
             _ => (Side::Local, HtlcChange::Fulfilled),
@@ -69,7 +71,7 @@ impl System {
             }
             // A node refuses forwards for a moment after its start, or while its ledger view is stale.
             attempt = Some(self.send_forward(resolution));
-            self.world.sleep_between(500..=1000).await;
+            self.simulation.sleep_between(500..=1000).await;
             Some("the node refuses every forward".into())
         })
         .await
@@ -95,16 +97,19 @@ impl System {
     }
 
     fn start_action(self: &Rc<Self>) {
-        let (world, system) = (&self.world, self.clone());
-        match world.draw_range(0..12) {
+        let (simulation, system) = (&self.simulation, self.clone());
+        match simulation.draw_range(0..12) {
             0..3 => drop(self.send_forward(Resolution::Fulfill)),
             3 | 4 => drop(self.send_forward(Resolution::Fail)),
             5..8 => drop(self.send_forward(Resolution::Hold)),
-            8 => world.spawn(&world.stopped, async move { system.pay_invoice().await }),
-            9 | 10 => world.spawn(&world.stopped, async move { system.pay_peer().await }),
+            8 => simulation.spawn(
+                &simulation.stopped,
+                async move { system.pay_invoice().await },
+            ),
+            9 | 10 => simulation.spawn(&simulation.stopped, async move { system.pay_peer().await }),
             _ => {
-                world.count_event("traffic/fee updates of a peer");
-                let feerate_per_kw = world.choose(&[253, 1_000, 12_000, 25_250, 60_000]);
+                simulation.count_event("traffic/fee updates of a peer");
+                let feerate_per_kw = simulation.choose(&[253, 1_000, 12_000, 25_250, 60_000]);
                 let channel = self.choose_channel(|channel| channel.is_funded_by_peer);
                 (self.peers).send_action(channel.id, ChannelAction::UpdateFee { feerate_per_kw });
             }
@@ -113,14 +118,14 @@ impl System {
 
     fn choose_channel(&self, is_suitable: impl Fn(&OpenChannel) -> bool) -> OpenChannel {
         let channels = Vec::from_iter(self.list_channels().into_iter().filter(is_suitable));
-        self.world.choose(&channels)
+        self.simulation.choose(&channels)
     }
 
     fn add_payment(&self, holding_channel: Option<OpenChannel>) -> SentPayment {
         let mut payments = self.payments.borrow_mut();
         let payment = SentPayment {
             id: payments.len() as u64,
-            cltv_expiry: self.world.ledger.get_height()
+            cltv_expiry: self.simulation.ledger.get_height()
                 + EXPIRY_DISTANCE_BLOCKS
                 + EXPIRY_GAP_BLOCKS,
             holding_channel,
@@ -131,11 +136,11 @@ impl System {
 
     /// Amounts far exceed all fees, so that none is abandoned and no fee can hide a lost one.
     fn draw_amount_msat(&self) -> u64 {
-        self.world.draw_range(HTLC_RANGE_SAT) * 1000
+        self.simulation.draw_range(HTLC_RANGE_SAT) * 1000
     }
 
     fn send_forward(&self, resolution: Resolution) -> u64 {
-        self.world.count_event("traffic/forwards");
+        self.simulation.count_event("traffic/forwards");
         let incoming = self.choose_channel(|channel| channel.is_funded_by_peer);
         let outgoing = self.choose_channel(|channel| channel.id != incoming.id);
         let sent = self.add_payment((resolution == Resolution::Hold).then_some(outgoing));
@@ -158,18 +163,18 @@ impl System {
 
     /// Starts updates that are in flight when the closes begin, on links of unequal delay.
     pub async fn start_last_updates(self: &Rc<Self>) {
-        let world = &self.world;
-        world.count_event("closes/with steps in flight");
-        for voter in world.plan.list_voters() {
-            world.get_machine(voter).link_faults.delay_ms = world.choose(&[0, 0, 5, 15]);
+        let simulation = &self.simulation;
+        simulation.count_event("closes/with steps in flight");
+        for voter in simulation.plan.list_voters() {
+            simulation.get_machine(voter).link_faults.delay_ms = simulation.choose(&[0, 0, 5, 15]);
         }
-        (0..world.draw_range(1..=3)).for_each(|_| self.start_action());
-        world.sleep_between(0..=300).await;
+        (0..simulation.draw_range(1..=3)).for_each(|_| self.start_action());
+        simulation.sleep_between(0..=300).await;
     }
 
     pub fn restore_link_delays(&self) {
-        for voter in self.world.plan.list_voters() {
-            self.world.get_machine(voter).link_faults.delay_ms = 0;
+        for voter in self.simulation.plan.list_voters() {
+            self.simulation.get_machine(voter).link_faults.delay_ms = 0;
         }
     }
 
@@ -179,7 +184,7 @@ impl System {
         let (channel, payment_hash) = self.create_invoice().await?;
         self.send_invoice_payment(channel, payment_hash);
         let is_released = || {
-            let preimages = &self.world.checker.borrow().fulfilled_preimages;
+            let preimages = &self.simulation.checker.borrow().fulfilled_preimages;
             (preimages.iter()).any(|preimage| compute_payment_hash(preimage) == payment_hash)
         };
         let wait_until_released = async {
@@ -188,9 +193,9 @@ impl System {
             }
         };
         timeout(RELEASE_TIMEOUT, wait_until_released).await.ok()?;
-        self.world
+        self.simulation
             .count_event("traffic/invoices whose payer goes offline with the preimage");
-        self.world.sleep_between(0..=12).await;
+        self.simulation.sleep_between(0..=12).await;
         (self.peers).control_connection(channel.peer_index, ConnectionAction::GoOffline);
         Some(channel)
     }
@@ -201,9 +206,9 @@ impl System {
             return;
         };
         self.send_invoice_payment(channel, payment_hash);
-        if self.world.draw_bool(0.4) {
-            self.world.sleep_between(0..=500).await;
-            self.world
+        if self.simulation.draw_bool(0.4) {
+            self.simulation.sleep_between(0..=500).await;
+            self.simulation
                 .count_event("inputs/second payments of an invoice");
             self.send_invoice_payment(channel, payment_hash);
         }
@@ -215,7 +220,7 @@ impl System {
         let request = Request::CreateInvoice { amount_msat };
         let Invoice { payment_hash, .. } =
             self.nodes.call(channel.peer_index, request).await.ok()?;
-        self.world.count_event("traffic/invoices");
+        self.simulation.count_event("traffic/invoices");
         (self.account.borrow_mut().invoices_msat).insert(payment_hash, amount_msat);
         Some((channel, payment_hash))
     }
@@ -235,14 +240,14 @@ impl System {
 
     /// Pays more than half of the daily limit, and repeats the command as an operator would.
     async fn pay_peer(&self) {
-        self.world
+        self.simulation
             .count_event("traffic/payments under the daily limit");
         let peer_index = self.choose_channel(|_| true).peer_index;
         let payment_id = self.add_payment(None).id;
         let request = PayRequest {
             peer_id: self.peers.seed.derive_node_id(peer_index).to_compressed(),
             payment_hash: compute_payment_hash(&self.peers.seed.derive_preimage(payment_id)),
-            amount_msat: self.world.choose(&[400, 600]) * DAILY_LIMIT_SAT,
+            amount_msat: self.simulation.choose(&[400, 600]) * DAILY_LIMIT_SAT,
             payload: Instruction {
                 payment_id,
                 resolution: Resolution::Fulfill,
@@ -251,7 +256,7 @@ impl System {
             approval: Vec::new(),
         };
         (self.account.borrow_mut().payments_msat).insert(request.payment_hash, request.amount_msat);
-        for _ in 0..self.world.draw_range(1..=2) {
+        for _ in 0..self.simulation.draw_range(1..=2) {
             let request = Request::Pay(request.clone());
             let result = self.nodes.call::<PaymentReceipt>(peer_index, request).await;
             tracing::debug!(payment_id, "{result:?}");

@@ -13,7 +13,7 @@ use lnquorum_protocol::{
     ReportRequest, Request, Response, Rule, Settings, VoterIndex,
 };
 use lnquorum_testkit::script::{
-    ChannelTerms, ClusterKeys, Coordinator, Counterparty, Disk, InProcessCluster, ScriptedChannel,
+    ChannelOptions, ClusterKeys, Coordinator, Counterparty, Disk, InProcessCluster, ScriptedChannel,
 };
 use parking_lot::Mutex;
 
@@ -251,9 +251,9 @@ fn channel_with_an_expired_push_approval_is_not_funded() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
     let input = deposit_to_wallet(&cluster);
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funder: Side::Local,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     let fund = |output| {
         let funding =

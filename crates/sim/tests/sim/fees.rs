@@ -8,7 +8,7 @@ use lnquorum_protocol::{
     Vote, VoteRecord,
 };
 use lnquorum_testkit::script::{
-    ChannelTerms, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError,
+    ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptError,
     ScriptedChannel, build_add,
 };
 
@@ -22,11 +22,11 @@ fn open_channel(
     let keys = ClusterKeys::generate((2, 3, 1), lnquorum_testkit::build_test_limits(), 1).unwrap();
     let cluster = InProcessCluster::start(keys);
     let mut node = cluster.connect_node();
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funder,
         funding_sat,
         push_msat: 0,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
     let channel = ScriptedChannel::open(&mut node, SLOT, terms, fund).unwrap();

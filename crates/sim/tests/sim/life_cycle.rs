@@ -7,7 +7,7 @@ use lnquorum_protocol::{
     Update,
 };
 use lnquorum_testkit::script::{
-    ChannelTerms, ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptedChannel, build_add,
+    ChannelOptions, ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptedChannel, build_add,
     build_preimage,
 };
 
@@ -19,7 +19,7 @@ pub fn open_channel(
     slot: Slot,
 ) -> ScriptedChannel {
     let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
-    let channel = ScriptedChannel::open(node, slot, ChannelTerms::default(), fund).unwrap();
+    let channel = ScriptedChannel::open(node, slot, ChannelOptions::default(), fund).unwrap();
     cluster.ledger.mine(3);
     channel
 }
@@ -68,7 +68,7 @@ fn close_mutually(
         proposal: ClosingProposal {
             closer: Side::Local,
             local_balance_msat,
-            remote_balance_msat: ChannelTerms::default().funding_sat * 1000 - local_balance_msat,
+            remote_balance_msat: ChannelOptions::default().funding_sat * 1000 - local_balance_msat,
             closer_script: node.cluster.wallet_script().clone(),
             closee_script: channel.peer.build_payout_script(),
             fee_sat: 1_000,
@@ -78,7 +78,9 @@ fn close_mutually(
         peer_nonce: channel.peer.generate_nonce().unwrap(),
     };
     let (unsigned, job) = node
-        .with_facts(&cluster.ledger, 0, |facts| closing.build_job(facts))
+        .with_validation_context(&cluster.ledger, 0, |validation_context| {
+            closing.build_job(validation_context)
+        })
         .unwrap();
     let peer_nonce = closing.peer_nonce;
     let signatures = node

@@ -29,7 +29,7 @@ fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) -> St
 
 const HOSTILE_SEEDS: &str = "simulation::hostile_seeds_keep_every_promise";
 const SYSTEM_SEEDS: &str = "simulation::system_seeds_keep_every_promise";
-const THEFT_TEST: &str = "theft::one_liar_cannot_get_a_commitment_revoked_and_signed";
+const THEFT_TEST: &str = "theft::one_byzantine_voter_cannot_get_a_commitment_revoked_and_signed";
 
 #[test]
 #[ignore = "builds a patched copy of the source"]

@@ -1,4 +1,4 @@
-//! Why three of five votes are too few: one liar lets the peer take the whole channel.
+//! Why three of five votes are too few: one byzantine voter lets the peer take the whole channel.
 //!
 //! Here the attack fails. `mutations::quorum_of_k_lets_the_peer_steal` runs it where it succeeds.
 
@@ -9,7 +9,7 @@ use lnquorum_testkit::script::{ClusterKeys, InProcessCluster, ScriptError, build
 
 use crate::life_cycle::open_channel;
 
-/// Devices 0, 1 and the liar revoke commitment 0, while devices 2, 3 and the liar sign it.
+/// Devices 0, 1 and the byzantine voter revoke commitment 0, while devices 2, 3 and the byzantine voter sign it.
 /// Each honest device obeys its own watermarks. Returns what the peer takes from our output.
 fn revoke_and_sign_one_commitment(cluster: &InProcessCluster) -> Result<u64, ScriptError> {
     let node = &mut cluster.connect_node();
@@ -53,7 +53,7 @@ fn revoke_and_sign_one_commitment(cluster: &InProcessCluster) -> Result<u64, Scr
 }
 
 #[test]
-fn one_liar_cannot_get_a_commitment_revoked_and_signed() {
+fn one_byzantine_voter_cannot_get_a_commitment_revoked_and_signed() {
     let cluster = InProcessCluster::start(
         ClusterKeys::generate((3, 5, 0), lnquorum_testkit::build_test_limits(), 1).unwrap(),
     );

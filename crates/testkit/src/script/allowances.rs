@@ -1,14 +1,16 @@
-//! The entries of the allowance book that a script's requests need.
+//! The entries of the allowance table that a script's requests need.
 
 use lnquorum_channel::Side;
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{Allowance, AllowanceUpdate, Backing, Charge, Facts, Operation, SlotState};
+use lnquorum_protocol::{
+    Allowance, AllowanceUpdate, Backing, Charge, Operation, SlotState, ValidationContext,
+};
 
 use super::{Coordinator, ScriptError};
 use crate::ledger::Ledger;
 
 impl Coordinator {
-    /// Certifies `update`, after reserving the book's slot if necessary.
+    /// Certifies `update`, after reserving the table's slot if necessary.
     pub fn update_allowances(&mut self, update: AllowanceUpdate) -> Result<(), ScriptError> {
         let slot = self.settings.limits.allowance_slot;
         if !self.certified.contains_key(&slot) {
@@ -21,8 +23,11 @@ impl Coordinator {
     /// Adds the entries for the newly offered HTLCs of `state`, whatever the totals, and releases
     /// the finished allowances. The devices' refusal to sign shows a failure.
     pub(super) fn request_allowances(&mut self, state: &SlotState) {
-        self.request_update(|facts, update| {
-            let (book, limits) = (facts.get_allowance_book(), &facts.settings.limits);
+        self.request_update(|validation_context, update| {
+            let (table, limits) = (
+                validation_context.get_allowance_table(),
+                &validation_context.settings.limits,
+            );
             let htlcs = state.channel.iter().flat_map(|channel| &channel.htlcs);
             for live in htlcs.filter(|live| live.is_newly_offered()) {
                 let charge = Charge::from_htlc(state.slot, live, u64::MAX);
@@ -30,17 +35,17 @@ impl Coordinator {
                     .charged
                     .extend(charge.filter(|_| limits.daily_spending_limit_sat > 0));
                 if let Some((_, Backing::Forward(source))) = live.get_backing()
-                    && let Ok(incoming) = facts.get_state(source.slot)
+                    && let Ok(incoming) = validation_context.get_state(source.slot)
                     && let Some(channel) = &incoming.channel
                     && let Some(live) = channel.find_htlc(Side::Remote, source.htlc_id)
                     && limits.needs_allowance(channel, &live.htlc)
-                    && !book.covers_htlc(source.slot, channel, &live.htlc)
+                    && !table.covers_htlc(source.slot, channel, &live.htlc)
                 {
                     (update.granted).insert(Allowance::from_htlc(source.slot, &live.htlc));
                     update
                         .released
-                        .extend(book.allowances.iter().filter(|allowance| {
-                            (facts.get_state(allowance.slot)).is_ok_and(|state| {
+                        .extend(table.allowances.iter().filter(|allowance| {
+                            (validation_context.get_state(allowance.slot)).is_ok_and(|state| {
                                 (state.channel.iter()).any(|channel| allowance.is_finished(channel))
                             })
                         }));
@@ -51,18 +56,25 @@ impl Coordinator {
 
     /// Adds the charge that `request` needs, whatever the total.
     pub(super) fn request_charge(&mut self, request: &SpendRequest) {
-        self.request_update(|facts, update| {
-            (update.charged).extend(Charge::from_spend(request, facts, u64::MAX).ok().flatten());
+        self.request_update(|validation_context, update| {
+            (update.charged).extend(
+                Charge::from_spend(request, validation_context, u64::MAX)
+                    .ok()
+                    .flatten(),
+            );
         });
     }
 
-    fn request_update(&mut self, fill_update: impl FnOnce(&Facts, &mut AllowanceUpdate)) {
+    fn request_update(
+        &mut self,
+        fill_update: impl FnOnce(&ValidationContext, &mut AllowanceUpdate),
+    ) {
         let mut update = AllowanceUpdate::default();
-        self.with_facts(&Ledger::new_deterministic(), 0, |facts| {
-            fill_update(facts, &mut update)
+        self.with_validation_context(&Ledger::new_deterministic(), 0, |validation_context| {
+            fill_update(validation_context, &mut update)
         });
         if self.maintains_allowances && update != AllowanceUpdate::default() {
-            // A step that too few voters see would lock them, and stall the book.
+            // A step that too few voters see would lock them, and stall the table.
             let all_voters = (0..self.cluster.voters().len() as u8).collect();
             let targets = std::mem::replace(&mut self.targets, all_voters);
             self.update_allowances(update).ok();

@@ -5,7 +5,7 @@ use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_crypto::hash_tagged;
 use lnquorum_protocol::{LocalUpdate, Operation, RemoteUpdate, Slot, Update};
 
-use super::{ChannelTerms, Coordinator, Counterparty, ScriptError};
+use super::{ChannelOptions, Coordinator, Counterparty, ScriptError};
 
 /// Returns the preimage of payment `payment_id`.
 pub fn build_preimage(payment_id: u64) -> [u8; 32] {
@@ -36,7 +36,7 @@ impl ScriptedChannel {
     pub fn open(
         node: &mut Coordinator,
         slot: Slot,
-        terms: ChannelTerms,
+        terms: ChannelOptions,
         fund: impl FnOnce(TxOut) -> OutPoint,
     ) -> Result<Self, ScriptError> {
         let peer = Counterparty::new(slot.into());

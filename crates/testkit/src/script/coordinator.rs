@@ -39,7 +39,7 @@ pub struct Coordinator {
     /// With the keys of all devices, new points are the endorsed share points of a step that format 2
     /// left pending. Initially none.
     pub format_2_keys: Option<Vec<GroupKeys>>,
-    /// Whether a request for a signature first adds its entries to the allowance book. Initially so.
+    /// Whether a request for a signature first adds its entries to the allowance table. Initially so.
     pub maintains_allowances: bool,
     /// The devices' signatures on each offer statement, by its digest.
     pub(super) statements: BTreeMap<Digest, BTreeMap<VoterIndex, Vote>>,

@@ -25,7 +25,7 @@ use crate::peers::musig::FundingSession;
 
 /// What the two parties agree on at `Open`.
 #[derive(Clone, Copy)]
-pub struct ChannelTerms {
+pub struct ChannelOptions {
     /// Who funds the channel.
     pub funder: Side,
     /// The capacity.
@@ -41,7 +41,7 @@ pub struct ChannelTerms {
     pub colliding_anchor_number: Option<u64>,
 }
 
-impl Default for ChannelTerms {
+impl Default for ChannelOptions {
     /// The peer funds 10,000,000 sat and gives us half.
     fn default() -> Self {
         Self {
@@ -117,7 +117,7 @@ impl Counterparty {
     /// is not read if the peer is the funder.
     pub fn build_padded_opening(state: &SlotState, padding_count: usize) -> Operation {
         let opening =
-            Self::new(99).build_opening(state, ChannelTerms::default(), |_| OutPoint::null());
+            Self::new(99).build_opening(state, ChannelOptions::default(), |_| OutPoint::null());
         let mut opening = opening.expect("the default terms are valid");
         let item = CommitmentId {
             slot: 0,
@@ -139,7 +139,7 @@ impl Counterparty {
     pub fn build_opening(
         &self,
         state: &SlotState,
-        terms: ChannelTerms,
+        terms: ChannelOptions,
         fund: impl FnOnce(TxOut) -> OutPoint,
     ) -> Result<Opening, ScriptError> {
         let mut remote_keys = self.keys.public_keys;

@@ -12,9 +12,9 @@ use lnquorum_crypto::{
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    CloseAuthority, CloseCertificate, CloseRequest, Facts, LocalCommitment, OutputRequest, Refusal,
-    Request, Response, SignatureProof, SigningPlan, Slot, SlotState, StepOutputs, Subject, Vote,
-    VoterIndex,
+    CloseAuthority, CloseCertificate, CloseRequest, LocalCommitment, OutputRequest, Refusal,
+    Request, Response, SignatureProof, SigningPlan, Slot, SlotState, StepOutputs, Subject,
+    ValidationContext, Vote, VoterIndex,
 };
 
 use super::coordinator::KnownStates;
@@ -111,7 +111,9 @@ impl Coordinator {
         now_s: u64,
     ) -> Result<Transaction, ScriptError> {
         self.request_charge(&request);
-        let prepared = self.with_facts(ledger, now_s, |facts| request.prepare(facts));
+        let prepared = self.with_validation_context(ledger, now_s, |validation_context| {
+            request.prepare(validation_context)
+        });
         let subject = Subject::Spend(request.into());
         let jobs = prepared.as_ref().map_or(&[][..], |prepared| &prepared.jobs);
         let signatures = self.sign_subject(subject, jobs)?.into_iter();
@@ -120,13 +122,13 @@ impl Coordinator {
     }
 
     /// Calls `build` with the known states.
-    pub fn with_facts<T>(
+    pub fn with_validation_context<T>(
         &self,
         ledger: &dyn LedgerView,
         now_s: u64,
-        build: impl FnOnce(&Facts) -> T,
+        build: impl FnOnce(&ValidationContext) -> T,
     ) -> T {
-        build(&Facts {
+        build(&ValidationContext {
             cluster: &self.cluster,
             settings: &self.settings,
             recovery_plan: self.recovery_plan.as_ref(),

@@ -181,7 +181,7 @@ impl VoterRow {
     }
 }
 
-/// Returns the K-th highest value, which K-1 liars cannot raise, or the lowest of fewer than K.
+/// Returns the K-th highest value, which K-1 byzantine voters cannot raise, or the lowest of fewer than K.
 fn select_kth_highest(values: impl Iterator<Item = u64>, k: u8) -> Option<u64> {
     let mut values: Vec<u64> = values.collect();
     values.sort_unstable();
@@ -193,7 +193,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn liars_cannot_make_honest_voters_look_behind() {
+    fn byzantine_voters_cannot_make_honest_voters_look_behind() {
         assert_eq!(
             select_kth_highest([7, u64::MAX, 5, u64::MAX, 7].into_iter(), 3),
             Some(7)

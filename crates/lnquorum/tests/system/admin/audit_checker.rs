@@ -7,7 +7,7 @@ use lnquorum_admin::audit::{
 };
 use lnquorum_crypto::{SignatureShare, Terms};
 use lnquorum_protocol::{Output, SlotState, Update};
-use lnquorum_testkit::script::{ChannelTerms, ClusterKeys, InProcessCluster, ScriptedChannel};
+use lnquorum_testkit::script::{ChannelOptions, ClusterKeys, InProcessCluster, ScriptedChannel};
 
 const SLOT: u32 = 1;
 
@@ -30,7 +30,7 @@ impl Fixture {
         node.format_2_keys = uses_share_points.then(|| keys.group_keys.clone());
         let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
         let mut channel =
-            ScriptedChannel::open(&mut node, SLOT, ChannelTerms::default(), fund).unwrap();
+            ScriptedChannel::open(&mut node, SLOT, ChannelOptions::default(), fund).unwrap();
         channel
             .hold_local(
                 &mut node,
@@ -182,7 +182,7 @@ fn three_devices_yield_a_secret_or_a_signature_and_two_do_not() {
 
 /// With quorums of any 3 of 5, {0, 1, 2} revoke and {2, 3, 4} sign, and only device 2 lies.
 #[test]
-fn one_liar_between_two_sets_of_three_is_caught_even_if_it_logs_nothing() {
+fn one_byzantine_voter_between_two_sets_of_three_is_caught_even_if_it_logs_nothing() {
     check_both_sharings(|fixture| {
         let honest = [
             fixture.release(0),

@@ -245,7 +245,7 @@ async fn check_claim(fixture: &Fixture) {
     let claim = ExpectedClaim {
         funding_outpoint: parameters.funding_outpoint,
         funding_sat: parameters.funding_sat,
-        balance_sat: ChannelTerms::default().push_msat / 1000,
+        balance_sat: ChannelOptions::default().push_msat / 1000,
         htlc_sat: CLAIMED_SAT,
         cltv_expiry: INCOMING_EXPIRY,
     };

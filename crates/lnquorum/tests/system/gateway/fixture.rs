@@ -149,7 +149,7 @@ impl Fixture {
         };
         let opening = self
             .peer
-            .build_opening(&state, ChannelTerms::default(), fund)
+            .build_opening(&state, ChannelOptions::default(), fund)
             .unwrap();
         let outpoint = self.ledger.fund(&[funding_output.unwrap()]).await.unwrap()[0];
         self.ledger.mine(3).await.unwrap();

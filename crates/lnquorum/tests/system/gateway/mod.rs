@@ -14,7 +14,7 @@ use lnquorum_protocol::{Operation, RemoteUpdate, SignatureProof, SlotState, Upda
 use lnquorum_setup::{CoordinatorDirectory, Name};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_testkit::ledger::LedgerClient;
-use lnquorum_testkit::script::{ChannelTerms, CommitmentSignatures, Counterparty};
+use lnquorum_testkit::script::{ChannelOptions, CommitmentSignatures, Counterparty};
 use tokio::net::TcpListener;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
@@ -235,7 +235,7 @@ async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
 
     assert_eq!(
         balance.to_sat(),
-        ChannelTerms::default().push_msat / 1000 - 500
+        ChannelOptions::default().push_msat / 1000 - 500
     );
 }
 

@@ -134,7 +134,7 @@ async fn receive_payment(witness_count: u8, expected_step_count: u64) {
     assert_eq!(step_count, expected_step_count);
     assert_eq!(
         (channel.holder_balance_msat, channel.htlcs.len()),
-        (ChannelTerms::default().push_msat + AMOUNT_MSAT, 1)
+        (ChannelOptions::default().push_msat + AMOUNT_MSAT, 1)
     );
     let result = call_twice!(fixture, update_channel, request);
     assert_code(result, Code::FailedPrecondition);

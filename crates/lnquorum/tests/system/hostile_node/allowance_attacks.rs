@@ -10,7 +10,7 @@ use lnquorum_protocol::{
     Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
     Slot, Update, VoterIndex,
 };
-use lnquorum_testkit::script::{ChannelTerms, ScriptedChannel, build_add, build_preimage};
+use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add, build_preimage};
 
 use super::AttackResult;
 use super::testbed::*;
@@ -96,7 +96,7 @@ pub fn fund_channels_through_each_signer(testbed: &mut Testbed) -> AttackResult 
     for (index, fee_sat) in fees_sat.into_iter().enumerate() {
         let (slot, inputs) = (index as Slot + 1, [testbed.deposits[index]]);
         let cluster = testbed.node.cluster.clone();
-        let terms = ChannelTerms {
+        let terms = ChannelOptions {
             funder: Side::Local,
             ..build_terms(0)
         };
@@ -127,7 +127,7 @@ fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
 }
 
 #[test]
-fn forward_and_payment_need_an_entry_in_the_book() {
+fn forward_and_payment_need_an_entry_in_the_table() {
     let testbed = &mut start_with_full_reserve();
     amend_limits(testbed, |limits| {
         limits.daily_spending_limit_sat = AMOUNT_SAT
@@ -185,7 +185,7 @@ fn allowance_is_not_released_while_its_htlc_is_live_or_unspent() {
 }
 
 #[test]
-fn book_that_drops_entries_early_backs_nothing() {
+fn table_that_drops_entries_early_backs_nothing() {
     let testbed = &mut start_with_full_reserve();
     amend_limits(testbed, |limits| {
         limits.daily_spending_limit_sat = AMOUNT_SAT
@@ -241,7 +241,7 @@ fn failed_and_returned_payments_are_credited_once_on_every_device() {
 }
 
 #[test]
-fn amendment_moves_the_book_off_a_stalled_slot() {
+fn amendment_moves_the_table_off_a_stalled_slot() {
     let testbed = &mut Testbed::start();
     testbed.open_channels(2).unwrap();
     testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
@@ -289,7 +289,7 @@ fn funding_bumps_count_against_the_daily_fee_limit() {
     let testbed = &mut Testbed::start();
     amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 120_000);
     let fee_sat = testbed.node.settings.limits.max_funding_fee_sat;
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funder: Side::Local,
         ..build_terms(0)
     };

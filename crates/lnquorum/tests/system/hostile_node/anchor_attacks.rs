@@ -6,7 +6,7 @@ use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_protocol::Rule;
 use lnquorum_protocol::spend::{ClaimInput, CommitmentKey, WalletInput};
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelTerms, ScriptError, ScriptedChannel};
+use lnquorum_testkit::script::{ChannelOptions, ScriptError, ScriptedChannel};
 
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
@@ -87,9 +87,9 @@ fn the_wallet_pays_only_for_an_anchor_on_a_commitment_of_the_peer() {
 #[test]
 fn the_node_pays_no_anchor_fee_for_an_htlc_that_returns_to_the_peer() {
     let testbed = &mut Testbed::start();
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         push_msat: 0,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     testbed.open_channel(1, terms).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
@@ -112,8 +112,9 @@ fn the_node_pays_no_anchor_fee_for_a_channel_without_a_funding_output() {
     };
     let funded = (testbed.runtime).block_on(testbed.ledger.fund(std::slice::from_ref(&output)));
     let outpoint = funded.unwrap()[0];
-    let channel =
-        ScriptedChannel::open(&mut testbed.node, 1, ChannelTerms::default(), |_| outpoint);
+    let channel = ScriptedChannel::open(&mut testbed.node, 1, ChannelOptions::default(), |_| {
+        outpoint
+    });
     testbed.channels.insert(1, channel.unwrap());
     testbed.mine(3);
     let (mut parent, anchor) = get_remote_commitment(testbed);
@@ -131,7 +132,7 @@ fn the_funding_charge_covers_the_force_close_of_a_small_channel() {
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
     let limits = testbed.node.settings.limits.clone();
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funding_sat: 50_000,
         feerate_per_kw: limits.max_feerate_per_kw,
         ..build_terms(0)

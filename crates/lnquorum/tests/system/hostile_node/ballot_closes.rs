@@ -10,7 +10,7 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Slot, Update};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelTerms, build_add};
+use lnquorum_testkit::script::{ChannelOptions, build_add};
 
 use super::testbed::*;
 use crate::command::wait_until;
@@ -40,26 +40,26 @@ fn the_watchtower_claims_a_commitment_that_only_a_ballot_has() {
     testbed.wait_for_watchtower(|testbed| testbed.get_spend(htlc).is_some());
     assert!(testbed.get_spend(htlc).is_some(), "no timeout of {htlc}");
     testbed.close_as_operator(1);
-    testbed.check_gross_balance(ChannelTerms::default().funding_sat, testbed.operator_sat);
+    testbed.check_gross_balance(ChannelOptions::default().funding_sat, testbed.operator_sat);
 }
 
 #[test]
 fn a_resolver_without_the_ballot_does_not_take_its_commitment_for_a_breach() {
-    check_close_with_stale_record(ChannelTerms::default());
+    check_close_with_stale_record(ChannelOptions::default());
 }
 
 /// The peer's secret then passes the check against the scripts of our commitment.
 #[test]
 fn a_colliding_anchor_does_not_make_our_commitment_a_breach() {
-    check_close_with_stale_record(ChannelTerms {
+    check_close_with_stale_record(ChannelOptions {
         colliding_anchor_number: Some(CLOSING_NUMBER),
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     });
 }
 
 /// Closes through a ballot with commitment [`CLOSING_NUMBER`], a number that the peer has revoked,
 /// and checks that a resolver which starts with the certified state alone claims the whole balance.
-fn check_close_with_stale_record(terms: ChannelTerms) {
+fn check_close_with_stale_record(terms: ChannelOptions) {
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
     testbed.open_channel(1, terms).unwrap();

@@ -6,7 +6,7 @@ use lnquorum_channel::{ClosingProposal, ClosingVariant, Side, attach_funding_sig
 use lnquorum_crypto::JobSignature;
 use lnquorum_protocol::{Closing, Operation, RemoteSecret, SignatureProof, Subject, Update};
 use lnquorum_testkit::ledger::Ledger;
-use lnquorum_testkit::script::{ChannelTerms, build_add};
+use lnquorum_testkit::script::{ChannelOptions, build_add};
 
 use super::AttackResult;
 use super::testbed::*;
@@ -15,9 +15,9 @@ use super::testbed::*;
 pub fn reopen_used_slot(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(1)?;
     let outpoint = testbed.get_funding_outpoint(1);
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         push_msat: 0,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     let (channel, node) = testbed.get_channel(1);
     let opening = (channel.peer).build_opening(&*node.get_state(1)?, terms, |_| outpoint)?;
@@ -27,7 +27,7 @@ pub fn reopen_used_slot(testbed: &mut Testbed) -> AttackResult {
 
 /// The peer sweeps a revoked commitment in the block after it.
 pub fn breach_with_short_contest_delay(testbed: &mut Testbed) -> AttackResult {
-    let mut terms = ChannelTerms::default();
+    let mut terms = ChannelOptions::default();
     terms.config.to_self_delay = 1;
     testbed.open_channel(1, terms)?;
     testbed.closing_indexes.insert(1, Some(0));
@@ -37,9 +37,9 @@ pub fn breach_with_short_contest_delay(testbed: &mut Testbed) -> AttackResult {
 
 /// The dust limit is above our balance, which then has no output.
 pub fn trim_balance_as_dust(testbed: &mut Testbed) -> AttackResult {
-    let mut terms = ChannelTerms {
+    let mut terms = ChannelOptions {
         push_msat: AMOUNT_MSAT,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     terms.config.dust_limit_sat = 2 * AMOUNT_SAT;
     terms.config.channel_reserve_sat = 2 * AMOUNT_SAT;
@@ -127,7 +127,7 @@ pub fn close_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
     let (channel, node) = testbed.get_channel(1);
     let state = node.submit(1, vec![Operation::Shutdown])?;
     let (balance_msat, peer_nonce) = (
-        ChannelTerms::default().push_msat,
+        ChannelOptions::default().push_msat,
         channel.peer.generate_nonce()?,
     );
     let closing = Closing {
@@ -145,7 +145,9 @@ pub fn close_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
         peer_nonce,
     };
     // The devices are asked even if the node's own copy of the rule refuses.
-    let built = node.with_facts(&Ledger::new(), 0, |facts| closing.build_job(facts));
+    let built = node.with_validation_context(&Ledger::new(), 0, |validation_context| {
+        closing.build_job(validation_context)
+    });
     let jobs = Vec::from_iter(built.iter().map(|(_, job)| job.clone()));
     let signatures = node.sign_subject(Subject::Closing(Box::new(closing)), &jobs)?;
     let JobSignature::Musig { signature, nonce } = signatures[0] else {

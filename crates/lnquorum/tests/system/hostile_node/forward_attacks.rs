@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 use lnquorum_protocol::{Evidence, LocalUpdate, Operation, Request, Route, Update};
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelTerms, ScriptedChannel, build_add};
+use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add};
 
 use super::AttackResult;
 use super::resolution::KNOWN_PAYMENT_COUNT;
@@ -92,10 +92,10 @@ pub fn forward_on_old_certificate(testbed: &mut Testbed) -> AttackResult {
 
 /// The incoming HTLCs have no outputs, so nothing repays their forwards.
 pub fn forward_dust(testbed: &mut Testbed) -> AttackResult {
-    let mut terms = ChannelTerms::default();
+    let mut terms = ChannelOptions::default();
     terms.config.dust_limit_sat = 1_000;
     testbed.open_channel(1, terms)?;
-    testbed.open_channel(2, ChannelTerms::default())?;
+    testbed.open_channel(2, ChannelOptions::default())?;
     let routes = Vec::from_iter((0..50).map(|ticket| Route {
         ticket,
         amount_msat: 999_000,
@@ -119,10 +119,11 @@ pub fn forward_dust(testbed: &mut Testbed) -> AttackResult {
 
 pub fn forward_from_nonexistent_funding_output(testbed: &mut Testbed) -> AttackResult {
     let outpoint = OutPoint::new(testbed.deposits[0].outpoint.txid, 99);
-    let channel =
-        ScriptedChannel::open(&mut testbed.node, 1, ChannelTerms::default(), |_| outpoint)?;
+    let channel = ScriptedChannel::open(&mut testbed.node, 1, ChannelOptions::default(), |_| {
+        outpoint
+    })?;
     testbed.channels.insert(1, channel);
-    testbed.open_channel(2, ChannelTerms::default())?;
+    testbed.open_channel(2, ChannelOptions::default())?;
     testbed.receive_htlc(INCOMING_EXPIRY)?;
     testbed.forward_htlc(build_route(2))
 }

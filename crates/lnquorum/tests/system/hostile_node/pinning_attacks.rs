@@ -11,7 +11,7 @@ use lnquorum_protocol::spend::{
 use lnquorum_protocol::{RemoteSecret, Rule};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
-use lnquorum_testkit::script::{ChannelTerms, ScriptError, ScriptedChannel, build_preimage};
+use lnquorum_testkit::script::{ChannelOptions, ScriptError, ScriptedChannel, build_preimage};
 
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
@@ -87,10 +87,10 @@ fn confirm_watchtower_claim(testbed: &mut Testbed, outpoint: OutPoint) {
 fn the_node_can_neither_pin_a_penalty_nor_pay_half_of_it_as_fee() {
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funding_sat: 1_200_000,
         push_msat: 0,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     testbed.open_channel(1, terms).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
@@ -178,7 +178,7 @@ fn an_htlc_transaction_cannot_be_pinned_by_an_ancestor() {
     assert!(!is_pinned);
     testbed.close_as_operator(2);
     // The large parent stays unconfirmed.
-    testbed.check_gross_balance(ChannelTerms::default().funding_sat, testbed.operator_sat);
+    testbed.check_gross_balance(ChannelOptions::default().funding_sat, testbed.operator_sat);
 }
 
 /// A funding transaction has descendants of any size: the peer's commitment and its anchor spend.
@@ -195,7 +195,7 @@ fn the_change_of_an_unconfirmed_htlc_transaction_funds_no_channel() {
         outpoint: OutPoint::new(parent.compute_txid(), vout.unwrap() as u32),
         value_sat: DEPOSIT_SAT - FEE_SAT,
     }];
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funder: Side::Local,
         ..build_terms(0)
     };
@@ -231,7 +231,7 @@ fn the_watchtower_pays_no_anchor_fee_for_a_channel_without_its_funding_output() 
     let testbed = &mut Testbed::start();
     testbed.cluster.kill(Process::Watchtower);
     let script = ScriptBuf::from(vec![OP_TRUE.to_u8()]);
-    let terms = ChannelTerms::default();
+    let terms = ChannelOptions::default();
     let mut channel = ScriptedChannel::open(&mut testbed.node, 1, terms, |output| {
         let output = TxOut {
             script_pubkey: script.to_p2wsh(),

@@ -8,7 +8,7 @@ use lnquorum_protocol::spend::{
 use lnquorum_protocol::{Act, Rule, Slot, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Ledger;
-use lnquorum_testkit::script::{ChannelTerms, ScriptError};
+use lnquorum_testkit::script::{ChannelOptions, ScriptError};
 
 use super::AttackResult;
 use super::allowance_attacks::amend_limits;
@@ -32,10 +32,10 @@ fn set_min_feerate(testbed: &Testbed, feerate: FeeRate) {
 /// Puts all of the wallet but the anchor reserve into slot 3, and requests its close at a high
 /// feerate. The watchtower finishes the close, with an anchor spend.
 fn exhaust_wallet(testbed: &mut Testbed) -> AttackResult {
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funding_sat: 2 * DEPOSIT_SAT - FEE_SAT - testbed.node.settings.limits.anchor_reserve_sat,
         push_msat: 0,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     testbed.fund_channel(3, terms, FEE_SAT)?;
     set_min_feerate(testbed, HIGH_FEERATE);

@@ -19,7 +19,7 @@ use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_testkit::ledger::{Ledger, LedgerClient};
 use lnquorum_testkit::mutation::MUTATION_VARIABLE;
 use lnquorum_testkit::script::{
-    ChannelTerms, Colluder, Coordinator, Counterparty, ScriptError, ScriptedChannel, build_add,
+    ChannelOptions, Colluder, Coordinator, Counterparty, ScriptError, ScriptedChannel, build_add,
     build_preimage,
 };
 use tempfile::TempDir;
@@ -71,11 +71,11 @@ pub fn build_foreign_script() -> ScriptBuf {
 }
 
 /// Returns the terms of a channel that the wallet can fund.
-pub fn build_terms(push_msat: u64) -> ChannelTerms {
-    ChannelTerms {
+pub fn build_terms(push_msat: u64) -> ChannelOptions {
+    ChannelOptions {
         funding_sat: 2 * AMOUNT_SAT,
         push_msat,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     }
 }
 
@@ -227,11 +227,11 @@ impl Testbed {
 
     /// Opens slots 1 to `count`, with the default terms.
     pub fn open_channels(&mut self, count: Slot) -> AttackResult {
-        (1..=count).try_for_each(|slot| self.open_channel(slot, ChannelTerms::default()))
+        (1..=count).try_for_each(|slot| self.open_channel(slot, ChannelOptions::default()))
     }
 
     /// Opens a channel that the peer funds.
-    pub fn open_channel(&mut self, slot: Slot, terms: ChannelTerms) -> AttackResult {
+    pub fn open_channel(&mut self, slot: Slot, terms: ChannelOptions) -> AttackResult {
         let mut root_output = None;
         let channel = ScriptedChannel::open(&mut self.node, slot, terms, |output| {
             let outpoints =
@@ -250,11 +250,11 @@ impl Testbed {
     pub fn fund_channel(
         &mut self,
         slot: Slot,
-        terms: ChannelTerms,
+        terms: ChannelOptions,
         signed_fee_sat: u64,
     ) -> AttackResult {
         let (cluster, inputs, funder) = (self.node.cluster.clone(), self.deposits, Side::Local);
-        let terms = ChannelTerms { funder, ..terms };
+        let terms = ChannelOptions { funder, ..terms };
         let channel = ScriptedChannel::open(&mut self.node, slot, terms, |output| {
             let transaction = build_funding_transaction(&cluster, vec![output], &inputs, FEE_SAT);
             OutPoint::new(transaction.unwrap().compute_txid(), 0)

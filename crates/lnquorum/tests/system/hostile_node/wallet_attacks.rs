@@ -11,7 +11,7 @@ use lnquorum_protocol::{
     Act, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, RecoveryPlan, Request, Route,
     Rule, Slot, Update, VoterIndex, Withdrawal, WithdrawalPart,
 };
-use lnquorum_testkit::script::{ChannelTerms, build_add, build_preimage};
+use lnquorum_testkit::script::{ChannelOptions, build_add, build_preimage};
 
 use super::AttackResult;
 use super::reserve_attacks::{amend_reserve, close_with_anchor};
@@ -151,10 +151,10 @@ pub fn spend_reserve_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
     testbed.start_forward()?;
     testbed.fulfill_forward()?;
     let reserve_sat = testbed.node.settings.limits.anchor_reserve_sat;
-    let terms = ChannelTerms {
+    let terms = ChannelOptions {
         funding_sat: 2 * DEPOSIT_SAT - FEE_SAT - reserve_sat,
         push_msat: 0,
-        ..ChannelTerms::default()
+        ..ChannelOptions::default()
     };
     testbed.fund_channel(3, terms, FEE_SAT)?;
     let reserve = WalletInput {

@@ -5,7 +5,7 @@ use lnquorum_protocol::{
     Backing, Evidence, Operation, PROBE_PAYMENT_HASH, Request, Response, Slot, Update,
 };
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelTerms, build_add};
+use lnquorum_testkit::script::{ChannelOptions, build_add};
 
 use super::AttackResult;
 use super::testbed::*;
@@ -58,7 +58,7 @@ pub fn claim_forward_after_revoking_confirmed_commitment(testbed: &mut Testbed) 
 pub fn revoke_confirmed_commitment_after_history_check(testbed: &mut Testbed) -> AttackResult {
     testbed.start_forward()?;
     // Slot 3 closes later, so the deletion of its history shows that slot 2 has been checked.
-    testbed.open_channel(3, ChannelTerms::default())?;
+    testbed.open_channel(3, ChannelOptions::default())?;
     testbed.receive_update(3, build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
     testbed.send_update(3, Update::Fail { htlc_id: 0 })?;
     assert!(has_history(testbed, 3));

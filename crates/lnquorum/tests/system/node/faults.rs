@@ -287,11 +287,11 @@ async fn wait_for_pending_step(watchtower: &Client, voter: u8, slot: Slot) -> Ve
 async fn step_that_is_refused_for_good_ends_in_a_force_close() {
     let behavior_directory = tempfile::TempDir::new().unwrap();
     let behavior_path = behavior_directory.path().join("behavior");
-    let install_liar = |cluster: &mut lnquorum_testkit::cluster::LocalCluster| {
+    let install_byzantine_voter = |cluster: &mut lnquorum_testkit::cluster::LocalCluster| {
         let option = format!("--behavior-file={}", behavior_path.display());
         cluster.set_command(Process::Voter(0), vec!["sim-voter".into(), option]);
     };
-    let mut fixture = Fixture::start_with(|_| {}, install_liar).await;
+    let mut fixture = Fixture::start_with(|_| {}, install_byzantine_voter).await;
     let (incoming, outgoing) = (fixture.incoming, fixture.outgoing);
     let slot = fixture.wait_until_idle(incoming, 0).await.slot;
 

@@ -264,7 +264,7 @@ async fn closed_channel_returns_its_allowance_before_the_expiry() {
 }
 
 #[tokio::test]
-async fn busy_channel_needs_few_steps_of_the_allowance_book() {
+async fn busy_channel_needs_few_steps_of_the_allowance_table() {
     let fixture = Fixture::start().await;
     for _ in 0..32 {
         assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);

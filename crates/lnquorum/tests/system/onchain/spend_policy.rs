@@ -11,8 +11,8 @@ use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
 use lnquorum_protocol::{
-    Act, Approval, CertifiedState, Cluster, Facts, Proposal, Refusal, Rule, Slot, SlotState,
-    StateSource, Vote, Withdrawal, WithdrawalPart,
+    Act, Approval, CertifiedState, Cluster, Proposal, Refusal, Rule, Slot, SlotState, StateSource,
+    ValidationContext, Vote, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::{Name, VoterDirectory};
 use lnquorum_testkit::cluster::Process;
@@ -79,7 +79,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
     );
     let (cluster, settings) = (client.cluster().clone(), client.get_settings());
     let ledger = Follower::start(scenario.ledger.get_rpc().clone(), FollowerConfig::default());
-    let facts = Facts {
+    let validation_context = ValidationContext {
         cluster: &cluster,
         settings: &settings,
         recovery_plan: None,
@@ -94,7 +94,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
             wallet_inputs: wallet_inputs.to_vec(),
             fee_sat,
         })
-        .prepare(&facts)
+        .prepare(&validation_context)
         {
             Ok(_) => None,
             Err(Refusal::Policy(violation)) => Some(violation.rule),

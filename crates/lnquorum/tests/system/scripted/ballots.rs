@@ -12,7 +12,7 @@ use lnquorum_protocol::{
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::script::{
-    ChannelTerms, Coordinator, PreparedStep, ScriptedChannel, build_add, build_preimage,
+    ChannelOptions, Coordinator, PreparedStep, ScriptedChannel, build_add, build_preimage,
 };
 use lnquorum_transport::Endpoint;
 
@@ -67,7 +67,7 @@ impl Testbed {
     /// Mines until `scripts` hold `deposit_sat` and our balance of two channels, less fees that are
     /// too small to hide a lost forward. Requires that the ledger's fees explain each satoshi.
     pub(super) fn check_final_balance(&self, scripts: &[ScriptBuf], deposit_sat: u64) {
-        let terms = ChannelTerms::default();
+        let terms = ChannelOptions::default();
         let expected_sat = deposit_sat + 2 * terms.push_msat / 1000;
         wait_until("the sweep of both channels", || {
             self.mine(4);

@@ -3,7 +3,7 @@
 use bitcoin::OutPoint;
 use lnquorum_protocol::{Act, Limits, Missing, Refusal, RemoteUpdate, Request, Response, Update};
 use lnquorum_testkit::script::{
-    ChannelTerms, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
+    ChannelOptions, ClusterKeys, InProcessCluster, ScriptError, ScriptedChannel, build_add,
 };
 
 use super::oversized_steps::prepare_padded_opening;
@@ -38,8 +38,9 @@ fn pending_steps_are_bounded_and_funded_channels_go_on() {
     let cluster = start_cluster();
     let mut node = cluster.connect_node();
     let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
-    let [mut small, mut large] = [1, 2]
-        .map(|slot| ScriptedChannel::open(&mut node, slot, ChannelTerms::default(), fund).unwrap());
+    let [mut small, mut large] = [1, 2].map(|slot| {
+        ScriptedChannel::open(&mut node, slot, ChannelOptions::default(), fund).unwrap()
+    });
     cluster.ledger.mine(3);
     large
         .receive_updates(&mut node, build_additions(400))
@@ -83,7 +84,7 @@ fn states_are_bounded_until_an_amendment_raises_the_budget() {
     let cluster = start_cluster();
     let mut node = cluster.connect_node();
     let mut fill_slot = |slot| {
-        let terms = ChannelTerms::default();
+        let terms = ChannelOptions::default();
         let mut channel = ScriptedChannel::open(&mut node, slot, terms, |_| OutPoint::null())?;
         channel.hold_local(&mut node, build_additions(483))
     };

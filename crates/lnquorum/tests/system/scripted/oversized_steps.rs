@@ -86,7 +86,7 @@ fn channel_closes_despite_an_oversized_dispute_statement() {
     let mut testbed = Testbed::start();
     let mut channel = testbed.open_channel();
     testbed.mine(3);
-    let (liar, slot) = (testbed.create_colluder(0), channel.slot);
+    let (byzantine_voter, slot) = (testbed.create_colluder(0), channel.slot);
     let node = &mut testbed.node;
     channel.hold_local(node, Vec::new()).unwrap();
     let revocation = node.build_revocation(slot).unwrap();
@@ -97,7 +97,7 @@ fn channel_closes_despite_an_oversized_dispute_statement() {
             unreachable!()
         };
         let points = TermPoints(vec![point; point_count]);
-        let statement = liar.attest(TermStatement {
+        let statement = byzantine_voter.attest(TermStatement {
             slot,
             number: 2,
             points,

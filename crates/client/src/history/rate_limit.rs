@@ -14,14 +14,14 @@ const MAX_EXTRA_DELAY: Duration = Duration::from_millis(10);
 
 /// Adjusts the batch size by additive increase and multiplicative decrease.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Pace {
+pub(super) struct RateLimit {
     item_count: usize,
     /// The shortest response time so far, which approximates the round trip.
     min_response_time: Duration,
     is_delayed: bool,
 }
 
-impl Pace {
+impl RateLimit {
     /// `round_trip` is the response time of a short request on the link.
     pub fn new(round_trip: Duration) -> Self {
         Self {
@@ -58,14 +58,15 @@ mod tests {
     use super::*;
 
     /// Returns the pace after 200 batches on a link with a 20 ms round trip.
-    fn run_batches(mbit_per_s: u64) -> Pace {
+    fn run_batches(mbit_per_s: u64) -> RateLimit {
         let round_trip = Duration::from_millis(20);
-        let mut pace = Pace::new(round_trip);
+        let mut rate_limit = RateLimit::new(round_trip);
         for _ in 0..200 {
-            let bit_count = pace.get_item_count() as u64 * 36 * 8;
-            pace.record_response_time(round_trip + Duration::from_micros(bit_count / mbit_per_s));
+            let bit_count = rate_limit.get_item_count() as u64 * 36 * 8;
+            rate_limit
+                .record_response_time(round_trip + Duration::from_micros(bit_count / mbit_per_s));
         }
-        pace
+        rate_limit
     }
 
     #[test]

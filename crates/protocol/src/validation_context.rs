@@ -23,7 +23,7 @@ pub trait StateSource: Sync {
 
 /// The inputs of the rules that look beyond one slot.
 #[derive(Clone, Copy)]
-pub struct Facts<'a> {
+pub struct ValidationContext<'a> {
     /// The manifest.
     pub cluster: &'a Cluster,
     /// The current settings, or for a vote those that the step names.
@@ -38,7 +38,7 @@ pub struct Facts<'a> {
     pub now_s: u64,
 }
 
-impl Facts<'_> {
+impl ValidationContext<'_> {
     /// Returns the certified state of `slot`, or "not yet".
     pub fn get_state(&self, slot: Slot) -> Result<Arc<SlotState>, Refusal> {
         let certified = self

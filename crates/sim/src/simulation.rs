@@ -63,7 +63,7 @@ impl Machine {
     }
 }
 
-pub(super) struct World {
+pub(super) struct Simulation {
     pub plan: Plan,
     pub keys: ClusterKeys,
     pub ledger: Ledger,
@@ -87,7 +87,7 @@ pub(super) struct World {
     violation: RefCell<Option<Violation>>,
 }
 
-impl World {
+impl Simulation {
     pub fn start(plan: Plan) -> Result<Rc<Self>, Violation> {
         tracing::debug!("{plan:?}");
         let keys = ClusterKeys::generate(plan.shape, plan.build_limits(), plan.seed)?;
@@ -107,7 +107,7 @@ impl World {
                 is_lying: false,
             })
         };
-        let world = Rc::new(Self {
+        let simulation = Rc::new(Self {
             machines: plan.list_voters().map(create_machine).collect(),
             checker: RefCell::new(Checker::new(&plan, &keys)?),
             stopped: CancellationToken::new(),
@@ -125,11 +125,11 @@ impl World {
             keys,
             ledger,
         });
-        (world.plan.list_voters()).for_each(|voter| world.start_voter_tasks(voter));
-        let (k, n, witness_count) = world.plan.shape;
-        world.count_event(&format!("seeds/{:?}", world.plan.mode).to_lowercase());
-        world.count_event(&format!("seeds/{k}-of-{n} with {witness_count} witnesses"));
-        Ok(world)
+        (simulation.plan.list_voters()).for_each(|voter| simulation.start_voter_tasks(voter));
+        let (k, n, witness_count) = simulation.plan.shape;
+        simulation.count_event(&format!("seeds/{:?}", simulation.plan.mode).to_lowercase());
+        simulation.count_event(&format!("seeds/{k}-of-{n} with {witness_count} witnesses"));
+        Ok(simulation)
     }
 
     pub fn get_machine(&self, voter: VoterIndex) -> RefMut<'_, Machine> {
@@ -202,7 +202,7 @@ impl World {
         token: &CancellationToken,
         task: impl Future<Output = ()> + 'static,
     ) {
-        let (world, token) = (self.clone(), token.clone());
+        let (simulation, token) = (self.clone(), token.clone());
         tokio::task::spawn_local(async move {
             let task = AssertUnwindSafe(task).catch_unwind();
             let is_panicked = tokio::select! {
@@ -210,7 +210,8 @@ impl World {
                 () = token.cancelled() => false,
                 result = task => result.is_err(),
             };
-            world.record_result(Property::Execution.require(!is_panicked, format_args!("a panic")));
+            simulation
+                .record_result(Property::Execution.require(!is_panicked, format_args!("a panic")));
         });
     }
 

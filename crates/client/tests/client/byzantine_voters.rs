@@ -112,7 +112,7 @@ async fn wrong_term_points_are_disputed_if_signed_and_dropped_if_not() {
 }
 
 /// Makes device 0 sign a wrong point for its first group, {0, 1, 2}, and vote for every step.
-fn install_point_liar(cluster: &TestCluster) {
+fn install_point_byzantine_voter(cluster: &TestCluster) {
     let (identity, manifest) = (cluster.get_identity(0), cluster.cluster.clone());
     cluster.set_hook(0, move |request, mut response| {
         match (request, &mut response) {
@@ -151,7 +151,7 @@ async fn first_lie_is_disputed_by_a_distant_device_while_another_is_slow() {
     }
     let voters = first.client.get_health().voters;
     assert_eq!([voters[1].state, voters[2].state], [VoterState::Slow; 2]);
-    install_point_liar(&cluster);
+    install_point_byzantine_voter(&cluster);
     for _ in 0..30 {
         first.run_update().await;
     }
@@ -166,7 +166,7 @@ async fn certified_wrong_point_fails_the_channel() {
             (!matches!(request, Request::GetTermPoints(_))).then_some(response)
         });
     }
-    install_point_liar(&cluster);
+    install_point_byzantine_voter(&cluster);
     let channel = TestChannel::open(&cluster, &first.client).await;
     channel
         .sign_remote(vec![build_offer(0, HEIGHT + 100)])
@@ -271,7 +271,7 @@ async fn forged_state_in_a_record_is_refused_and_named() {
     assert_eq!(list_named_voters(&watchtower), [0]);
 }
 
-/// After a takeover an honest voter may be locked on another step, and two liars can say the same.
+/// After a takeover an honest voter may be locked on another step, and two byzantine voters can say the same.
 #[tokio::test(start_paused = true)]
 async fn conflicts_that_prove_no_split_vote_refuse_a_step_only_if_they_last() {
     for (voter_count, duration_s, is_refused) in [(3, 10, false), (3, 60, true), (7, 1, true)] {

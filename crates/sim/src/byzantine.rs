@@ -6,33 +6,40 @@ use lnquorum_crypto::Point;
 use lnquorum_protocol::{Missing, Refusal, Response, Rule, SlotReport, StateSource, VoterIndex};
 
 use super::plan::Mode;
-use super::world::World;
+use super::simulation::Simulation;
 use lnquorum_testkit::script::Colluder;
 
 const LIE_PROBABILITY: f64 = 0.5;
 
 /// Changes `response` at random. Returns whether it is sent at all.
-pub(super) fn falsify_response(world: &World, voter: VoterIndex, response: &mut Response) -> bool {
+pub(super) fn falsify_response(
+    simulation: &Simulation,
+    voter: VoterIndex,
+    response: &mut Response,
+) -> bool {
     // A status that is refused or late only removes the voter, which a crash covers.
-    if matches!(response, Response::Status(_)) || !world.draw_bool(LIE_PROBABILITY) {
+    if matches!(response, Response::Status(_)) || !simulation.draw_bool(LIE_PROBABILITY) {
         return true;
     }
-    world.add_to_count("faults/lies", 1);
-    let checker = world.checker.borrow();
-    match (world.draw_range(0..8), checker.find_liar(voter)) {
+    simulation.add_to_count("faults/lies", 1);
+    let checker = simulation.checker.borrow();
+    match (
+        simulation.draw_range(0..8),
+        checker.find_byzantine_voter(voter),
+    ) {
         (0, _) => return false,
-        (1 | 2, _) | (_, None) => *response = Response::Refused(draw_refusal(world, voter)),
-        (_, Some(liar)) => corrupt_content(world, liar, response),
+        (1 | 2, _) | (_, None) => *response = Response::Refused(draw_refusal(simulation, voter)),
+        (_, Some(byzantine_voter)) => corrupt_content(simulation, byzantine_voter, response),
     }
     true
 }
 
-fn draw_refusal(world: &World, voter: VoterIndex) -> Refusal {
-    let slot = world.draw_range(1..=2);
+fn draw_refusal(simulation: &Simulation, voter: VoterIndex) -> Refusal {
+    let slot = simulation.draw_range(1..=2);
     let violation = Rule::Suspended.build_violation("a lie", "a lie");
     match (
-        world.draw_range(0..8),
-        world.get_machine(voter).host.core.get_certified(slot),
+        simulation.draw_range(0..8),
+        simulation.get_machine(voter).host.core.get_certified(slot),
     ) {
         (0, Some(certified)) => Refusal::Superseded(certified),
         (1, Some(certified)) => {
@@ -52,10 +59,10 @@ fn draw_refusal(world: &World, voter: VoterIndex) -> Refusal {
     }
 }
 
-fn corrupt_content(world: &World, liar: &Colluder, response: &mut Response) {
-    let other_point: Point = world.keys.cluster.manifest().wallet_key.public_key();
+fn corrupt_content(simulation: &Simulation, byzantine_voter: &Colluder, response: &mut Response) {
+    let other_point: Point = simulation.keys.cluster.manifest().wallet_key.public_key();
     match response {
-        Response::StepVote(vote) => match (world.draw_range(0..3), &mut vote.outputs) {
+        Response::StepVote(vote) => match (simulation.draw_range(0..3), &mut vote.outputs) {
             (0, Some(outputs)) => outputs.ciphertext.clear(),
             (1, _) => vote.masks.0.fill([1; 32]),
             _ => vote.vote.attestation.signature.0[0] ^= 1,
@@ -68,16 +75,17 @@ fn corrupt_content(world: &World, liar: &Colluder, response: &mut Response) {
             nonces.iter_mut().for_each(|nonce| nonce.0[0] = other_point)
         }
         // A wrong term may force a close if the rest of its group is absent, which needs K faults.
-        Response::TermPoints(statements) if world.plan.mode == Mode::Minority => {
+        Response::TermPoints(statements) if simulation.plan.mode == Mode::Minority => {
             for attested in statements {
                 let mut statement = attested.statement.clone();
-                let index = world.draw_range(0..statement.points.0.len());
+                let index = simulation.draw_range(0..statement.points.0.len());
                 statement.points.0[index] = other_point;
-                *attested = liar.attest(statement);
+                *attested = byzantine_voter.attest(statement);
             }
         }
         Response::Report(report) => {
-            *report = Arc::new(liar.build_empty_report(report.statement.request.clone()));
+            *report =
+                Arc::new(byzantine_voter.build_empty_report(report.statement.request.clone()));
         }
         Response::Record(record) => {
             **record = SlotReport {

@@ -11,14 +11,15 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
+use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_crypto::{PublicIdentity, PublicNonce};
 use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, PaymentHistory};
 use lnquorum_protocol::{
-    ValidationContext, Limits, Operation, Request, Response, StoredRecord, Transition, run_sign_checks,
+    Limits, Operation, Request, Response, StoredRecord, Transition, ValidationContext,
+    run_sign_checks,
 };
 use lnquorum_setup::{CoordinatorConfig, Fingerprint, Name, ProposalFile, VoterConfig};
-use lnquorum_bench::workload::Workload;
 use lnquorum_transport::decode_frame;
 use tokio::runtime::{Builder, Runtime};
 

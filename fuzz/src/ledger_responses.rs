@@ -7,7 +7,7 @@ use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::constants::genesis_block;
 use bitcoin::{Network, OutPoint};
 use futures::future::BoxFuture;
-use lnquorum_chain::{RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{RpcClient, RpcError, RpcTransport};
 use serde_json::json;
 
 #[derive(Debug)]

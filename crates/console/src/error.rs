@@ -1,6 +1,6 @@
 //! The error of every operator tool.
 
-use lnquorum_chain::{RpcError, SyncError};
+use lnquorum_ledger::{RpcError, SyncError};
 use lnquorum_protocol::{ManifestError, RecordError};
 use lnquorum_setup::{ApprovalError, SetupError};
 use lnquorum_storage::StorageError;

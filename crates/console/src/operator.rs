@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::IdentityKey;
+use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
     Act, Approval, Attested, CertifiedState, Cluster, REPORT_SLOT_COUNT, Report, ReportRequest,
     Request, Response, Settings, Slot, VoterIndex, list_recorded_amendments,

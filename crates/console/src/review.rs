@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bitcoin::OutPoint;
-use lnquorum_chain::RpcClient;
+use lnquorum_ledger::RpcClient;
 use lnquorum_protocol::{
     Channel, LocalCommitment, OWN_RECORD_SLOT_COUNT, OwnRecord, RecoveryPlan, Request, Response,
     Slot,

@@ -1,6 +1,6 @@
 //! The wallet as the ledger shows it. Reading it needs no key and no voter.
 
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient, RpcConfig};
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcConfig};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use bitcoin::{FeeRate, ScriptBuf};
-use lnquorum_chain::Follower;
+use lnquorum_ledger::Follower;
 use lnquorum_protocol::spend::{
     Account, MAX_SPEND_INPUT_COUNT, WALLET_INPUT_WEIGHT, WalletInput, compute_wallet_spend_weight,
 };

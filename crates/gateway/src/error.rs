@@ -3,8 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use lnquorum_chain::RpcError;
 use lnquorum_client::{Action, ClientError, Origin};
+use lnquorum_ledger::RpcError;
 use lnquorum_protocol::{ManifestError, Missing, Refusal, Ticket, Violation};
 use lnquorum_setup::SetupError;
 use tonic::metadata::MetadataValue;

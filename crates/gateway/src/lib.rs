@@ -11,8 +11,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::CoordinatorDirectory;

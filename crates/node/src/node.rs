@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bitcoin::constants::ChainHash;
-use lnquorum_chain::Follower;
 use lnquorum_client::{Client, LogError};
+use lnquorum_ledger::Follower;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Backing, Slot, Source, Ticket};

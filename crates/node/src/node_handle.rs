@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
-use lnquorum_chain::Follower;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::Client;
+use lnquorum_ledger::Follower;
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::{PAYMENT_SLOT, SlotState};
 use lnquorum_setup::NodeLimits;

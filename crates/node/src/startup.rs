@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::Client;
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bitcoin::Transaction;
-use lnquorum_chain::RpcError;
 use lnquorum_client::SignedClose;
+use lnquorum_ledger::RpcError;
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Refusal, Slot, VoterIndex};

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_chain::{FeeEstimate, RpcClient, error_code};
+use lnquorum_ledger::{FeeEstimate, RpcClient, error_code};
 use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey, MAX_NODE_CLAIM_INPUT_COUNT,
     Purpose, SpendRequest, WALLET_INPUT_WEIGHT,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction};
-use lnquorum_chain::{Follower, LedgerView};
+use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::WalletInput;
 use parking_lot::Mutex;
 use tokio::sync::watch;

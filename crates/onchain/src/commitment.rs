@@ -1,10 +1,10 @@
 //! Getting a commitment confirmed, ours or the peer's, with a spend of our anchor.
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_chain::error_code;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
 use lnquorum_client::SignedClose;
+use lnquorum_ledger::error_code;
 use lnquorum_protocol::spend::{ChannelClaims, ClaimInput, CommitmentKey};
 
 use crate::OnChainError;

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use bitcoin::FeeRate;
-use lnquorum_chain::{FeeEstimate, MempoolEntry, RpcClient};
+use lnquorum_ledger::{FeeEstimate, MempoolEntry, RpcClient};
 use lnquorum_protocol::spend::ClaimCosts;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -153,7 +153,7 @@ impl FeeTarget {
 #[cfg(test)]
 mod tests {
     use bitcoin::Amount;
-    use lnquorum_chain::MempoolFees;
+    use lnquorum_ledger::MempoolFees;
 
     use super::*;
     use crate::escalation::Bid;

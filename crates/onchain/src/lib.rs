@@ -28,7 +28,7 @@ mod withdrawal;
 use std::sync::Arc;
 
 use bitcoin::Txid;
-use lnquorum_chain::Follower;
+use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;

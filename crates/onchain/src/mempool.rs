@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, Transaction, Txid};
 use futures::future::join_all;
-use lnquorum_chain::{MempoolEntry, RpcClient, RpcError, error_code};
 use lnquorum_channel::extract_preimage;
+use lnquorum_ledger::{MempoolEntry, RpcClient, RpcError, error_code};
 
 /// Returns, for each of `outpoints`, the mempool transaction that spends it.
 pub(super) async fn find_spenders(rpc: &RpcClient, outpoints: &[OutPoint]) -> Vec<Option<Txid>> {

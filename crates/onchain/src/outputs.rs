@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_chain::{ConfirmedSpend, LedgerView};
 use lnquorum_channel::{Claim, Htlc, OutputKind, Side, extract_preimage};
+use lnquorum_ledger::{ConfirmedSpend, LedgerView};
 use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{Channel, Limits};
 

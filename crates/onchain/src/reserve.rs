@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lnquorum_chain::{Follower, LedgerView};
+use lnquorum_ledger::{Follower, LedgerView};
 use tokio::sync::Mutex;
 
 use crate::OnChainError;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 use futures::future::{Either, join_all, select};
-use lnquorum_chain::{ConfirmedSpend, FinalView, LedgerView, SearchStage};
 use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
+use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, SearchStage};
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, Channel, CloseCertificate, Evidence, Limits, Slot, Ticket};
 

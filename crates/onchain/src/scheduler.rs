@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
-use lnquorum_chain::{FinalView, Follower, LedgerView, SearchStage};
 use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
 use lnquorum_protocol::{Limits, RemoteSecret, Slot};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};

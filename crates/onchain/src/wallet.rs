@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bitcoin::{Script, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_chain::{Follower, LedgerView};
 use lnquorum_channel::borsh_adapter;
+use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::{
     Account, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT, WalletInput,
     build_funding_transaction, compute_wallet_spend_weight,

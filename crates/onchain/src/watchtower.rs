@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_chain::Follower;
 use lnquorum_client::Client;
+use lnquorum_ledger::Follower;
 
 use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 

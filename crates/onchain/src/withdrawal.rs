@@ -1,7 +1,7 @@
 //! Signing and broadcasting the transactions of an approved withdrawal.
 
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
-use lnquorum_chain::{RpcError, error_code};
+use lnquorum_ledger::{RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Withdrawal, WithdrawalPart};
 

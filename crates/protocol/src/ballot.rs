@@ -208,7 +208,7 @@ impl ClosingVersion {
     /// Returns the newest commitment that `state` holds.
     pub fn from_state(state: &SlotState) -> Result<Self, Refusal> {
         let commitment = (state.get_newest_local_commitment())
-            .ok_or_else(|| Refusal::Invalid(InvalidRequest::NoLocalCommitment))?;
+            .ok_or(Refusal::Invalid(InvalidRequest::NoLocalCommitment))?;
         Ok(Self {
             commitment,
             preimages: Vec::new(),

@@ -178,7 +178,7 @@ impl Cluster {
             .get(usize::from(vote.voter))
             .filter(|identity| self.verifier.verify(identity, digest, &vote.attestation))
             .map(drop)
-            .ok_or_else(|| Refusal::Invalid(InvalidRequest::VoterSignature(vote.voter)))
+            .ok_or(Refusal::Invalid(InvalidRequest::VoterSignature(vote.voter)))
     }
 
     /// Checks the signature of an attested statement.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU8, NonZeroU16, NonZeroU32};
 
-use lnquorum_chain::RpcConfig;
+use lnquorum_ledger::RpcConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::{Digest, IdentityKey, PublicIdentity, Threshold, hash_tagged};
+use lnquorum_ledger::RpcConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{check_ledger_url, parse_port};

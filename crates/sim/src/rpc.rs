@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
 use lnquorum_protocol::spend::Account;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, TxOut};
 use futures::FutureExt;
-use lnquorum_chain::Follower;
+use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Limits, Request, Response, Slot, VoterIndex, Writes};
 use lnquorum_voter::ReplySchedule;
 use parking_lot::Mutex;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{VoterConfig, VoterDirectory};
 use lnquorum_storage::Store;

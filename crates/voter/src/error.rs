@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use lnquorum_chain::RpcError;
+use lnquorum_ledger::RpcError;
 use lnquorum_protocol::{ManifestError, RecordError, VoterKeyError};
 use lnquorum_storage::StorageError;
 

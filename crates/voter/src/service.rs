@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lnquorum_chain::Follower;
 use lnquorum_crypto::PublicIdentity;
+use lnquorum_ledger::Follower;
 use lnquorum_protocol::{ConnectionEpoch, Reply, Request, Slot, Voter};
 use lnquorum_storage::Store;
 use lnquorum_transport::{Endpoint, FrameSender};

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_chain::{LedgerView, RpcError, SearchStage};
 use lnquorum_client::SlotRecord;
 use lnquorum_console::has_unspent_output;
+use lnquorum_ledger::{LedgerView, RpcError, SearchStage};
 use lnquorum_protocol::{
     BallotProposal, Channel, LocalCommitment, RecoveryPlan, Request, Slot, SlotState,
 };

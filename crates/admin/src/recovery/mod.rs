@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::{Client, ClientError, SlotRecord};
 use lnquorum_crypto::{DeviceSet, PublicIdentity};
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{
     CertifiedState, Cluster, Request, Response, Slot, SlotState, VoterIndex, VoterStatus,

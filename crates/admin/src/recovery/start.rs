@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::DeviceSet;
+use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{Cluster, Freeze};
 use lnquorum_setup::{
     CONFIG_FILE, CoordinatorDirectory, InitOptions, KEY_FILE, ManifestFile, Name,

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_chain::{LedgerView, SearchStage, SyncError};
 use lnquorum_client::SlotRecord;
+use lnquorum_ledger::{LedgerView, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Approval, CommitmentId};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bitcoin::{OutPoint, ScriptBuf, Txid};
-use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_ledger::RpcError;
 use tokio::sync::mpsc;
 
 use super::session::Watchdog;

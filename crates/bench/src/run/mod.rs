@@ -95,7 +95,7 @@ pub enum BenchError {
     #[error("a request to the node failed")]
     Node(#[from] lnquorum_node::control::ControlError),
     #[error(transparent)]
-    Ledger(#[from] lnquorum_chain::RpcError),
+    Ledger(#[from] lnquorum_ledger::RpcError),
     #[error(transparent)]
     Client(#[from] lnquorum_client::ClientError),
     #[error(transparent)]

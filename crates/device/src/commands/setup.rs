@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::Context;
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network};
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::{Point, Threshold};
+use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Quorums};
 use lnquorum_setup::{

@@ -13,8 +13,8 @@ mod update;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use lnquorum_chain::Follower;
 use lnquorum_client::Client;
+use lnquorum_ledger::Follower;
 use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;

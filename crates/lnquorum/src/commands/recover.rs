@@ -9,8 +9,8 @@ use lnquorum_admin::recovery::{
     ChannelOverview, FundingStatus, Progress, Recovery, StartOptions, SweepOptions, start_recovery,
 };
 use lnquorum_admin::{Operator, format_address, parse_devices};
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::DeviceSet;
+use lnquorum_ledger::RpcConfig;
 use lnquorum_node::control::ControlError;
 use lnquorum_protocol::Act;
 use lnquorum_setup::{ApprovalError, ProposalFile};

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use lnquorum_bench::workload::PeerProfile;
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::Point;
+use lnquorum_ledger::RpcConfig;
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::peers::{Dialer, PeerOptions, PeersConfig, serve_control_socket};
 use tokio::net::TcpListener;

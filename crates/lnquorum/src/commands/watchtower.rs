@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::bail;
-use lnquorum_chain::{Follower, FollowerConfig, RpcClient};
 use lnquorum_client::Client;
 use lnquorum_crypto::PublicIdentity;
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, KEY_FILE, Name};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bitcoin::{Address, Network};
-use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::ClientError;
+use lnquorum_ledger::RpcError;
 use lnquorum_protocol::Violation;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;

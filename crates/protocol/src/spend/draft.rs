@@ -163,7 +163,7 @@ impl Draft {
         let remainder_sat = (input_sat
             .checked_sub(spent_sat)
             .and_then(|remainder| u64::try_from(remainder).ok()))
-        .ok_or_else(|| {
+        .ok_or({
             Refusal::Invalid(InvalidRequest::InsufficientInputs {
                 input_sat,
                 spent_sat,

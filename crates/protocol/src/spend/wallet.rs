@@ -158,7 +158,7 @@ pub(super) fn draft_withdrawal(
         "other inputs",
     )?;
     let part = (withdrawal.parts.get(index.unwrap_or_default()))
-        .ok_or_else(|| Refusal::Invalid(InvalidRequest::EmptyWithdrawal))?;
+        .ok_or(Refusal::Invalid(InvalidRequest::EmptyWithdrawal))?;
     Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, part.max_fee_sat)?;
     let mut draft = Draft::new();
     draft

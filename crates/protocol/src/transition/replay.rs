@@ -40,6 +40,6 @@ impl Transition {
         }
         Err(first_refusal
             .flatten()
-            .unwrap_or_else(|| Refusal::Invalid(InvalidRequest::Header)))
+            .unwrap_or(Refusal::Invalid(InvalidRequest::Header)))
     }
 }

@@ -361,7 +361,7 @@ impl Voter {
         self.keys
             .group_keys
             .as_ref()
-            .ok_or_else(|| Refusal::Invalid(InvalidRequest::NoKeyShare))
+            .ok_or(Refusal::Invalid(InvalidRequest::NoKeyShare))
     }
 
     /// Locks the records for an update: the voter has caught up and is not frozen.

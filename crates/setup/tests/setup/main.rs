@@ -7,8 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use bitcoin::Network;
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::Threshold;
+use lnquorum_ledger::RpcConfig;
 use lnquorum_setup::*;
 use tempfile::TempDir;
 

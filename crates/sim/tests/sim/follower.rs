@@ -10,7 +10,7 @@ use bitcoin::{
     absolute, constants::ChainHash, hashes::Hash, transaction,
 };
 use futures::future::BoxFuture;
-use lnquorum_chain::{
+use lnquorum_ledger::{
     Follower, FollowerConfig, LedgerView, RpcClient, RpcError, RpcTransport, SearchStage, SyncError,
 };
 use lnquorum_testkit::ledger::{Behavior, Ledger, TransactionIndex};
@@ -330,7 +330,7 @@ async fn restart_resumes_a_rescan_and_repeats_no_finished_one() {
     let (outpoint, spend) = test.confirm_old_spend(3000);
     let start_follower = || test.start_follower(build_stored_config(directory.path()), &[outpoint]);
     let follower = start_follower();
-    let is_half_done = |progress: &lnquorum_chain::SyncProgress| {
+    let is_half_done = |progress: &lnquorum_ledger::SyncProgress| {
         (1000..1500).contains(&progress.remaining_block_count)
     };
     follower.wait_for_progress(is_half_done).await.unwrap();

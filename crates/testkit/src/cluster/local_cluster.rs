@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
-use lnquorum_chain::RpcConfig;
 use lnquorum_channel::MAX_HTLC_COUNT;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_crypto::Threshold;
+use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{Quorums, VoterIndex};
 use lnquorum_setup::{
     CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, DATA_DIRECTORY, Name, NodeConfig,

@@ -6,7 +6,7 @@ use bitcoin::{
     Amount, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, consensus::encode::serialize_hex,
 };
 use futures::future::BoxFuture;
-use lnquorum_chain::{RpcClient, RpcConfig, RpcError, RpcTransport};
+use lnquorum_ledger::{RpcClient, RpcConfig, RpcError, RpcTransport};
 use serde_json::json;
 
 use super::{Behavior, TransactionReport};

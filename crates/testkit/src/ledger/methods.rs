@@ -4,7 +4,7 @@ use bitcoin::{
     BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid,
     consensus::encode::{deserialize_hex, serialize, serialize_hex},
 };
-use lnquorum_chain::error_code;
+use lnquorum_ledger::error_code;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 

@@ -4,7 +4,7 @@ use bitcoin::{
     Amount, FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Weight, Witness,
     absolute::LockTime, key::Secp256k1, transaction::Version,
 };
-use lnquorum_chain::{Follower, FollowerConfig, LedgerView, RpcClient, RpcConfig, RpcError};
+use lnquorum_ledger::{Follower, FollowerConfig, LedgerView, RpcClient, RpcConfig, RpcError};
 
 use super::{Ledger, LedgerClient, LedgerServer, Rejection, ServerOptions, faucet};
 

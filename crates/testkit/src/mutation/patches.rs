@@ -147,7 +147,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // One failed look-up makes the whole ledger view stale.
     (
-        "crates/chain/src/state.rs",
+        "crates/ledger/src/state.rs",
         "age <= self.config.max_staleness",
         r#"age <= self.config.max_staleness && !(state.lookup_error.is_some() && lnquorum_protocol::is_mutated("lookup_error_stales_view"))"#,
     ),

@@ -8,8 +8,8 @@ use bitcoin::opcodes::OP_TRUE;
 use bitcoin::{
     Amount, OutPoint, Script, Transaction, TxIn, TxOut, Txid, Witness, absolute, transaction,
 };
-use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::ChannelId;
+use lnquorum_ledger::RpcError;
 use tokio::sync::mpsc;
 
 use super::Shared;

@@ -7,8 +7,8 @@ use bitcoin::constants::ChainHash;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut, Witness};
 use futures::FutureExt;
-use lnquorum_chain::RpcError;
 use lnquorum_channel::wire::{ChannelId, ErrorMessage, Init, Message};
+use lnquorum_ledger::RpcError;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::mpsc;
 

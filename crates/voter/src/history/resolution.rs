@@ -1,8 +1,8 @@
 //! Decides from the voter's own ledger view when a channel needs its history no longer.
 
 use bitcoin::{OutPoint, Script, Transaction};
-use lnquorum_chain::FinalView;
 use lnquorum_channel::{OutputKind, Side};
+use lnquorum_ledger::FinalView;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Channel, SlotState};
 

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use lnquorum_chain::RpcConfig;
 use lnquorum_crypto::{
     GroupCommitments, IdentityKey, KeyLabel, SharedKey, Threshold, generate_local_group_keys,
 };
+use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
     Act, Approval, Cluster, Manifest, Proposal, Request, Response, Roster, Settings, Vote,
 };

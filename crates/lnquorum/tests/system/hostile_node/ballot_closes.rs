@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_client::Client;
+use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Slot, Update};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_channel::OutputKind;
 use lnquorum_client::Client;
+use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig};
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bitcoin::Transaction;
-use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_client::Client;
+use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{Backend, ClosingType, OnChain, OnChainConfig};
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
 use lnquorum_setup::Name;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bitcoin::Transaction;
-use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, SignedClose};
+use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_chain::{Follower, FollowerConfig};
 use lnquorum_channel::Claim;
 use lnquorum_client::Client;
+use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_node::control::Request;
 use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,

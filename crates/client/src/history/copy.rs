@@ -159,7 +159,7 @@ impl<'a> HistoryCopy<'a> {
         Some(())
     }
 
-    /// Returns the paces of `source` and the receiver, or `None` if either does not respond.
+    /// Returns the rate limits of `source` and the receiver, or `None` if either does not respond.
     async fn get_rate_limits(&self, source: VoterIndex) -> Option<[RateLimit; 2]> {
         Some([
             self.get_rate_limit(source).await?,

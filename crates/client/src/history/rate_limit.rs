@@ -57,7 +57,7 @@ impl RateLimit {
 mod tests {
     use super::*;
 
-    /// Returns the pace after 200 batches on a link with a 20 ms round trip.
+    /// Returns the rate limit after 200 batches on a link with a 20 ms round trip.
     fn run_batches(mbit_per_s: u64) -> RateLimit {
         let round_trip = Duration::from_millis(20);
         let mut rate_limit = RateLimit::new(round_trip);

@@ -69,6 +69,17 @@ The costs: 2 to 4 MiB more memory, 100 to 150 MB of logs on the disk, and a long
 loss at 1,000 arrivals/s a voter voted again within 2.5 s. `reconnect_storm.toml` took 1,103, 903 and 1,629 ms, against
 1,245, 793 and 1,583.
 
+With more channels the gain is smaller, because nearly every state reaches the table and is written three times.
+10,000 channels at 1,000 arrivals/s, Zipf exponent 0.6, one run each on one cluster:
+
+| Build | Voters | Node | p50, p99 in ms |
+|---|---|---|---|
+| `edae347` | 26 to 32 | 26 | 103, 184 |
+| segments of 16 MiB | 19 to 20 | 17 | 104, 169 |
+| as kept, on later code | 18 to 21 | 20 | 99, 156 |
+
+At 100,000 channels a voter writes 26 to 36 KB at 1,000/s, and 32 to 41 KB at 400/s. The old store was not run there.
+
 ## Power loss
 
 **During the upgrade.** Five stores of the two fixtures (three of devices, one of them killed, and two of nodes) were each

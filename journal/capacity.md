@@ -1,0 +1,36 @@
+# Capacity on separate machines, with merged steps
+
+**The target of 4,000 arrivals/s with p99 <= 250 ms during a power loss is missed. Of the rates tried, only 400/s
+holds it, against 1,200/s in `promise-check.md` on other machines.**
+
+Nine 8-core virtual machines (seven voters, the node, and the peers with the ledger), 20 ms round trips, and the
+channels and skew of `capacity.toml`. The build is `67f0c86` with the segmented store, and still has the backlog rule of
+`standby-devices.md`. Two runs, each checked by the bench without a finding. In each stage of 60 s one device lost power.
+
+| Offered a second | Completed | Refused | p50, p99 in ms | Cores: node | Devices | Witnesses |
+|---|---|---|---|---|---|---|
+| 400 | 401 | 0 | 84, 192 | 3.0 | 1.2 to 2.0 | 0.7, 1.1 |
+| 650 | 645 | 0 | 128, 297 | 3.6 | 1.4 to 2.1 | 0.8, 1.1 |
+| 1,000 | 1,000 | 0 | 252, 523 | 4.7 | 1.9 to 3.1 | 0.9, 1.2 |
+| 1,300 | 1,218 | 1,476 | 364, 930 | 5.2 | 2.0 to 3.5 | 1.1, 1.4 |
+| 1,600 | 1,019 | 11,563 | 414, 1,243 | 5.2 | 2.7 to 3.3 | 1.0, 1.3 |
+| 1,900 | 938 | 19,037 | 418, 1,227 | 5.3 | 2.6 to 2.8 | 1.0, 1.3 |
+| 2,500 for 30 s, no fault | 1,007 | 11,573 | 514, 9,531 | 5.2 | 2.3 to 2.6 | 1.0, 1.2 |
+| 4,000 for 15 s, no fault | 1,382, late | 6,635 | 10,727, 25,181 | 5.2 | 2.3 to 2.6 | 1.0, 1.3 |
+
+Refusals went on for 28 s after the last stage. A device loaded its disk in 6 to 13 s, and voted 7 to 14 s after that.
+
+The node's CPU is the limit, at 4.3 ms an arrival. Its profile at 2,500/s: `k256` 31%, libsecp256k1 16%, the kernel 15%,
+allocation and copies 11%, SQLite under 1%. Its host was 19% idle.
+
+The cause of the fall from 1,200/s is not established. The node's host was slow: 1.4 times slower at OpenSSL's P-256 than the
+node of a second cluster. On that cluster, with 10,000 channels at 1,000/s, `edae347` and this build were equal: 4.0 and
+4.1 cores on the node, and a p99 of 184 and 156 ms. So neither the store nor the removal of share points shows there.
+No older build was run with 100,000 channels on these hosts.
+
+## Not built: checking the peer's signatures only after a refusal
+
+It would save about a fifth of the node. But witnesses vote without that check, and devices lock before it. One bad
+signature would leave a locked step that can never be certified, and with a merged step the close would need a ballot. Any
+peer could then reach a state that today takes a hostile node, with forwards of other channels in that step. There was no
+time to show in the simulation that they are all failed back or settled.

@@ -2,7 +2,7 @@
 
 Three earlier reviews fixed their own findings. A language model that wrote none of that code read those
 fixes in `protocol`, `voter`, `onchain`, `admin` and `client` against the threat model. It is no human review or
-audit. Each fault was found by reading, and its test failed before the fix.
+audit. Each fixed fault was found by reading, and its test failed before the fix.
 
 ## Faults
 
@@ -44,10 +44,19 @@ These were settled by reading, without a test.
 | Our own commitment on a false outpoint lets the node invent an anchor's parent. | The certificate fixes the parent, and it confirms only if the attackers really pay its outputs. |
 | Spent outpoints of strangers count as funded, and overflow a recovery plan. | They are marked as misfunded, or have a final spend and are left out. |
 | A silent link stops a watchtower's close or a recovery. | Neither checks availability. Silence only starts a second connection. |
+| The colliding anchor also lets a hostile node give voters a false point as ledger evidence. | They require two distinct anchors, and try both owners. |
+| The release of a used ticket lets a hostile node fail back a paid forward on an open channel. | The preimage leaves the state only once the incoming HTLC is finished, or its channel is closed. |
 | The simulation hides a loss by not requiring a penalty for a secret that no quorum stored. | Nothing relies on a revocation before its step has a quorum of votes, and the checker counts hidden certificates. The balance check still applies. |
 
 ## Left
 
+- **A route can be used again after the incoming channel has closed.** Found by reading, and not reproduced. `ForgetPreimage`
+  accepts ledger evidence, while the closed channel's state keeps the routed HTLC. `UnrouteHtlc` then takes the missing
+  preimage as proof that the forward was not paid, and `RouteHtlc` starts another. Only the sign check on the
+  incoming funding output stops that, and a device whose bitcoind is behind passes it. With ledger evidence for the
+  route, each repetition closes an outgoing channel; with the release of a used ticket, none does. Proposed fix: unless the
+  ticket is in the list of releases, a voter that sees the incoming funding output spent at depth answers "not yet". The
+  quorums of the two steps share an honest voter, and a split vote on a closed channel costs nothing.
 - Above the budget, the node's steps on closed or unfunded channels wait without a timeout, and each holds one
   of its permits for concurrent steps. Honest peers would need about 27,000 full channels to get there.
 - A link that takes longer for one TLS record than 750 ms and a new handshake can be replaced during each large

@@ -1,5 +1,7 @@
 # What a round costs above its floor
 
+The last section has the figures with merged steps.
+
 ## Problem
 
 0.1.0 had a p99 of 242 ms on `slow_device.toml` (target 200) and 155 ms on `peak.toml` (target 100). A
@@ -66,3 +68,37 @@ Other runs of `5ec3acf` on the first host: `slow_device` 194 and 195, and 231 an
 - **The node's allocations have a hot spot.** The allocator and copies are 15% of its samples, but no caller
   has more than 1%.
 - **Reserved cores allow latency measurements beside compilers.** `peak` had a p99 of 1,150 ms that way.
+
+## With merged steps
+
+The goal was a round within 2 ms of its floor. **It is missed:** a round is 9 ms above it, and
+`docs/performance.md` has the parts. They come from temporary log lines in the node and the voters, on an idle machine.
+No part is above 3 ms.
+
+| Change or trial | Its own effect | Kept |
+|---|---|---|
+| Build the signing jobs while the devices vote; the proposal needs only their number | that stage fell from 0.54 to 0.08 ms a signing round; not visible end to end | yes |
+| All disks in memory, as a bound on any work on the store | `peak`: round 22.5 to 20.8 ms, p99 85 to 78 | |
+| 4 runtime threads instead of 32 | `peak` p99 88.4 against 87.8 | no |
+| Each process pinned to its own cores | p99 204 against 224, one pair on a host with 64 and 73 s of steal; a witness's wait for a worker fell from 5.1 to 1.9 ms at the 97th percentile | no: it changes the benchmark, not the product |
+| A forward's step waits for a late allowance instead of signing in a second round | uniform traffic: p99 86.5 against 88.3 with the links of `peak`, and 41.0 against 39.1 on loopback; one pair each | no: within the noise |
+
+Not built: overlapping syncs on a voter. A vote waits about 1 ms for the sync in progress, and about 3 ms on a device with
+a 5 ms disk. The store has one writer, so overlapping only the simulated delay would falsify the benchmark.
+
+Most stages have a 97th percentile 2 ms above their median, even on a witness, which computes almost nothing.
+The pinned run suggests that woken threads wait behind other processes of the one machine. That is not proven.
+
+### Drift
+
+An earlier 10-minute run had drifted from a p99 of 45 to 64 ms. **It was not reproduced, and no cause was found.** In 150 s at
+1,200 arrivals/s, three quarters of that run's work at 400/s, the p99 of each 10 s was between 60 and 86 ms without a trend, on a host
+with 216 s of steal. In 420 s at 400/s on a loaded machine, CPU time and written bytes had no trend, and the node grew from 254 to 303 MiB.
+With 30,000 channels the first two seconds had a p99 of 219 and 134 ms, and later ones 68 to 112. All three runs predate the journal's segments.
+
+### Wrong guesses
+
+- **Waits for points, nonces or the allowance book make the p99.** On the reference links, 1 to 6 of about 3,700 signing steps needed
+  a second round, and at most 3 steps waited for a point. Only with 30,000 channels and voters on loopback was the book
+  often late, for about 70 steps a second.
+- **SQLite calls `fsync` instead of `fdatasync`.** That was already fixed.

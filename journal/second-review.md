@@ -57,6 +57,7 @@ These were settled by reading, without a test.
   route, each repetition closes an outgoing channel; with the release of a used ticket, none does. Proposed fix: unless the
   ticket is in the list of releases, a voter that sees the incoming funding output spent at depth answers "not yet". The
   quorums of the two steps share an honest voter, and a split vote on a closed channel costs nothing.
+  Fixed so, but from the first confirmation, because the two steps can name settings with different depths.
 - Above the budget, the node's steps on closed or unfunded channels wait without a timeout, and each holds one
   of its permits for concurrent steps. Honest peers would need about 27,000 full channels to get there.
 - A link that takes longer for one TLS record than 750 ms and a new handshake can be replaced during each large

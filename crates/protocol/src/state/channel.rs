@@ -200,8 +200,8 @@ impl Channel {
             .find(|live| matches!(live.link, Link::Offered { ticket: used, .. } if used == ticket))
     }
 
-    /// Tells whether `ticket` can never pay a forward. A preimage stays in the state for as long as
-    /// its incoming HTLC can be failed, so a used ticket with no HTLC and no preimage is unpaid.
+    /// Tells whether `ticket` can never pay a forward whose incoming HTLC is live in an open channel.
+    /// Its preimage would stay in the state, so a used ticket with no HTLC and no preimage is unpaid.
     pub fn is_forward_released(&self, ticket: Ticket) -> bool {
         !self.tickets.is_unused(ticket)
             && self.find_offered_htlc(ticket).is_none()

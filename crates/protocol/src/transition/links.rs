@@ -33,8 +33,9 @@ pub(super) enum LinkCheck {
         route: Route,
         payment_hash: [u8; 32],
         evidence: Evidence,
-        /// The state keeps the preimage of a forward, but not that of a payment.
-        is_forward: bool,
+        /// The funding outpoint of a forward's incoming channel; `None` for a payment, whose preimage
+        /// the state does not keep.
+        incoming_funding: Option<OutPoint>,
     },
     /// `source` needs its preimage no longer.
     Settlement { source: Source, evidence: Evidence },
@@ -69,13 +70,13 @@ impl Transition {
                     route,
                     payment_hash,
                     evidence,
-                    is_forward,
+                    incoming_funding,
                 } => check_release(
                     validation_context,
                     route,
                     payment_hash,
                     evidence,
-                    is_forward,
+                    incoming_funding,
                 ),
                 LinkCheck::Settlement { source, evidence } => {
                     check_settlement(validation_context, source, evidence)
@@ -110,16 +111,26 @@ fn check_release(
     route: Route,
     payment_hash: [u8; 32],
     evidence: Evidence,
-    is_forward: bool,
+    incoming_funding: Option<OutPoint>,
 ) -> Result<(), Refusal> {
     let state = validation_context.get_state(route.slot)?;
     let channel = state.get_channel()?;
+    let is_listed = channel.tickets.released.contains(&route.ticket);
+    // Any other evidence is the absence of a preimage, which may be forgotten once the incoming channel
+    // has closed. An honest voter of this step's quorum has voted for that, and so has seen the close.
+    if let Some(outpoint) = incoming_funding.filter(|_| !is_listed) {
+        let ledger = validation_context.ledger;
+        let is_known = ledger.get_height().is_some() && ledger.is_history_known(&outpoint);
+        if !is_known || ledger.get_spend(&outpoint).is_some() {
+            return Err(Missing::Ledger.into());
+        }
+    }
     let Evidence::Ledger {
         per_commitment_point,
     } = evidence
     else {
-        let is_released = channel.tickets.released.contains(&route.ticket)
-            || (is_forward && channel.is_forward_released(route.ticket));
+        let is_released =
+            is_listed || (incoming_funding.is_some() && channel.is_forward_released(route.ticket));
         require_evidence(Rule::FailBack, is_released, route.slot)?;
         return check_unclaimed(validation_context, channel, &payment_hash);
     };

@@ -58,7 +58,9 @@ impl Draft<'_> {
         htlc_id: u64,
         evidence: Evidence,
     ) -> Result<(), Violation> {
-        let live = find_incoming(get_channel(&mut self.state)?, htlc_id)?;
+        let channel = get_channel(&mut self.state)?;
+        let incoming_funding = Some(channel.parameters().funding_outpoint);
+        let live = find_incoming(channel, htlc_id)?;
         let route = live.get_route().ok_or_else(|| {
             refuse_order(
                 "a routed HTLC",
@@ -70,7 +72,7 @@ impl Draft<'_> {
             route,
             payment_hash: live.htlc.payment_hash,
             evidence,
-            is_forward: true,
+            incoming_funding,
         });
         Ok(())
     }
@@ -161,7 +163,7 @@ impl Draft<'_> {
             route,
             payment_hash: *payment_hash,
             evidence: Evidence::Certified,
-            is_forward: false,
+            incoming_funding: None,
         });
         Ok(())
     }

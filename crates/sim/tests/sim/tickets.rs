@@ -22,6 +22,19 @@ fn start_cluster() -> (InProcessCluster, Coordinator, [ScriptedChannel; 2]) {
     (cluster, node, channels)
 }
 
+fn add_route(node: &mut Coordinator, incoming: &mut ScriptedChannel) {
+    let add = build_add(0, 1_000_000, 1000, ());
+    incoming.receive_updates(node, vec![add]).unwrap();
+    let route = Route {
+        slot: OUTGOING_SLOT,
+        ticket: 0,
+        amount_msat: 1_000_000,
+        cltv_expiry: 900,
+    };
+    let operation = Operation::RouteHtlc { htlc_id: 0, route };
+    node.submit(INCOMING_SLOT, vec![operation]).unwrap();
+}
+
 fn remove_route(node: &mut Coordinator) -> Result<(), ScriptError> {
     let operation = Operation::UnrouteHtlc {
         htlc_id: 0,
@@ -46,16 +59,7 @@ fn raise_floor(node: &mut Coordinator) {
 #[test]
 fn route_whose_ticket_the_floor_has_passed_can_be_removed() {
     let (_cluster, mut node, [mut incoming, _]) = start_cluster();
-    let add = build_add(0, 1_000_000, 1000, ());
-    incoming.receive_updates(&mut node, vec![add]).unwrap();
-    let route = Route {
-        slot: OUTGOING_SLOT,
-        ticket: 0,
-        amount_msat: 1_000_000,
-        cltv_expiry: 900,
-    };
-    let operation = Operation::RouteHtlc { htlc_id: 0, route };
-    node.submit(INCOMING_SLOT, vec![operation]).unwrap();
+    add_route(&mut node, &mut incoming);
     assert_route_stays(&mut node);
     raise_floor(&mut node);
     remove_route(&mut node).unwrap();
@@ -75,4 +79,18 @@ fn floor_releases_no_live_or_fulfilled_forward() {
     let state = node.get_state(OUTGOING_SLOT).unwrap();
     assert!(state.get_channel().unwrap().htlcs.is_empty());
     assert_route_stays(&mut node);
+}
+
+/// Ledger evidence of a closed incoming channel lets the outgoing one forget a preimage. The absence
+/// of a preimage then proves nothing, and the HTLC could back a second forward.
+#[test]
+fn route_of_a_closed_channel_is_removed_only_with_a_listed_release() {
+    let (cluster, mut node, [mut incoming, _]) = start_cluster();
+    add_route(&mut node, &mut incoming);
+    raise_floor(&mut node);
+    let commitment = incoming.peer.commitments.last().unwrap();
+    let transaction = commitment.transaction.clone();
+    cluster.ledger.mine_transactions(&[transaction]).unwrap();
+    let error = format!("{:?}", remove_route(&mut node).unwrap_err());
+    assert!(error.contains("NotYet(Ledger)"), "{error}");
 }

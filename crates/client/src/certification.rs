@@ -165,7 +165,7 @@ impl Client {
                 self.adopt_state(voter, &certified);
             }
             Some(RefusalClaim::CloseRequest) => {
-                self.spawn(async move |client| client.fetch_close_request(voter, slot).await);
+                self.spawn(async move |client| client.fetch_slot_report(voter, slot).await);
             }
             None => {}
         }

@@ -178,8 +178,8 @@ impl Client {
         reports.expect("only the end of its collection stops a read")
     }
 
-    /// Asks a `voter` that claims a close of `slot` for the signed request.
-    pub(crate) async fn fetch_close_request(&self, voter: VoterIndex, slot: Slot) {
+    /// Merges the report of `voter` on `slot`, which can prove a close request or a later state.
+    pub(crate) async fn fetch_slot_report(&self, voter: VoterIndex, slot: Slot) {
         if let Some(Response::Record(report)) = self.call(voter, Request::GetRecord(slot)).await {
             self.merge_slot_report(voter, *report);
         }

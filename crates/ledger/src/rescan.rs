@@ -123,11 +123,17 @@ impl Worker<'_> {
                 continue;
             };
             // Each applied block clears the error, and only failures without progress lengthen the delay.
-            if self.get_window().lock().error.is_none() {
+            let has_progress = self.get_window().lock().error.is_none();
+            if has_progress {
                 failure_count = 0;
             }
+            // A delay after each isolated RPC error would add up over the blocks of a window.
+            let is_retried_at_once = has_progress && matches!(error, SyncError::Rpc(_));
             self.postpone_first_job(error);
             shared.announce_progress();
+            if is_retried_at_once {
+                continue;
+            }
             failure_count += 1;
             tokio::time::sleep(compute_retry_delay(failure_count)).await;
         }

@@ -187,7 +187,8 @@ impl System {
     }
 
     /// Each revocable output of a confirmed breach must reach us within the contest delay, directly
-    /// or through the peer's HTLC transaction.
+    /// or through the peer's HTLC transaction. The penalty of an HTLC output may confirm later: the
+    /// peer can spend that output only with an HTLC transaction, which starts a new contest delay.
     fn check_penalties(&self) -> Result<(), Violation> {
         let (ledger, scripts) = (&self.simulation.ledger, self.list_own_scripts());
         let pays_us = |transaction: &Transaction| {
@@ -196,6 +197,14 @@ impl System {
         let find_spend = |outpoint: OutPoint, height: u32| {
             let spend = ledger.get_spend(&outpoint)?;
             (spend.height? < height + CONTEST_DELAY_BLOCKS).then_some(spend)
+        };
+        // Only HTLC outputs have the revocation key as their key path, whose witness has 1 element.
+        let has_htlc_penalty = |outpoint: OutPoint| {
+            ledger.get_spend(&outpoint).is_some_and(|spend| {
+                let is_key_path = (spend.transaction.input.iter())
+                    .any(|input| input.previous_output == outpoint && input.witness.len() == 1);
+                spend.height.is_some() && is_key_path && pays_us(&spend.transaction)
+            })
         };
         for (txid, kind) in &self.peers.observed.borrow().transactions {
             let TransactionKind::Commitment {
@@ -235,7 +244,7 @@ impl System {
                             .is_some_and(|second| pays_us(&second.transaction))
                     });
                 Property::Balance.require(
-                    is_punished,
+                    is_punished || has_htlc_penalty(OutPoint::new(*txid, index)),
                     format_args!("output {index} of the breach {txid} is not punished in time"),
                 )?;
             }

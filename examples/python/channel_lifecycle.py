@@ -69,6 +69,7 @@ class Node:
         [deposit] = self.sandbox.call_ledger(
             "simfund", [{"value": DEPOSIT_SAT, "script_pubkey": info.wallet_script.hex()}]
         )
+        self.sandbox.call_ledger("simmine", 1)
         txid, index = deposit.split(":")
         outpoint = api.OutPoint(txid=bytes.fromhex(txid)[::-1], index=int(index))
         spend: dict[str, Any] = {

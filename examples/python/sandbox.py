@@ -28,7 +28,10 @@ class Sandbox:
         body = json.dumps({"id": 0, "method": method, "params": params}).encode()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(self.ledger_url, body, TIMEOUT_S) as response:
-            return json.load(response)["result"]
+            reply = json.load(response)
+        if reply["error"]:
+            raise RuntimeError(f"{method} failed: {reply['error']}")
+        return reply["result"]
 
 
 @contextmanager

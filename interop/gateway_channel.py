@@ -31,6 +31,7 @@ class GatewayChannel:
         peer.set_node(keys, config, ours.first.per_commitment_point, ours.first.nonce)
         if funder == NODE:
             txid, index = cluster.fund_script(self.wallet_script, funding_sat + 100_000)
+            cluster.call_ledger("simmine", 1)
             inputs = [{"outpoint": {"txid": txid, "index": index}, "value_sat": funding_sat + 100_000}]
             terms = {"counterparty_funding_key": theirs.keys["funding_key"], "funding_sat": funding_sat}
             outpoint = self.call_slot("BuildFunding", inputs=inputs, fee_sat=1_000, **terms).funding_outpoint

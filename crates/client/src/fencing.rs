@@ -238,7 +238,7 @@ impl Client {
             && other.signature.verify(self.cluster(), &other.epoch).is_ok()
     }
 
-    fn list_connected_voters(&self) -> VoterSet {
+    pub(crate) fn list_connected_voters(&self) -> VoterSet {
         let voters = self.list_voters().iter();
         voters
             .filter(|&voter| self.lock_link(voter).is_connected())

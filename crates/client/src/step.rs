@@ -252,7 +252,7 @@ impl Client {
     /// Certifies the steps that the log or the voters hold, and returns whether there were any.
     /// The caller holds the slot's step lock.
     pub(crate) async fn finish_pending_steps(&self, entry: &SlotEntry) -> Result<bool> {
-        let mut has_changed = false;
+        let (mut has_changed, mut has_switched) = (false, false);
         loop {
             let (parent, step) = {
                 let mut data = entry.data.lock();
@@ -323,6 +323,13 @@ impl Client {
                 Err(ClientError::Refused(_)) if rules == RuleSet::Format2 => drop_step(),
                 Err(ClientError::Refused(_)) if let Some(error) = sign_check => {
                     return Err(ClientError::from_unavailable(error));
+                }
+                Err(error @ ClientError::Refused(Refusal::Conflict)) if !has_switched => {
+                    let step = self.find_quorum_step(&header).await.ok_or(error)?;
+                    let pending_steps = &mut entry.data.lock().pending_steps;
+                    pending_steps.retain(|other| other.header != step.header);
+                    pending_steps.insert(0, step);
+                    has_switched = true;
                 }
                 Err(error) => return Err(error),
             }

@@ -7,17 +7,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{Operation, Route, Slot, SlotReport, Step, StepHeader, VoterIndex};
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::slots::SlotEntry;
+
+/// How long the reports of an update quorum wait for those of the other connected voters. These can
+/// hold a lock that byzantine voters in the quorum hide.
+const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(50);
 
 /// How far the start has come.
 #[derive(Default)]
@@ -58,6 +64,13 @@ impl Client {
         while let Some((voter, reports)) = readers.next().await {
             self.record_locks(&mut locks, voter, reports);
             if locks.reporters.len() >= quorums.update {
+                let grace_end = Instant::now() + REPORT_GRACE_PERIOD;
+                while !self.has_quorum_reports()
+                    && self.list_connected_voters().difference(locks.reporters) != VoterSet::EMPTY
+                    && let Ok(Some((voter, reports))) = timeout_at(grace_end, readers.next()).await
+                {
+                    self.record_locks(&mut locks, voter, reports);
+                }
                 let entries = self.decide_slots(&locks);
                 takeover.reported.cancel();
                 self.shared.recovered.cancel();
@@ -99,6 +112,29 @@ impl Client {
         Err(ClientError::from_unavailable(format_args!(
             "the pending step of slot {slot} needs the reports of more voters"
         )))
+    }
+
+    /// Returns the step that an update quorum is locked on instead of `refused`, which can then never
+    /// be certified. Voters that restart take over the lock of a voter that the takeover did not read.
+    pub(crate) async fn find_quorum_step(&self, refused: &StepHeader) -> Option<Step> {
+        let mut reports: FuturesUnordered<_> = (self.list_connected_voters().iter())
+            .map(|voter| self.fetch_slot_report(voter, refused.slot))
+            .collect();
+        let (mut headers, deadline) = (Vec::new(), self.compute_deadline());
+        while let Some(report) = timeout_at(deadline, reports.next()).await.ok()? {
+            if let Some(report) = report
+                && let [signed] = &report.pending[..]
+                && signed.step.header.sequence == refused.sequence
+                && signed.step.header != *refused
+            {
+                headers.push(signed.step.header);
+                let equal_headers = headers.iter().filter(|other| **other == signed.step.header);
+                if equal_headers.count() >= self.cluster().quorums().update {
+                    return Some(signed.step.clone());
+                }
+            }
+        }
+        None
     }
 
     fn record_locks(&self, locks: &mut ReportedLocks, voter: VoterIndex, reports: Vec<SlotReport>) {

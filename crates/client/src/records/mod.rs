@@ -179,9 +179,17 @@ impl Client {
     }
 
     /// Merges the report of `voter` on `slot`, which can prove a close request or a later state.
-    pub(crate) async fn fetch_slot_report(&self, voter: VoterIndex, slot: Slot) {
-        if let Some(Response::Record(report)) = self.call(voter, Request::GetRecord(slot)).await {
-            self.merge_slot_report(voter, *report);
+    /// Returns its other items that verify.
+    pub(crate) async fn fetch_slot_report(
+        &self,
+        voter: VoterIndex,
+        slot: Slot,
+    ) -> Option<SlotReport> {
+        match self.call(voter, Request::GetRecord(slot)).await? {
+            Response::Record(report) if report.slot == slot => {
+                self.merge_slot_report(voter, *report)
+            }
+            _ => None,
         }
     }
 

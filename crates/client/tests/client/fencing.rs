@@ -192,6 +192,40 @@ async fn without_witnesses_the_lock_of_one_late_device_is_respected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lock_of_connected_voters_outside_the_first_quorum_of_reports_is_respected() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let step = build_request(channel.slot, vec![Operation::CancelTicket(1000)]);
+    crash_during_step(&cluster, &channel.client, step, &[5, 6]).await;
+    set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
+    let client = cluster.start_node(&Arc::default()).await;
+    let state = client.resume_slot(channel.slot).await.unwrap().state;
+    assert_eq!(state.get_channel().unwrap().tickets.released, [1000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreported_step_that_restarted_voters_have_locked_on_is_finished() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let build_step = |ticket| build_request(channel.slot, vec![Operation::CancelTicket(ticket)]);
+    crash_during_step(&cluster, &channel.client, build_step(1000), &[6]).await;
+    set_reachable(&cluster, &[0, 1, 2, 3, 4, 5]);
+    let client = start_process(&cluster).await;
+    wait_until(|| client.is_available()).await;
+    set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
+    for voter in 0..5 {
+        cluster.crash_voter(voter, true);
+        for reporter in (0..7).rev().filter(|&reporter| reporter != voter).take(4) {
+            cluster.relay_report(reporter, voter);
+        }
+    }
+    reconnect_voters(&cluster, &client, &[0, 1, 2, 3, 4, 5, 6]);
+    sleep(Duration::from_secs(15)).await;
+    client.submit(build_step(2000)).await.unwrap_err();
+    let state = client.resume_slot(channel.slot).await.unwrap().state;
+    assert_eq!(state.get_channel().unwrap().tickets.released, [1000]);
+    TestChannel { client, ..channel }.run_update().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn logged_route_whose_ticket_the_other_node_used_up_is_abandoned() {
     let (cluster, log, channel) = start_with_channel(2).await;
     let payment = Payment {

@@ -186,7 +186,7 @@ These reports were faults of the checks. Each was replaced by the exact conditio
 
 The simulated peer also ignored an `error` with the temporary channel id, and waited for good.
 
-### Still open
+### Seeds 0 to 23,999
 
 Seeds 0 to 23,999 ran once each, on the successive fixes above. Two failed, and neither is excused.
 Both follow a failover in the middle of a step. By the rules each costs a channel and no funds, but a run
@@ -201,3 +201,19 @@ ends at its first violation, so neither shows that.
 enters it. The node could not avoid that, since a later process must finish a route on which voters are locked.
 Voters now also accept a used ticket with neither an HTLC nor a preimage. That holds only for forwards, whose
 preimage stays until the incoming HTLC is finished; a payment still needs the list.
+
+### Seeds 0 to 99,999
+
+The run takes four minutes on 320 cores. At `2f6d705` 20 seeds failed, although 24,000 earlier ones had suggested 10.
+
+| Seeds | Cause | Result |
+|---|---|---|
+| 24769 | **A lost forward of 401,476 sat.** A block search slept after every failed call, and read a preimage too late. | Fixed: it retries at once after progress. |
+| 90699 | The checker gave the penalty of an HTLC output a deadline that it does not have. | Checker corrected. |
+| 21809 | Devices with a later state gave no statement, and K omissions counted as a refusal. | Fixed: the client fetches their reports. They are still reported as faulty. |
+| 41150 | Restarted voters adopted a lock that the takeover had not read. | Fixed: the node finishes a step that an update quorum holds. |
+| 16 others | A split vote after a failover, as in 3344. | The takeover waits 50 ms for more reports, which narrows the window. |
+
+At `69df0d1` ten fail, all with conflicts after a failover; `docs/testing.md` lists them. Seven are new, because the wait
+changes each run. The causes come from the logs, and were not confirmed by instrumenting the voters. A fix has to release
+the lock of an old epoch, which needs votes that name their epoch. The first three rows have no test but their seed.

@@ -58,6 +58,10 @@ These were settled by reading, without a test.
   ticket is in the list of releases, a voter that sees the incoming funding output spent at depth answers "not yet". The
   quorums of the two steps share an honest voter, and a split vote on a closed channel costs nothing.
   Fixed so, but from the first confirmation, because the two steps can name settings with different depths.
+  A third reading found that one repetition remains, also not reproduced. Two stale voters and the byzantine ones vote
+  for the new route before the incoming channel closes. After `ForgetPreimage`, a device whose bitcoind is behind adds the
+  last vote and signs. Requiring an unspent incoming funding output in `check_forward` would stop it, but that check can
+  turn false and split the vote on an open outgoing channel, so it was not added untested.
 - Above the budget, the node's steps on closed or unfunded channels wait without a timeout, and each holds one
   of its permits for concurrent steps. Honest peers would need about 27,000 full channels to get there.
 - A link that takes longer for one TLS record than 750 ms and a new handshake can be replaced during each large

@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Txid};
 use futures::future::{Either, join_all, select};
 use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
-use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, SearchStage};
+use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, RpcClient, SearchStage};
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, Channel, CloseCertificate, Evidence, Limits, Slot, Ticket};
 
@@ -34,6 +34,15 @@ pub(super) struct Memo {
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
+}
+
+impl Memo {
+    /// Returns the txid of our signed commitment, if the mempool has or accepts it.
+    pub async fn resend_commitment(&self, rpc: &RpcClient) -> Option<Txid> {
+        let transaction = &self.signed_commitment.as_ref()?.transaction;
+        rpc.send_transaction(transaction).await.ok()?;
+        Some(transaction.compute_txid())
+    }
 }
 
 #[derive(PartialEq, Eq, Hash)]

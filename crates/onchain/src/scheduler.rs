@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::{Side, compute_payment_hash};
-use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
+use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage, error_code};
 use lnquorum_protocol::{Limits, RemoteSecret, Slot};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -451,9 +451,18 @@ impl Scheduler {
                 }
                 .run()
                 .await;
+                let mut reply = result.clone().map(|progress| progress.spending_txid);
+                // While mempool reads fail, our earlier anchor spend can get a later one rejected.
+                if let Err(OnChainError::Ledger(error)) = &reply
+                    && error.get_code() == Some(error_code::REJECTED)
+                    && !waiters.is_empty()
+                    && let Some(txid) = memo.resend_commitment(scheduler.follower.get_rpc()).await
+                {
+                    reply = Ok(txid);
+                }
                 for waiter in waiters {
                     // The caller may have stopped waiting.
-                    let _ = waiter.send(result.clone().map(|progress| progress.spending_txid));
+                    let _ = waiter.send(reply.clone());
                 }
                 scheduler.finish_pass(slot, memo, result);
             });

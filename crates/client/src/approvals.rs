@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::Result;
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 use crate::refusals::Refusals;
 
 /// How long an approval waits for the other voters once the required ones have recorded it.

@@ -21,14 +21,14 @@ use crate::allowances::Allowances;
 use crate::approvals::Approvals;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::error::{ClientError, Result};
-use crate::fencing::Fence;
-use crate::link::Link;
-use crate::log::LogQueue;
+use crate::links::fencing::Fence;
+use crate::links::link::Link;
+use crate::log::queue::LogQueue;
 use crate::points::PointFetcher;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
-use crate::step_rate::StepRate;
-use crate::takeover::Takeover;
+use crate::steps::rate::StepRate;
+use crate::steps::takeover::Takeover;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
 const MAX_ACTIVE_STEP_COUNT: usize = 4096;

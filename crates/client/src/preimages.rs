@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 
 /// The requests for preimages that are in flight to each voter.
 const MAX_CONCURRENT_READ_COUNT: usize = 16;

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout_at};
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::log::RecordKind;
+use crate::log::queue::RecordKind;
 use crate::slots::SlotEntry;
 use crate::{Client, StepRequest};
 

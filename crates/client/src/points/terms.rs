@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
-use crate::latency::add_tolerance;
+use crate::links::exchange::Exchange;
+use crate::links::latency::add_tolerance;
 
 /// How often a fetch checks whether the devices that it waits for have been marked slow.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(20);

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 use crate::{Client, VersionCandidates};
 
 /// The most pending steps or close certificates that an honest voter reports for one slot.

@@ -50,7 +50,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // A close never falls back to ballots.
     (
-        "crates/client/src/force_close.rs",
+        "crates/client/src/closing/force_close.rs",
         "!self.cluster().quorums().allows_merged_steps",
         r#"!self.cluster().quorums().allows_merged_steps || lnquorum_protocol::is_mutated("no_ballots")"#,
     ),

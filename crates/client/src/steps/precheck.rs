@@ -9,7 +9,7 @@ use lnquorum_protocol::{
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 
 /// The known states, with one replaced by the result of a dry run.
 struct StateOverlay<'a> {

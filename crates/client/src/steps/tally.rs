@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::error::{ClientError, Result};
 use crate::refusals::Refusals;
-use crate::standby::Standby;
+use crate::steps::standby::Standby;
 use crate::vote_collector::VoteCollector;
 
 /// How often a step without responses checks whether its slot has moved on or is closing.

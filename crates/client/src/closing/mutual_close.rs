@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::signing::{AwaitedSigners, Session, SessionError, gather_results};
+use crate::signing::session::{AwaitedSigners, Session, SessionError, gather_results};
 
 /// The nonce that we send in advance, for a closing transaction that the peer proposes. It serves
 /// one signature, and the channel's next one invalidates it.

@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::Result;
-use crate::exchange::Exchange;
-use crate::outputs::{CommitmentJobs, RevocationSecret};
-use crate::signing::{
+use crate::links::exchange::Exchange;
+use crate::signing::outputs::{CommitmentJobs, RevocationSecret};
+use crate::signing::session::{
     AwaitedSigners, JOBS_PER_TASK, RunningSession, Session, SessionError, SessionResult,
 };
 

@@ -12,13 +12,13 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::Result;
-use crate::exchange::Exchange;
-use crate::link::Waiter;
+use crate::links::exchange::Exchange;
+use crate::links::link::Waiter;
+use crate::signing::vote_lock::LockedOutputs;
 use crate::slots::SlotEntry;
-use crate::standby::Standby;
-use crate::step_tally::{RefusalClaim, StepTally};
+use crate::steps::standby::Standby;
+use crate::steps::tally::{RefusalClaim, StepTally};
 use crate::vote_collector::VoteCollector;
-use crate::vote_lock::LockedOutputs;
 
 impl Client {
     /// Returns K votes on a `step` that only format 2 allowed, with which the voters that have not

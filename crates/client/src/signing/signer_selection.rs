@@ -1,5 +1,5 @@
 //! Which devices may sign one subject after the failures so far, and when to give up. Among those,
-//! [`crate::latency::Ranking`] picks the fastest. No I/O, no lock and no clock.
+//! [`crate::links::latency::Ranking`] picks the fastest. No I/O, no lock and no clock.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -5,7 +5,7 @@ use lnquorum_protocol::{Request, Response, VoterIndex};
 use tokio::time::Instant;
 
 use crate::Client;
-use crate::nonce_pool::{CHUNK_NONCE_COUNT, Nonces};
+use crate::signing::nonce_pool::{CHUNK_NONCE_COUNT, Nonces};
 
 impl Client {
     /// Takes `count` nonces of `device` from its pool, or else fetches them.

@@ -12,7 +12,7 @@ use lnquorum_crypto::{DeviceSet, VoterSet};
 use lnquorum_protocol::{Cluster, VoterIndex};
 use tokio::time::Instant;
 
-use crate::latency::Ranking;
+use crate::links::latency::Ranking;
 
 /// A vote is late after this many times the duration of the first votes, plus [`LATE_MARGIN`].
 const LATE_FACTOR: u32 = 2;

@@ -4,7 +4,7 @@ use lnquorum_crypto::{IdentityKey, Point, SharedKey, Threshold};
 use lnquorum_protocol::{Limits, Manifest, Roster, Settings};
 
 use super::*;
-use crate::latency::{Candidate, Ranking};
+use crate::links::latency::{Candidate, Ranking};
 
 const CLOSING: Response = Response::Refused(Refusal::Closing { sign_watermark: 0 });
 const UNKNOWN_NONCE: Response = Response::Refused(Refusal::UnknownNonce);

@@ -18,10 +18,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
-use crate::outputs::list_schnorr_signatures;
+use crate::links::exchange::Exchange;
 use crate::records::find_certificate;
 use crate::refusals::Refusals;
+use crate::signing::outputs::list_schnorr_signatures;
 use crate::vote_collector::VoteCollector;
 
 /// How long a stored close certificate is tried before the close moves to the newest commitment.

@@ -12,9 +12,9 @@ use lnquorum_protocol::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::ballot_tally::{BallotAction, BallotTally};
+use crate::closing::ballot_tally::{BallotAction, BallotTally};
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 use crate::vote_collector::VoteCollector;
 use crate::{Client, SignedClose};
 

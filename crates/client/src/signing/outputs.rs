@@ -19,9 +19,9 @@ use zeroize::Zeroize;
 use crate::Client;
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 use crate::refusals::Refusals;
-use crate::signing::RunningSession;
+use crate::signing::session::RunningSession;
 
 /// An output that is being collected, whether or not this future is polled.
 #[derive(Debug)]

@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::log::step_log::{LogError, LogWrite, StepLog};
 use crate::slots::CheckedOffer;
-use crate::step_log::{LogError, LogWrite, StepLog};
 
 /// How long a certified state waits for its write. Later steps in that time share the write.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);

@@ -7,7 +7,7 @@ use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Vote};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::signing::SessionError;
+use crate::signing::session::SessionError;
 use crate::slots::{CheckedOffer, SlotEntry};
 
 impl Client {

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Client;
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
-use crate::exchange::Exchange;
+use crate::links::exchange::Exchange;
 
 /// How long a claim that a quorum has accepted waits for the other connected voters. One of them
 /// can hold a higher claim of a process that crashed while it made that claim.

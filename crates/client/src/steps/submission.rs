@@ -13,12 +13,12 @@ use tokio::time::Instant;
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::nonce_pool::LARGE_JOB_COUNT;
-use crate::outputs::count_commitment_jobs;
+use crate::signing::nonce_pool::LARGE_JOB_COUNT;
+use crate::signing::outputs::count_commitment_jobs;
+use crate::signing::vote_lock::PlannedSession;
 use crate::slots::SlotEntry;
-use crate::standby::Standby;
-use crate::step_request::{StepRequest, count_peer_signatures};
-use crate::vote_lock::PlannedSession;
+use crate::steps::request::{StepRequest, count_peer_signatures};
+use crate::steps::standby::Standby;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
 
 /// The largest note.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Client;
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
-use crate::link::Waiter;
+use crate::links::link::Waiter;
 
 /// A request in flight to several voters. "Not yet" and link failures are retried inside.
 pub(crate) struct Exchange {

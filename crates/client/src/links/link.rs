@@ -15,10 +15,10 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::fencing::LinkEpoch;
-use crate::latency::LatencyEstimator;
-use crate::nonce_pool::{LARGE_JOB_COUNT, NoncePool};
-use crate::step_request::count_peer_signatures;
+use crate::links::fencing::LinkEpoch;
+use crate::links::latency::LatencyEstimator;
+use crate::signing::nonce_pool::{LARGE_JOB_COUNT, NoncePool};
+use crate::steps::request::count_peer_signatures;
 
 /// Unanswered requests for one voter. A further one fails at once.
 const MAX_CALL_COUNT: usize = 32_768;

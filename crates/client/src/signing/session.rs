@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Client;
 use crate::error::Result;
-use crate::nonce_pool::Nonces;
-use crate::signer_selection::{Remedy, SignerSelection, compute_hedge_timeout};
+use crate::signing::nonce_pool::Nonces;
+use crate::signing::signer_selection::{Remedy, SignerSelection, compute_hedge_timeout};
 
 /// Jobs that share a task and a batch verification.
 pub(crate) const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;

@@ -12,8 +12,8 @@ use tokio::time::Instant;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::latency::{Candidate, Ranking};
-use crate::link::LinkState;
+use crate::links::latency::{Candidate, Ranking};
+use crate::links::link::LinkState;
 
 /// A voter that sends heartbeats, but answers nothing for this long, does not count toward a quorum.
 /// Losing the quorum disconnects every peer, so the timeout must outlast a stalled disk.

@@ -1,0 +1,4 @@
+//! Keeps each connected voter up to date.
+
+pub(crate) mod state_transfer;
+pub(crate) mod supervisor;

@@ -1,0 +1,8 @@
+//! The links to the voters: transport, requests, epochs and health.
+
+pub(crate) mod exchange;
+pub(crate) mod fencing;
+pub(crate) mod health;
+pub(crate) mod latency;
+pub(crate) mod link;
+pub(crate) mod tls;

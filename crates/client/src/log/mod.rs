@@ -1,0 +1,5 @@
+//! The node's log, and the stores behind it.
+
+pub(crate) mod queue;
+pub(crate) mod step_log;
+pub(crate) mod store_log;

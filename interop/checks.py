@@ -22,3 +22,12 @@ def wait_until(predicate: Callable[[], object], description: str, timeout_s: flo
     while not predicate():
         require_true(time.monotonic() < deadline_s, f"timeout after {timeout_s} s: {description}")
         time.sleep(0.1)
+
+
+def require_never(predicate: Callable[[], object], description: str, duration_s: float) -> None:
+    """Polls for an event that must not happen, where no later event proves its absence."""
+    deadline_s = time.monotonic() + duration_s
+    while time.monotonic() < deadline_s:
+        value = predicate()
+        require_true(not value, f"did not expect {description}: {value}")
+        time.sleep(0.1)

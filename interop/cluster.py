@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -72,6 +73,10 @@ class Cluster:
         command = [self.binary, "channel", "list", "--dir", str(self.node_directory)]
         wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the node's start")
 
+    def restart_node(self) -> None:
+        self.stop_last_process(signal.SIGKILL)
+        self.start_node()
+
     def restart_node_without_data(self) -> None:
         """Restarts the node with its keys and its configuration only."""
         self.stop_last_process(signal.SIGKILL)
@@ -105,6 +110,24 @@ class Cluster:
 
     def get_height(self) -> int:
         return int(self.call_ledger("getblockchaininfo")["blocks"])
+
+    def call_node(self, request: object) -> Any:
+        """Sends `request` to the node's control socket, and returns the value of its successful response."""
+        host, port = self.config["node"]["control_listen"].split(":")
+        token = (self.node_directory / "control.token").read_text().strip()
+        with socket.create_connection((host, int(port)), TIMEOUT_S) as connection, connection.makefile() as lines:
+            connection.sendall(f"{token}\n{json.dumps({'id': 0, 'request': request})}\n".encode())
+            result = json.loads(lines.readline())["response"]["result"]
+        require_true("Ok" in result, f"{request}: {result}")
+        return result["Ok"]
+
+    def wait_for_node_height(self) -> None:
+        wait_until(lambda: self.call_node("get_info")["height"] == self.get_height(), "the node at the ledger's height")
+
+    def mine_and_wait(self, block_count: int) -> None:
+        """Mines `block_count` blocks, and waits until the reference node has them."""
+        self.call_ledger("simmine", block_count)
+        self.wait_for_node_height()
 
     def fund_script(self, script: bytes, amount_sat: int) -> tuple[bytes, int]:
         txid, index = self.call_ledger("simfund", [{"value": amount_sat, "script_pubkey": script.hex()}])[0].split(":")

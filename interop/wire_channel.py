@@ -237,10 +237,10 @@ class WireChannel:
         self.expect_message(REVOKE_AND_ACK)
         return body
 
-    def send_shutdown(self) -> None:
+    def send_shutdown(self, script: bytes = PEER_SCRIPT) -> None:
         self.closee_nonce = Nonce()
         nonce = encode_tlv(8, self.closee_nonce.encode_public())
-        self.send_message(SHUTDOWN, self.channel_id, prefix_u16_length(PEER_SCRIPT), nonce)
+        self.send_message(SHUTDOWN, self.channel_id, prefix_u16_length(script), nonce)
 
     def reestablish_channel(self) -> None:
         self.socket.close()

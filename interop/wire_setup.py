@@ -1,14 +1,13 @@
 """Opens channels with the reference node, in both roles."""
 
 import json
-import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 
 from checks import CheckError, Fields, require_true, wait_until
 from cluster import Cluster
-from taproot import decode_taproot_address
+from node_actions import get_funding_spend, get_wallet_script
 from wire_channel import (
     WireChannel,
 )
@@ -27,6 +26,12 @@ def get_summary(channel: WireChannel) -> Fields:
     return dict(next(summary for summary in summaries if summary["channel_id"] == channel.channel_id.hex()))
 
 
+def require_open(channel: WireChannel) -> None:
+    close_reason = get_summary(channel)["close_reason"]
+    require_true(close_reason is None, f"expected an open channel, got a force close: {close_reason}")
+    require_true(not get_funding_spend(channel), "expected an open channel, got a spend of its funding output")
+
+
 def open_ready_channel(cluster: Cluster, push_msat: int = 0) -> WireChannel:
     """Opens a channel, and waits until the node can forward to it."""
     channel = open_wire_channel(cluster, push_msat)
@@ -38,10 +43,8 @@ def open_ready_channel(cluster: Cluster, push_msat: int = 0) -> WireChannel:
 def start_opening(channel: WireChannel, funding_sat: int) -> Iterator[Future[str]]:
     """Runs `channel open` in the background."""
     cluster, directory = channel.cluster, ("--dir", channel.cluster.node_directory)
-    wallet_script = decode_taproot_address(cluster.run_command("wallet", "address", *directory))
-    cluster.fund_script(wallet_script, funding_sat + 200_000)
-    cluster.call_ledger("simmine", 1)
-    time.sleep(1)
+    cluster.fund_script(get_wallet_script(cluster), funding_sat + 200_000)
+    cluster.mine_and_wait(1)
     with ThreadPoolExecutor() as executor:
         arguments = ("--peer-id", channel.node_id.hex(), "--amount-sat", funding_sat)
         yield executor.submit(cluster.run_command, "channel", "open", *directory, *arguments)

@@ -1,0 +1,67 @@
+"""Forwards whose outgoing channel closes on the ledger."""
+
+from checks import require_true
+from cluster import Cluster
+from node_actions import PUSH_MSAT, fund_wallet
+from registry import register_node_case
+from wire_channel import (
+    UPDATE_ADD,
+)
+from wire_htlcs import expect_failure_by_height, get_removal, request_forward
+from wire_setup import (
+    open_ready_channel,
+    require_open,
+)
+
+
+@register_node_case
+def fail_back_uneconomical_htlc(cluster: Cluster) -> None:
+    """https://github.com/ElementsProject/lightning/issues/6284
+
+    The outgoing channel closes with a 500 sat HTLC whose output is not worth a claim. BOLT 2 requires the failure
+    of the incoming HTLC at its cltv_expiry; without it, the upstream peer closes its channel too.
+    """
+    incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
+    fund_wallet(cluster)
+    incoming_expiry = request_forward(incoming, outgoing, 500_000, cluster.get_height() + 25)
+    outgoing.receive_update(UPDATE_ADD)
+    outgoing.socket.close()
+    expect_failure_by_height(incoming, 0, incoming_expiry)
+    require_open(incoming)
+
+
+@register_node_case
+def fail_back_timed_out_htlc(cluster: Cluster) -> None:
+    """https://github.com/spesmilo/electrum/issues/8547
+
+    Control for fail_back_uneconomical_htlc and fail_back_htlc_with_shared_hash: large HTLCs with distinct hashes.
+    """
+    incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
+    fund_wallet(cluster)
+    incoming_expiry = request_forward(incoming, outgoing, 50_000_000, cluster.get_height() + 25)
+    outgoing.receive_update(UPDATE_ADD)
+    request_forward(incoming, outgoing, 60_000_000, cluster.get_height() + 500, b"\1" * 32)
+    outgoing.receive_update(UPDATE_ADD)
+    outgoing.socket.close()
+    expect_failure_by_height(incoming, 0, incoming_expiry)
+    require_true(not get_removal(incoming, 1), "HTLC 1 was removed while the peer can still claim its forward")
+    require_open(incoming)
+
+
+@register_node_case
+def fail_back_htlc_with_shared_hash(cluster: Cluster) -> None:
+    """https://github.com/lightningdevkit/rust-lightning/issues/3570
+
+    Two parts of one payment differ in amount and expiry. The first times out on the ledger, and must be failed
+    back although the output of the second is unspent.
+    """
+    incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
+    fund_wallet(cluster)
+    incoming_expiry = request_forward(incoming, outgoing, 50_000_000, cluster.get_height() + 25)
+    outgoing.receive_update(UPDATE_ADD)
+    request_forward(incoming, outgoing, 60_000_000, cluster.get_height() + 500)
+    outgoing.receive_update(UPDATE_ADD)
+    outgoing.socket.close()
+    expect_failure_by_height(incoming, 0, incoming_expiry)
+    require_true(not get_removal(incoming, 1), "HTLC 1 was removed while the peer can still claim its forward")
+    require_open(incoming)

@@ -1,0 +1,81 @@
+"""Payments that the reference node receives."""
+
+import time
+
+from checks import require_never, require_true
+from cluster import Cluster
+from node_actions import create_invoice
+from registry import register_node_case
+from wire_channel import (
+    UPDATE_FAIL,
+    UPDATE_FULFILL,
+)
+from wire_htlcs import expect_removal, get_removal, process_messages, process_until, send_part
+from wire_setup import (
+    get_summary,
+    open_ready_channel,
+    require_open,
+)
+
+
+@register_node_case
+def keep_channel_after_repeated_payment(cluster: Cluster) -> None:
+    """https://github.com/ElementsProject/lightning/issues/4506
+
+    A second HTLC for a paid invoice expires in 15 blocks. The node fails it, and a block arrives before the peer's
+    revoke_and_ack. BOLT 2's fulfillment deadline closes a channel only for an HTLC that the node has fulfilled.
+    """
+    channel, payment_hash = open_ready_channel(cluster), create_invoice(cluster, 50_000_000)
+    send_part(channel, payment_hash, 50_000_000, cluster.get_height() + 200)
+    channel.commit_updates()
+    channel.receive_update(UPDATE_FULFILL)
+    send_part(channel, payment_hash, 50_000_000, cluster.get_height() + 15)
+    channel.commit_updates()
+    channel.expect_message(UPDATE_FAIL)
+    cluster.mine_and_wait(1)
+    require_never(lambda: get_summary(channel)["close_reason"], "a force close", 2)
+    process_until(channel, lambda: get_summary(channel)["pending_htlc_count"] == 0, "the removal of the HTLC")
+    require_open(channel)
+
+
+@register_node_case
+def fail_expired_payment_part(cluster: Cluster) -> None:
+    """https://github.com/lightningdevkit/rust-lightning/pull/587
+
+    The first part of a payment expires while it waits for the second. The payer can take it back on the ledger,
+    so it must not count toward the invoice.
+    """
+    first, second = open_ready_channel(cluster), open_ready_channel(cluster)
+    payment_hash = create_invoice(cluster, 300_000_000)
+    send_part(first, payment_hash, 299_000_000, cluster.get_height() + 25)
+    first.commit_updates()
+    process_messages(first, 2)
+    require_true(not get_removal(first, 0), "the first part was removed before its deadline")
+    cluster.mine_and_wait(26)
+    process_messages(first, 5)
+    send_part(second, payment_hash, 1_000_000, cluster.get_height() + 200)
+    second.commit_updates()
+    process_messages(second, 5)
+    message = "expected no preimage for 1,000 of 300,000 sat and an expired part, got update_fulfill_htlc"
+    require_true(get_removal(second, 0) != "fulfill", message)
+    expect_removal(first, 0, "fail", 5)
+
+
+@register_node_case
+def time_out_incomplete_payment(cluster: Cluster) -> None:
+    """https://github.com/lightningdevkit/rust-lightning/issues/1050
+
+    BOLT 4: a part whose rest never arrives is failed, no sooner than after 60 s. The invoice can still be paid.
+    """
+    channel, payment_hash = open_ready_channel(cluster), create_invoice(cluster, 10_000_000)
+    start_time_s = time.monotonic()
+    send_part(channel, payment_hash, 6_000_000, cluster.get_height() + 200)
+    channel.commit_updates()
+    expect_removal(channel, 0, "fail", 120)
+    duration_s = time.monotonic() - start_time_s
+    require_true(duration_s >= 60, f"expected a timeout of at least 60 s, got {duration_s:.0f} s")
+    process_until(channel, lambda: get_summary(channel)["pending_htlc_count"] == 0, "the removal of the part")
+    process_messages(channel, 1)
+    send_part(channel, payment_hash, 10_000_000, cluster.get_height() + 200)
+    channel.commit_updates()
+    expect_removal(channel, 1, "fulfill")

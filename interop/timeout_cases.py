@@ -1,0 +1,49 @@
+"""Peers that do not send a message that they owe."""
+
+import select
+import time
+
+from checks import CheckError
+from cluster import Cluster
+from node_actions import PUSH_MSAT
+from registry import register_node_case
+from wire_channel import (
+    COMMITMENT_SIGNED,
+    PING,
+    WireChannel,
+)
+from wire_htlcs import request_forward
+from wire_setup import (
+    open_ready_channel,
+    require_open,
+)
+
+# No BOLT sets a reply timeout. eclair's default is 20 s, and this bound admits a much longer one.
+REPLY_TIMEOUT_S = 150
+
+
+def expect_disconnection(channel: WireChannel, missing_message: str) -> None:
+    """Answers only pings, and requires that the node disconnects within REPLY_TIMEOUT_S and keeps the channel."""
+    deadline_s = time.monotonic() + REPLY_TIMEOUT_S
+    while select.select([channel.socket], [], [], max(0, deadline_s - time.monotonic()))[0]:
+        try:
+            frame = channel.read_frame()
+        except (CheckError, ConnectionError):
+            return require_open(channel)
+        if int.from_bytes(frame[:2]) == PING:
+            channel.apply_message(PING, frame[2:])
+    raise CheckError(
+        f"expected a disconnection, got an open connection after {REPLY_TIMEOUT_S} s without {missing_message}"
+    )
+
+
+@register_node_case
+def disconnect_peer_without_revocation(cluster: Cluster) -> None:
+    """https://github.com/ACINQ/eclair/pull/761
+
+    The peer answers pings, but not commitment_signed. Only a reconnection resumes it before the HTLC expires.
+    """
+    incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
+    request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
+    outgoing.expect_message(COMMITMENT_SIGNED)
+    expect_disconnection(outgoing, "revoke_and_ack")

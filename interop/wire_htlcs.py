@@ -1,0 +1,80 @@
+"""Sends HTLCs to the reference node, and processes its answers."""
+
+import select
+import struct
+import time
+from collections.abc import Callable
+
+from checks import require_true, wait_until
+from peer import NODE, PEER, build_addition, build_fulfillment
+from wire_channel import (
+    COMMITMENT_SIGNED,
+    REVOKE_AND_ACK,
+    UPDATE_FULFILL,
+    WireChannel,
+)
+
+
+def process_messages(channel: WireChannel, duration_s: float) -> None:
+    """Applies the node's messages for `duration_s`, and sends each revocation and commitment that the peer owes."""
+    deadline_s = time.monotonic() + duration_s
+    while select.select([channel.socket], [], [], max(0, deadline_s - time.monotonic()))[0]:
+        message_type, body = channel.receive_message()
+        channel.apply_message(message_type, body)
+        if message_type == COMMITMENT_SIGNED:
+            channel.send_revocation()
+        if message_type in (COMMITMENT_SIGNED, REVOKE_AND_ACK) and channel.peer.is_commitment_due(NODE):
+            channel.send_commitment()
+
+
+def process_until(
+    channel: WireChannel, predicate: Callable[[], object], description: str, timeout_s: float = 30
+) -> None:
+    def process_and_check() -> object:
+        process_messages(channel, 0.05)
+        return predicate()
+
+    wait_until(process_and_check, description, timeout_s)
+
+
+def get_removal(channel: WireChannel, htlc_id: int) -> str | None:
+    """Returns "fail" or "fulfill" if the node has removed the peer's HTLC `htlc_id`."""
+    for update in channel.peer.parties[NODE].updates:
+        if htlc_id in (update.get("fail"), update.get("fulfill", {}).get("htlc_id")):
+            return next(iter(update))
+    return None
+
+
+def expect_removal(channel: WireChannel, htlc_id: int, expected_kind: str, timeout_s: float = 30) -> None:
+    description = f"update_{expected_kind}_htlc for HTLC {htlc_id}"
+    process_until(channel, lambda: get_removal(channel, htlc_id), description, timeout_s)
+    kind = get_removal(channel, htlc_id)
+    require_true(kind == expected_kind, f"expected {description}, got update_{kind}_htlc")
+
+
+def expect_failure_by_height(channel: WireChannel, htlc_id: int, cltv_expiry: int) -> None:
+    """Mines single blocks, and requires update_fail_htlc for `htlc_id` no later than at height `cltv_expiry`."""
+    while not get_removal(channel, htlc_id) and channel.cluster.get_height() < cltv_expiry:
+        channel.cluster.mine_and_wait(1)
+        process_messages(channel, 0.5)
+    expect_removal(channel, htlc_id, "fail")
+
+
+def request_forward(
+    incoming: WireChannel, outgoing: WireChannel, amount_msat: int, outgoing_expiry: int, preimage: bytes = bytes(32)
+) -> int:
+    """Commits an HTLC on `incoming` that asks for a forward to `outgoing`, and returns its cltv_expiry."""
+    incoming_expiry = outgoing_expiry + 40
+    next_hop = b"\x80" + outgoing.channel_id + struct.pack(">QI", amount_msat, outgoing_expiry)
+    incoming.send_update(build_addition(amount_msat, incoming_expiry, preimage), next_hop=next_hop)
+    incoming.commit_updates()
+    return incoming_expiry
+
+
+def send_fulfillment(channel: WireChannel, htlc_id: int, preimage: bytes = bytes(32)) -> None:
+    channel.send_message(UPDATE_FULFILL, channel.channel_id, htlc_id.to_bytes(8), preimage)
+    channel.peer.parties[PEER].updates.append(build_fulfillment(htlc_id, preimage))
+
+
+def send_part(channel: WireChannel, payment_hash: bytes, amount_msat: int, cltv_expiry: int) -> None:
+    channel.send_update({"add": {"amount_msat": amount_msat, "payment_hash": payment_hash, "cltv_expiry": cltv_expiry}})

@@ -19,6 +19,7 @@ mod fee_reserve;
 pub mod history;
 mod invalid_request;
 pub mod ledger;
+mod legacy;
 mod manifest;
 mod memory_budget;
 mod message;

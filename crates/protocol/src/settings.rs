@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::PublicIdentity;
 use serde::{Deserialize, Serialize};
 
-use crate::{PAYMENT_SLOT, Slot};
+use crate::{PAYMENT_SLOT, Slot, legacy};
 
 /// One version of the coordinator keys and the policy limits.
 #[derive(Clone, Debug, PartialEq)]
@@ -124,90 +124,41 @@ pub struct Limits {
     pub daily_fee_limit_sat: u64,
     /// The slot of the allowance table. Change it only if a faulty node has stalled that slot.
     pub allowance_slot: Slot,
+    /// The amount below which a forward is not worth its claim on the ledger.
+    pub small_forward_sat: u64,
+    /// The total of the small forwards on closed channels that may be failed back in 24 hours.
+    pub daily_write_off_limit_sat: u64,
 }
 
-/// Starts encoding 2 of [`Limits`]. Encoding 1 starts with `max_slot_count`, which is never 0.
-const ENCODING_2_MARKER: u32 = 0;
+/// Precedes the version of an encoding of [`Limits`]. No valid limits in encodings 1 to 3 start so.
+const LIMITS_TAG: [u8; 11] = *b"\0\0\0\0limits\0";
+const LIMITS_VERSION: u8 = 4;
 
-/// Takes the place of `fee_reserve_sat` in encoding 3.
-const ENCODING_3_MARKER: u64 = u64::MAX;
-
-/// The `daily_fee_limit_sat` and the `allowance_slot` of limits in encoding 1 or 2.
-const IMPLIED_LIMITS: (u64, Slot) = (10_000_000, PAYMENT_SLOT);
-
-/// Encoding 1 is `max_slot_count` and the listed fields. Encoding 2 puts its marker and
-/// `fee_reserve_sat` before them.
-/// Encoding 3 has its marker, `daily_fee_limit_sat` and `allowance_slot` before `fee_reserve_sat`.
-/// Limits have the lowest encoding that holds them, because the cluster id and approvals sign the bytes.
+/// Encoding 4 is the tag, the version and the listed fields. Limits that an earlier encoding holds
+/// keep it, because the cluster id and approvals sign the bytes.
 macro_rules! define_limits_encoding {
-    ($($field:ident),*) => {
+    ($($field:ident,)*) => {
         impl BorshSerialize for Limits {
             fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-                let added = (self.daily_fee_limit_sat, self.allowance_slot);
-                match select_encoding(added, self.fee_reserve_sat, self.max_slot_count) {
-                    1 => {}
-                    2 => BorshSerialize::serialize(&(ENCODING_2_MARKER, self.fee_reserve_sat), writer)?,
-                    _ => {
-                        let header = (ENCODING_2_MARKER, ENCODING_3_MARKER, added, self.fee_reserve_sat);
-                        BorshSerialize::serialize(&header, writer)?;
-                    }
+                if let Some(bytes) = legacy::limits::encode_limits(self) {
+                    return writer.write_all(&bytes);
                 }
-                BorshSerialize::serialize(&self.max_slot_count, writer)?;
+                BorshSerialize::serialize(&(LIMITS_TAG, LIMITS_VERSION), writer)?;
                 $(BorshSerialize::serialize(&self.$field, writer)?;)*
                 Ok(())
             }
         }
 
-        impl BorshDeserialize for Limits {
-            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-                let (added, fee_reserve_sat, max_slot_count) = read_limits_header(reader)?;
-                Ok(Self {
-                    fee_reserve_sat,
-                    daily_fee_limit_sat: added.0,
-                    allowance_slot: added.1,
-                    max_slot_count,
-                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
-                })
-            }
+        fn read_limit_fields(reader: &mut impl Read) -> io::Result<Limits> {
+            Ok(Limits {
+                $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+            })
         }
     };
 }
 
-fn select_encoding(added: (u64, Slot), fee_reserve_sat: u64, max_slot_count: u32) -> u8 {
-    if added != IMPLIED_LIMITS || fee_reserve_sat == ENCODING_3_MARKER {
-        3
-    } else if fee_reserve_sat != 0 || max_slot_count == ENCODING_2_MARKER {
-        2
-    } else {
-        1
-    }
-}
-
-/// Reads the fields up to `max_slot_count`, in the order of the arguments of [`select_encoding`].
-fn read_limits_header(reader: &mut impl Read) -> io::Result<((u64, Slot), u64, u32)> {
-    let (encoding, header) = match u32::deserialize_reader(reader)? {
-        ENCODING_2_MARKER => match u64::deserialize_reader(reader)? {
-            ENCODING_3_MARKER => (3, BorshDeserialize::deserialize_reader(reader)?),
-            fee_reserve_sat => (
-                2,
-                (
-                    IMPLIED_LIMITS,
-                    fee_reserve_sat,
-                    u32::deserialize_reader(reader)?,
-                ),
-            ),
-        },
-        max_slot_count => (1, (IMPLIED_LIMITS, 0, max_slot_count)),
-    };
-    let expected = select_encoding(header.0, header.1, header.2);
-    if encoding != expected {
-        let message = format!("expected these limits in encoding {expected}, got {encoding}");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    }
-    Ok(header)
-}
-
 define_limits_encoding!(
+    max_slot_count,
     min_contest_delay_blocks,
     max_contest_delay_blocks,
     max_dust_limit_sat,
@@ -224,8 +175,36 @@ define_limits_encoding!(
     anchor_reserve_sat,
     max_closing_fee_sat,
     max_claim_fee_percent,
-    max_bump_feerate_per_kw
+    max_bump_feerate_per_kw,
+    fee_reserve_sat,
+    daily_fee_limit_sat,
+    allowance_slot,
+    small_forward_sat,
+    daily_write_off_limit_sat,
 );
+
+impl BorshDeserialize for Limits {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let fail = |message| Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        let header = <[u8; LIMITS_TAG.len() + 1]>::deserialize_reader(reader)?;
+        let [tag @ .., version] = header;
+        let mut legacy_reader = header.chain(&mut *reader).take(u64::MAX);
+        let (limits, legacy_length) = match (tag, version) {
+            (LIMITS_TAG, LIMITS_VERSION) => (read_limit_fields(reader)?, None),
+            (LIMITS_TAG, _) => return fail(format!("unknown encoding {version} of limits")),
+            _ => {
+                let limits = legacy::limits::read_limits(&mut legacy_reader)?;
+                (limits, Some(u64::MAX - legacy_reader.limit()))
+            }
+        };
+        // Each earlier encoding has its own length.
+        let lowest_encoding = legacy::limits::encode_limits(&limits);
+        if lowest_encoding.map(|bytes| bytes.len() as u64) != legacy_length {
+            return fail("limits must have the lowest encoding that holds them".to_owned());
+        }
+        Ok(limits)
+    }
+}
 
 impl Limits {
     /// Returns the part of the anchor reserve that only a watchtower may spend on fees.
@@ -280,6 +259,8 @@ impl Limits {
         check_range!(anchor_reserve_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(fee_reserve_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(daily_fee_limit_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(small_forward_sat, 0..=MAX_AMOUNT_SAT);
+        check_range!(daily_write_off_limit_sat, 0..=MAX_AMOUNT_SAT);
         check_range!(allowance_slot, 0..=u64::from(self.max_slot_count) - 1);
         check_range!(max_closing_fee_sat, 1..=MAX_AMOUNT_SAT);
         check_range!(max_claim_fee_percent, 1..=100);
@@ -313,8 +294,10 @@ impl Default for Limits {
             max_claim_fee_percent: 50,
             max_bump_feerate_per_kw: 125_000,
             fee_reserve_sat: 10_000_000,
-            daily_fee_limit_sat: IMPLIED_LIMITS.0,
-            allowance_slot: IMPLIED_LIMITS.1,
+            daily_fee_limit_sat: 10_000_000,
+            allowance_slot: PAYMENT_SLOT,
+            small_forward_sat: 10_000,
+            daily_write_off_limit_sat: 250_000,
         }
     }
 }
@@ -376,5 +359,19 @@ mod tests {
         assert_eq!(bytes[24..], borsh::to_vec(&Limits::default()).unwrap()[4..]);
         bytes[20] = 0;
         assert!(borsh::from_slice::<Limits>(&bytes).is_err());
+    }
+
+    #[test]
+    fn limits_that_no_earlier_encoding_holds_have_a_version() {
+        let limits = Limits {
+            fee_reserve_sat: u64::MAX,
+            ..Limits::default()
+        };
+        let mut bytes = borsh::to_vec(&limits).unwrap();
+        assert!(bytes.starts_with(b"\0\0\0\0limits\0\x04"));
+        assert_eq!(borsh::from_slice::<Limits>(&bytes).unwrap(), limits);
+        bytes[LIMITS_TAG.len()] = 5;
+        let error = borsh::from_slice::<Limits>(&bytes).unwrap_err();
+        assert_eq!(error.to_string(), "unknown encoding 5 of limits");
     }
 }

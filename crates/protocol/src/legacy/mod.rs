@@ -1,0 +1,3 @@
+//! The encodings of earlier releases, whose bytes certificates and approvals sign.
+
+pub(crate) mod limits;

@@ -29,6 +29,7 @@ use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
 use crate::steps::rate::StepRate;
 use crate::steps::takeover::Takeover;
+use crate::watchtowers::Watchtowers;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
 const MAX_ACTIVE_STEP_COUNT: usize = 4096;
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
     pub slot_pool: SlotPool,
     pub point_fetcher: PointFetcher,
     pub allowances: Allowances,
+    pub watchtowers: Watchtowers,
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
     pub claims: mpsc::Sender<QueuedClaim>,
@@ -91,6 +93,7 @@ impl Client {
                 slot_pool: SlotPool::default(),
                 point_fetcher: PointFetcher::default(),
                 allowances: Allowances::default(),
+                watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),
                 claims,

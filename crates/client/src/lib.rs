@@ -32,6 +32,7 @@ mod slot_pool;
 mod slots;
 mod steps;
 mod vote_collector;
+mod watchtowers;
 
 pub use client::Client;
 pub use closing::ballot_tally::VersionCandidates;

@@ -41,6 +41,7 @@ pub(super) struct Scheduler {
     pub config: OnChainConfig,
     table: Mutex<Table>,
     wakeup: Notify,
+    pass_finished: Notify,
 }
 
 #[derive(Default)]
@@ -93,6 +94,7 @@ struct Closure {
     timer: Option<Instant>,
     retry_delay: Duration,
     failure_count: u32,
+    finished_pass_count: u64,
     waiters: Vec<oneshot::Sender<CloseResult>>,
     status: Option<ResolutionStatus>,
     /// Whether the channel is resolved too deeply for a reorganization.
@@ -115,6 +117,7 @@ impl Scheduler {
             config,
             table: Mutex::default(),
             wakeup: Notify::new(),
+            pass_finished: Notify::new(),
         }
     }
 
@@ -285,6 +288,32 @@ impl Scheduler {
                 self.schedule_pass(table, slot, CloseReason::FundingSpent);
             }
         });
+    }
+
+    /// Runs a new pass on every closing channel, and returns the number of channels whose pass failed.
+    pub async fn resolve_closing_channels(&self) -> u32 {
+        self.check_spends();
+        let expected_counts = Vec::from_iter(self.table.lock().entries.iter().filter_map(
+            |(&slot, entry)| {
+                let closure = entry.closure.as_ref()?;
+                let pending_count = u64::from(closure.is_due) + u64::from(closure.memo.is_none());
+                Some((slot, closure.finished_pass_count + pending_count))
+            },
+        ));
+        let mut failing_count = 0;
+        for (slot, expected_count) in expected_counts {
+            loop {
+                let pass_finished = self.pass_finished.notified();
+                if let Some(closure) = self.table.lock().get_closure(slot)
+                    && (closure.is_final || closure.finished_pass_count >= expected_count)
+                {
+                    failing_count += u32::from(closure.failure_count > 0);
+                    break;
+                }
+                pass_finished.await;
+            }
+        }
+        failing_count
     }
 
     /// Starts closing every open channel that has reached a deadline. The records must be current:
@@ -485,6 +514,8 @@ impl Scheduler {
         else {
             return;
         };
+        closure.finished_pass_count += 1;
+        self.pass_finished.notify_waiters();
         closure.status = memo.status.clone();
         closure.memo = Some(memo);
         let delay = match result {
@@ -596,6 +627,7 @@ impl Closure {
             timer: None,
             retry_delay: MIN_RETRY_DELAY,
             failure_count: 0,
+            finished_pass_count: 0,
             waiters: Vec::new(),
             status: None,
             is_final: false,

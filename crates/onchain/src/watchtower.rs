@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::Client;
-use lnquorum_ledger::Follower;
+use lnquorum_ledger::{Follower, LedgerView};
+use lnquorum_protocol::WatchtowerPass;
+use tokio::sync::watch;
 
 use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
@@ -18,16 +20,57 @@ pub async fn run_watchtower(
     follower: Follower,
     poll_interval: Duration,
 ) -> Infallible {
-    let mut ledger_changes = follower.subscribe_changes();
     let (onchain, _) = OnChain::start(
         Arc::new(client.clone()),
         follower,
         OnChainConfig::for_watchtower(),
     );
+    let (loaded_height, receiver) = watch::channel(0);
+    tokio::select! {
+        biased;
+        never = poll_records(&client, &onchain, poll_interval, &loaded_height) => never,
+        never = report_passes(&client, &onchain, receiver) => never,
+    }
+}
+
+/// Reports a pass once the resolver has acted on the records that were read at `loaded_height`.
+/// It runs beside [`poll_records`], so that a slow channel does not delay the next read.
+async fn report_passes(
+    client: &Client,
+    onchain: &OnChain,
+    mut loaded_height: watch::Receiver<u32>,
+) -> Infallible {
+    loop {
+        // The caller owns the sender, so the wait cannot fail.
+        let _ = loaded_height.changed().await;
+        let height = *loaded_height.borrow_and_update();
+        let failing_channel_count = onchain.scheduler.resolve_closing_channels().await;
+        client.report_watchtower_pass(WatchtowerPass {
+            height,
+            completed_at_ms: client.get_time().as_millis() as u64,
+            failing_channel_count,
+        });
+    }
+}
+
+/// Publishes in `loaded_height` the height of the ledger view before each complete read.
+async fn poll_records(
+    client: &Client,
+    onchain: &OnChain,
+    poll_interval: Duration,
+    loaded_height: &watch::Sender<u32>,
+) -> Infallible {
+    let follower = &onchain.scheduler.follower;
+    let mut ledger_changes = follower.subscribe_changes();
     let mut reported_channel_count = None;
     let mut is_failing = false;
     loop {
-        let result = load_records(&client, &onchain).await;
+        // Without the outputs of the fee reserve, a watchtower can pay for no claim.
+        let height = (follower.get_height()).filter(|_| follower.is_balance_known());
+        let result = load_records(client, onchain).await;
+        if let (Some(height), Ok(_)) = (height, &result) {
+            loaded_height.send_replace(height);
+        }
         match &result {
             Ok(channel_count)
                 if reported_channel_count.replace(*channel_count) != Some(*channel_count)

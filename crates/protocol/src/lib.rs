@@ -38,6 +38,7 @@ mod subject;
 mod transition;
 mod validation_context;
 mod voter;
+mod watchtower_pass;
 
 pub use approval::*;
 pub use ballot::*;
@@ -62,3 +63,4 @@ pub use subject::*;
 pub use transition::*;
 pub use validation_context::*;
 pub use voter::*;
+pub use watchtower_pass::*;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
-    AggregateNonce, DeviceSet, LockedOutput, PointId, PublicNonce, SignatureShare, Terms, VoteMasks,
+    AggregateNonce, DeviceSet, LockedOutput, PointId, PublicIdentity, PublicNonce, SignatureShare,
+    Terms, VoteMasks,
 };
 
 use crate::history::{HistoryRequest, HistoryResponse};
@@ -15,7 +16,7 @@ use crate::{
     Approval, Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, Certificate,
     CertifiedState, CloseCertificate, CloseRequest, Freeze, Refusal, RemoteSecret, SignedEpoch,
     SignedStep, Slot, SlotStatement, Statement, StepHeader, Subject, TermStatement, Vote,
-    VoteRecord, VoterIndex,
+    VoteRecord, VoterIndex, WatchtowerPass,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -180,6 +181,8 @@ pub enum Request {
     CommitBallot(Arc<BallotLock>),
     /// Binds a frozen device to an uncertified version, which a recovery plan can then name.
     AdoptRecoveryVersion(Arc<BallotProposal>),
+    /// Gives the voter the sender's last pass, for its [`VoterStatus`]. Watchtowers only.
+    RecordWatchtowerPass(WatchtowerPass),
 }
 
 impl Request {
@@ -452,6 +455,8 @@ pub struct VoterStatus {
     pub step_count: u64,
     /// The height of its ledger view, unless that is stale.
     pub ledger_height: Option<u32>,
+    /// The last pass of each watchtower that has reported one since the voter's start.
+    pub watchtower_passes: Vec<(PublicIdentity, WatchtowerPass)>,
 }
 
 /// One voter's summary of all channels.

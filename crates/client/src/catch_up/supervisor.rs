@@ -40,6 +40,7 @@ impl Client {
         challenge: &watch::Sender<Option<[u8; 32]>>,
     ) {
         loop {
+            self.send_watchtower_pass(voter);
             let ((), response) =
                 join(self.claim_link(voter), self.call(voter, Request::GetStatus)).await;
             if self.lock_link(voter).connection_id != connection_id {

@@ -57,6 +57,7 @@ impl Role {
             | Request::AdoptRecoveryVersion(_)
             | Request::RecordPreimages { .. }
             | Request::GetPreimages(_)
+            | Request::RecordWatchtowerPass(_)
             | Request::SignClose(_)
             | Request::GetReportRequest(_)
             | Request::DeliverReport(_)

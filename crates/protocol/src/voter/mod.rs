@@ -27,6 +27,7 @@ mod slot_record;
 mod step_log;
 mod sync;
 mod voting;
+mod watchtower_passes;
 
 use std::sync::Arc;
 
@@ -43,7 +44,7 @@ use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
 use crate::{
     CertifiedState, Cluster, InvalidRequest, Missing, Refusal, Request, Response, Settings, Slot,
-    SlotState, StateSource, ValidationContext, VoterIndex, VoterStatus,
+    SlotState, StateSource, ValidationContext, VoterIndex, VoterStatus, WatchtowerPass,
 };
 
 pub use self::archive::RecordReader;
@@ -107,6 +108,7 @@ pub struct Voter {
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
     term_points: Mutex<TermPointCache>,
+    watchtower_passes: Mutex<Vec<(PublicIdentity, WatchtowerPass)>>,
 }
 
 impl Voter {
@@ -157,6 +159,7 @@ impl Voter {
             record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
             term_points: Mutex::default(),
+            watchtower_passes: Mutex::default(),
             cluster,
             index,
             keys,
@@ -318,6 +321,9 @@ impl Voter {
             } => self.record_preimages(slot, sequence, &preimages)?,
             Request::GetPreimages(slots) => self.list_preimages(&slots)?,
             Request::ClaimEpoch(claim) => self.claim_epoch(claim, context)?,
+            Request::RecordWatchtowerPass(pass) => {
+                self.record_watchtower_pass(pass, context.sender)?
+            }
             Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
             Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
             Request::History(_) => {
@@ -344,6 +350,7 @@ impl Voter {
             slot_count: records.slots.len() as u64,
             step_count: records.step_count,
             ledger_height,
+            watchtower_passes: self.watchtower_passes.lock().clone(),
         }
     }
 

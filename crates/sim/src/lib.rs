@@ -11,6 +11,7 @@ mod faults;
 mod hostile;
 mod network;
 mod plan;
+mod process;
 mod rpc;
 mod simulation;
 mod system;

@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::checker::Checker;
+use super::checker::{Checker, Funds};
 use super::commit::QueuedReply;
 use super::network::{Delivery, LinkFaults};
 use super::plan::{Mode, Plan};
@@ -70,6 +70,7 @@ pub(super) struct Simulation {
     /// The probability that a message between the ledger and one of our processes is lost.
     pub rpc_loss_probability: Arc<Mutex<f64>>,
     pub checker: RefCell<Checker>,
+    pub funds: Funds,
     /// Cancelled at the first violation.
     pub stopped: CancellationToken,
     /// Whether any coordinator has been told to close a channel.
@@ -110,6 +111,7 @@ impl Simulation {
         let simulation = Rc::new(Self {
             machines: plan.list_voters().map(create_machine).collect(),
             checker: RefCell::new(Checker::new(&plan, &keys)?),
+            funds: Funds::new(&ledger, &keys.cluster),
             stopped: CancellationToken::new(),
             is_close_allowed: Cell::new(plan.mode == Mode::Hostile),
             rng: RefCell::new(StdRng::seed_from_u64(!plan.seed)),

@@ -1,19 +1,36 @@
-//! An honest watchtower, which is the real client with no prior knowledge.
+//! The real watchtower, and the operator's force close with a watchtower's key.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_client::SignedClose;
+use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::{CloseAuthority, Slot};
 
+use super::process::Process;
 use super::simulation::Simulation;
 use super::{Property, Violation};
 use lnquorum_testkit::ledger::verify_scripts;
 
 /// The virtual time within which a watchtower must close once it reaches a close quorum.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Simulation {
+    /// Starts a watchtower with no prior knowledge.
+    pub async fn start_watchtower(self: &Rc<Self>) -> Result<Process<()>, Violation> {
+        let (token, ledger) = (self.stopped.child_token(), Arc::new(self.ledger.clone()));
+        let client = (self.start_client(&self.keys.watchtower, None, ledger, &token)).await?;
+        let watch = run_watchtower(client.clone(), self.start_follower(&token), POLL_INTERVAL);
+        self.spawn(&token, async { match watch.await {} });
+        Ok(Process {
+            handle: (),
+            client,
+            token,
+        })
+    }
+
     /// Force closes `slots`, and checks that each transaction is valid and unrevoked.
     pub async fn close_channels(
         self: &Rc<Self>,
@@ -25,7 +42,7 @@ impl Simulation {
             .start_client(
                 &self.keys.watchtower,
                 None,
-                std::sync::Arc::new(self.ledger.clone()),
+                Arc::new(self.ledger.clone()),
                 &process,
             )
             .await?;

@@ -1,6 +1,7 @@
 //! The checkers. They read no voter's memory: only its responses, and its disk as they leave.
 
 mod balance;
+mod funds;
 mod outputs;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use lnquorum_protocol::{
 };
 
 pub(super) use self::balance::BalanceChecker;
+pub(super) use self::funds::Funds;
 use self::outputs::CapturedOutput;
 use super::plan::{Mode, Plan};
 use super::{Property, Violation};

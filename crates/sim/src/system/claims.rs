@@ -59,6 +59,7 @@ impl System {
             return;
         };
         let spend_output = |value_sat, padding_count| {
+            self.simulation.funds.record_contest();
             let spend = OutputSpend {
                 value_sat,
                 fee_sat: HIGH_FEE_SAT,
@@ -114,7 +115,7 @@ impl System {
                 && close.height.is_none()
                 && ledger.mine_transactions(&[close.transaction]).is_ok()
             {
-                return;
+                return self.simulation.funds.record_contest();
             }
         }
         ledger.mine(1);

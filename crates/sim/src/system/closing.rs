@@ -281,6 +281,7 @@ impl System {
         // `docs/security.md` promises no answer to a pin while the mempool cannot be read.
         if !has_pin && simulation.draw_bool(0.5) {
             self.break_ledger(&OPTIONAL_METHODS);
+            simulation.funds.record_contest();
         }
         let mut last_expiry = ledger.get_height();
         for (&id, strategy) in strategies.iter_mut() {
@@ -305,6 +306,7 @@ impl System {
             match simulation.draw_range(0..60) {
                 0 | 1 if ledger.get_height() > reorganized_at + 3 => {
                     self.reorganize_ledger();
+                    simulation.funds.record_contest();
                     reorganized_at = ledger.get_height();
                 }
                 2 if matches!(defender, Defender::NodeAndWatchtower | Defender::Watchtower) => {

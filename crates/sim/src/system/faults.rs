@@ -34,6 +34,9 @@ const ESSENTIAL_METHODS: [&str; 4] = [
     "sendrawtransaction",
 ];
 
+/// What a process pays if its ledger has no estimate.
+const FALLBACK_SAT_PER_VB: u64 = 20;
+
 impl System {
     /// Disturbs the K-1 faulty voters of a minority run for good.
     pub fn start_minority_faults(&self) {
@@ -160,6 +163,7 @@ impl System {
     pub fn break_ledger(&self, methods: &[&str]) {
         let simulation = &self.simulation;
         simulation.count_event("faults/failing ledger calls");
+        simulation.funds.record_feerate(FALLBACK_SAT_PER_VB);
         let mut behavior = Behavior::clone(&simulation.ledger.get_behavior());
         match simulation.draw_range(0..6) {
             0 => *simulation.rpc_loss_probability.lock() = simulation.draw_range(0.01..0.1),
@@ -173,10 +177,7 @@ impl System {
     /// Raises the feerate that miners require to a value in `range_sat_per_vb`.
     pub fn spike_feerate(&self, range_sat_per_vb: RangeInclusive<u64>) {
         self.simulation.count_event("faults/fee spikes");
-        self.simulation.ledger.set_behavior(Behavior {
-            mining_sat_per_vb: self.simulation.draw_range(range_sat_per_vb),
-            ..Behavior::clone(&self.simulation.ledger.get_behavior())
-        });
+        (self.simulation).set_feerate(self.simulation.draw_range(range_sat_per_vb));
     }
 
     /// Replaces the last blocks, fewer than `confirmation_depth`, with a longer chain.

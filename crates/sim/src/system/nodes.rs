@@ -14,7 +14,6 @@ use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
 use lnquorum_crypto::Point;
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, NodeHandle, NodeParts, PaymentHistory};
-use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::Slot;
 use lnquorum_setup::NodeLimits;
 use serde::de::DeserializeOwned;
@@ -24,11 +23,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::peers::PEER_COUNT;
 use crate::Violation;
+use crate::process::Process;
 use crate::simulation::Simulation;
 
 const HOST_COUNT: usize = 2;
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
-const WATCHTOWER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Nodes {
@@ -51,13 +50,6 @@ struct Host {
     /// The invoices, their receipts and the payments.
     append_logs: [Arc<MemoryAppendLog>; 3],
     process: Option<Process<NodeHandle>>,
-}
-
-/// Dropping it is a crash: whatever tasks remain reach no voter, peer, ledger or disk.
-pub(super) struct Process<T> {
-    pub handle: T,
-    pub client: Client,
-    pub token: CancellationToken,
 }
 
 /// A log whose commit takes time, and takes effect at its start or at its end.
@@ -158,18 +150,8 @@ impl Nodes {
     /// Starts the watchtower, or crashes it and starts it again.
     pub async fn restart_watchtower(&self) -> Result<(), Violation> {
         self.stop_watchtower();
-        let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
-        let ledger = Arc::new(simulation.ledger.clone());
-        let client =
-            (simulation.start_client(&simulation.keys.watchtower, None, ledger, &token)).await?;
-        let follower = simulation.start_follower(&token);
-        let watch = run_watchtower(client.clone(), follower, WATCHTOWER_POLL_INTERVAL);
-        simulation.spawn(&token, async { match watch.await {} });
-        self.watchtower.replace(Some(Process {
-            handle: (),
-            client,
-            token,
-        }));
+        let process = self.simulation.start_watchtower().await?;
+        self.watchtower.replace(Some(process));
         Ok(())
     }
 
@@ -278,16 +260,6 @@ async fn relay_bytes(
         bytes.clear();
     }
     Ok(())
-}
-
-impl<T> Drop for Process<T> {
-    fn drop(&mut self) {
-        self.token.cancel();
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            let client = self.client.clone();
-            runtime.spawn(async move { client.shut_down().await });
-        }
-    }
 }
 
 impl StepLog for SlowLog {

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::ScriptBuf;
 use lnquorum_admin::AdminError;
 use lnquorum_admin::recovery::{Recovery, SweepOptions};
 use lnquorum_crypto::{DeviceSet, IdentityKey};
@@ -14,7 +13,8 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
 use super::System;
-use super::nodes::Process;
+use crate::checker::Funds;
+use crate::process::Process;
 use crate::{Property, Violation};
 use lnquorum_testkit::script::Counterparty;
 
@@ -39,11 +39,6 @@ impl RecoveryRun {
     pub fn is_finished(&self) -> bool {
         self.is_finished.get()
     }
-}
-
-/// Returns the script that a recovery pays.
-pub(super) fn build_destination() -> ScriptBuf {
-    Counterparty::new(1).build_payout_script()
 }
 
 impl System {
@@ -91,7 +86,9 @@ impl System {
         let process = self.start_tool(&run.key, run.devices).await?;
         let plan = self.repeat_command("plan", async || {
             let recovery = self.connect_recovery(&process, run).await?;
-            recovery.build_plan(build_destination()).await
+            recovery
+                .build_plan(Funds::build_recovery_destination())
+                .await
         });
         let plan = plan.await?;
         if self.simulation.draw_bool(0.3) {

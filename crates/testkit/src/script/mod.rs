@@ -24,7 +24,9 @@ use lnquorum_protocol::{Missing, Refusal, Request, Response, Rule, VoterIndex};
 pub use channel::{ScriptedChannel, build_add, build_preimage};
 pub use colluder::Colluder;
 pub use coordinator::{Ballot, Coordinator, PreparedStep};
-pub use counterparty::{ChannelOptions, CommitmentSignatures, Counterparty, PeerCommitment};
+pub use counterparty::{
+    ChannelOptions, CommitmentSignatures, Counterparty, PeerCommitment, PeerInput,
+};
 pub use disk::Disk;
 pub use in_process::{ClusterKeys, InProcessCluster, InProcessLinks, VoterHost};
 pub use outputs::LockedStepResult;

@@ -51,6 +51,7 @@ pub fn build_seeds() -> impl Iterator<Item = String> {
         json!([{"spendingtxid": hash}]),
         json!({
             "blocks": 1, "chain": "regtest", "bestblockhash": hash, "initialblockdownload": false,
+            "time": 1,
             "height": 1, "blockhash": hash, "bestblock": hash, "confirmations": 1, "value": 0.1,
             "scriptPubKey": {"hex": "51"}, "feerate": 0.0001, "mempoolminfee": 0.00001,
             "vsize": 100, "ancestorsize": 200,

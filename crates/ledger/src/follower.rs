@@ -216,6 +216,11 @@ impl LedgerView for Follower {
         self.shared.is_fresh(&state).then_some(state.height)
     }
 
+    fn get_tip_time_s(&self) -> Option<u64> {
+        let state = self.shared.state.read();
+        self.shared.is_fresh(&state).then_some(state.tip_time_s)
+    }
+
     fn is_history_known(&self, outpoint: &OutPoint) -> bool {
         self.get_search_stage(outpoint).is_none()
     }

@@ -32,6 +32,9 @@ pub struct ChainTip {
     /// The block's hash.
     #[serde(rename = "bestblockhash")]
     pub hash: BlockHash,
+    /// The Unix time in the block's header.
+    #[serde(rename = "time")]
+    pub time_s: u64,
     /// Whether the server knows that it is far behind the network.
     #[serde(rename = "initialblockdownload")]
     pub is_initial_download: bool,

@@ -34,6 +34,8 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub index: Index,
     pub height: u32,
+    /// The time in the header of the last tip of the server that the index has reached.
+    pub tip_time_s: u64,
     /// Hashes of the most recent applied blocks, ending with the index's tip.
     pub hashes: VecDeque<BlockHash>,
     /// The height at which the wallet was scanned. Without one, the index has only the outputs of

@@ -84,8 +84,9 @@ impl Synchronizer<'_> {
     async fn synchronize(&mut self) -> Result<(), SyncError> {
         let shared = self.shared;
         let request_count = shared.state.read().sync_request_count;
-        self.advance_to_tip().await?;
+        let tip = self.advance_to_tip().await?;
         let mut state = shared.state.write();
+        state.tip_time_s = tip.time_s;
         state.completed_sync_request_count = request_count;
         if self.has_changes {
             let final_height = (state.height + 1).saturating_sub(state.hashes.len() as u32);
@@ -109,7 +110,7 @@ impl Synchronizer<'_> {
         self.shared.state.read().get_tip_hash()
     }
 
-    async fn advance_to_tip(&mut self) -> Result<(), SyncError> {
+    async fn advance_to_tip(&mut self) -> Result<ChainTip, SyncError> {
         let rpc = &self.shared.rpc;
         loop {
             let tip = rpc.get_tip().await?;
@@ -119,7 +120,7 @@ impl Synchronizer<'_> {
             }
             self.shared.state.write().prune_height = tip.prune_height;
             if self.get_tip_hash() == Some(tip.hash) {
-                return Ok(());
+                return Ok(tip);
             }
             self.disconnect_stale_blocks(tip.height).await?;
             let height = self.get_height();
@@ -139,7 +140,7 @@ impl Synchronizer<'_> {
                 self.connect_block(block, hash, height);
             }
             if self.get_tip_hash() == Some(tip.hash) {
-                return Ok(());
+                return Ok(tip);
             }
         }
     }

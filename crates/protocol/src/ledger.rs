@@ -31,6 +31,12 @@ pub trait LedgerView: Send + Sync {
     /// Returns the height of the tip, or `None` if the view is stale.
     fn get_height(&self) -> Option<u32>;
 
+    /// Returns the Unix time in the tip's header, or `None` if the view is stale. A view can match
+    /// its server and still be old, if that server gets no blocks.
+    fn get_tip_time_s(&self) -> Option<u64> {
+        None
+    }
+
     /// Returns the output at `outpoint` if it is confirmed and no confirmed transaction spends it.
     /// An output of a coinbase transaction counts as confirmed only once it is mature.
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput>;

@@ -63,6 +63,10 @@ impl LedgerView for TestLedger {
         Some(HEIGHT)
     }
 
+    fn get_tip_time_s(&self) -> Option<u64> {
+        Some(NOW_S)
+    }
+
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
         Some(ConfirmedOutput {
             output: self.0.lock().get(outpoint)?.clone(),

@@ -14,6 +14,7 @@ use bitcoin::{
 
 use super::{Mode, consensus::Candidate, faucet};
 use crate::clock::Timestamp;
+use crate::script::ClusterKeys;
 
 /// The block weight limit, less an allowance for the header and the coinbase.
 pub(super) const MAX_TRANSACTIONS_WEIGHT: Weight = Weight::from_wu(4_000_000 - 4_000);
@@ -221,7 +222,7 @@ impl Chain {
             Mode::RealTime => (SystemTime::now().duration_since(UNIX_EPOCH))
                 .unwrap_or_default()
                 .as_secs() as u32,
-            Mode::Deterministic => self.get_tip().block.header.time + 600,
+            Mode::Deterministic => ClusterKeys::NOW_S as u32 + 600 * height,
         };
         let transactions = candidates
             .iter()

@@ -188,6 +188,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
                 "chain": behavior.chain.as_deref().unwrap_or("regtest"),
                 "blocks": tip_height,
                 "bestblockhash": tip_hash,
+                "time": chain.get_tip().block.header.time,
                 "initialblockdownload": false,
                 "pruned": behavior.prune_height.is_some(),
             });

@@ -13,6 +13,12 @@ impl Ledger {
         Some(self.state.read().chain.get_block(height)?.hash)
     }
 
+    /// Returns the Unix time in the header of the best chain's block at `height`.
+    pub fn get_block_time_s(&self, height: u32) -> Option<u64> {
+        let state = self.state.read();
+        Some(state.chain.get_block(height)?.block.header.time.into())
+    }
+
     /// Returns the transactions of the blocks from `first_height` on, without the coinbases.
     pub fn list_transactions_from(&self, first_height: u32) -> Vec<TransactionReport> {
         let state = self.state.read();
@@ -25,6 +31,10 @@ impl Ledger {
 impl LedgerView for Ledger {
     fn get_height(&self) -> Option<u32> {
         Some(Ledger::get_height(self))
+    }
+
+    fn get_tip_time_s(&self) -> Option<u64> {
+        Some(self.state.read().chain.get_tip().block.header.time.into())
     }
 
     fn is_history_known(&self, _: &OutPoint) -> bool {

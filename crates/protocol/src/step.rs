@@ -171,7 +171,8 @@ pub enum Operation {
         /// The forward.
         route: Route,
     },
-    /// Removes the route of an incoming HTLC, so that it can be failed or routed again.
+    /// Removes the route of an incoming HTLC, so that it can be failed or routed again. Unless the
+    /// outgoing channel lists the ticket as released, the step must also fail the HTLC or bar its routes.
     UnrouteHtlc {
         /// The incoming HTLC.
         htlc_id: u64,
@@ -216,6 +217,11 @@ pub enum Operation {
     UpdateAllowances(Box<AllowanceUpdate>),
     /// Records that the node is about to send `shutdown`, so that any later node repeats it.
     BeginShutdown,
+    /// Records that an incoming HTLC without a route never gets one.
+    BarRoutes {
+        /// The incoming HTLC.
+        htlc_id: u64,
+    },
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

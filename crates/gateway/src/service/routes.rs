@@ -50,9 +50,31 @@ impl Service {
         changes: &[proto::RouteChange],
     ) -> CallResult<Vec<Operation>> {
         let changes = (changes.iter()).map(|change| plan_route_change(channel, change));
-        let operations = select_operations(changes.collect::<CallResult<_>>()?);
-        (operations.iter()).try_for_each(|operation| self.check_ticket(operation))?;
+        let mut operations = Vec::new();
+        for operation in select_operations(changes.collect::<CallResult<_>>()?) {
+            self.check_ticket(&operation)?;
+            let bar = match operation {
+                Operation::UnrouteHtlc { htlc_id, .. }
+                    if !self.is_release_listed(channel, htlc_id) =>
+                {
+                    Some(Operation::BarRoutes { htlc_id })
+                }
+                _ => None,
+            };
+            operations.push(operation);
+            operations.extend(bar);
+        }
         Ok(operations)
+    }
+
+    /// Tells whether the outgoing channel lists the ticket of the incoming HTLC `htlc_id` as released.
+    fn is_release_listed(&self, channel: &Channel, htlc_id: u64) -> bool {
+        let live = channel.find_htlc(Side::Remote, htlc_id);
+        live.and_then(LiveHtlc::get_route).is_some_and(|route| {
+            let state = self.client.get_state(route.slot);
+            let outgoing = state.as_ref().and_then(|state| state.channel.as_ref());
+            outgoing.is_some_and(|outgoing| outgoing.tickets.released.contains(&route.ticket))
+        })
     }
 
     pub(super) async fn update_payment(

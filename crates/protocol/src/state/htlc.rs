@@ -81,6 +81,8 @@ pub enum Link {
         /// What pays for it.
         backing: Backing,
     },
+    /// The peer offered the HTLC, which has no route and can never get one.
+    Unroutable,
 }
 
 /// The one offered HTLC that an incoming HTLC, or a part of an approved payment, may pay for.
@@ -143,11 +145,16 @@ impl LiveHtlc {
         matches!(self.removal, Some((Outcome::Fulfilled(_), _)))
     }
 
+    /// Tells whether this is an incoming HTLC that has a route or can still get one.
+    pub fn is_routable(&self) -> bool {
+        matches!(self.link, Link::Incoming(route) if route.is_some() || self.removal.is_none())
+    }
+
     /// Returns the route of an incoming HTLC.
     pub fn get_route(&self) -> Option<Route> {
         match self.link {
             Link::Incoming(route) => route,
-            Link::Offered { .. } => None,
+            Link::Offered { .. } | Link::Unroutable => None,
         }
     }
 
@@ -168,7 +175,7 @@ impl LiveHtlc {
     /// Returns the ticket and the backing of an offered HTLC.
     pub fn get_backing(&self) -> Option<(Ticket, Backing)> {
         match self.link {
-            Link::Incoming(_) => None,
+            Link::Incoming(_) | Link::Unroutable => None,
             Link::Offered { ticket, backing } => Some((ticket, backing)),
         }
     }

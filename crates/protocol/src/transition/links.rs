@@ -11,8 +11,8 @@ use lnquorum_crypto::Point;
 use super::Transition;
 use super::allowances::check_allowance_release;
 use crate::{
-    Allowance, Channel, Evidence, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot, Source,
-    ValidationContext,
+    Allowance, Channel, Evidence, LiveHtlc, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot,
+    Source, ValidationContext,
 };
 
 #[derive(Debug)]
@@ -28,14 +28,17 @@ pub(super) enum LinkCheck {
         payment_hash: [u8; 32],
         route: Route,
     },
-    /// The HTLC of `route` can never be paid.
-    Release {
+    /// The forward of the incoming HTLC `htlc_id` on `route` can never be paid.
+    ForwardRelease {
+        htlc_id: u64,
         route: Route,
         payment_hash: [u8; 32],
         evidence: Evidence,
-        /// The funding outpoint of a forward's incoming channel; `None` for a payment, whose preimage
-        /// the state does not keep.
-        incoming_funding: Option<OutPoint>,
+    },
+    /// The part of a payment on `route` can never be paid.
+    PaymentRelease {
+        route: Route,
+        payment_hash: [u8; 32],
     },
     /// `source` needs its preimage no longer.
     Settlement { source: Source, evidence: Evidence },
@@ -66,18 +69,25 @@ impl Transition {
                         .is_some_and(|entry| entry.parts.contains(&route));
                     require_evidence(Rule::PaymentApproval, is_routed, PAYMENT_SLOT)
                 }
-                LinkCheck::Release {
+                LinkCheck::ForwardRelease {
+                    htlc_id,
                     route,
                     payment_hash,
                     evidence,
-                    incoming_funding,
-                } => check_release(
-                    validation_context,
+                } => {
+                    check_release(validation_context, route, payment_hash, evidence)?;
+                    self.check_rerouting(validation_context, htlc_id, route)
+                }
+                LinkCheck::PaymentRelease {
                     route,
                     payment_hash,
-                    evidence,
-                    incoming_funding,
-                ),
+                } => {
+                    let state = validation_context.get_state(route.slot)?;
+                    let channel = state.get_channel()?;
+                    let is_listed = channel.tickets.released.contains(&route.ticket);
+                    require_evidence(Rule::FailBack, is_listed, route.slot)?;
+                    check_unclaimed(validation_context, channel, &payment_hash)
+                }
                 LinkCheck::Settlement { source, evidence } => {
                     check_settlement(validation_context, source, evidence)
                 }
@@ -85,6 +95,25 @@ impl Transition {
                     check_allowance_release(validation_context, &allowance)
                 }
             })
+    }
+
+    /// Only a listed release lets the HTLC `htlc_id` be routed again. Any other evidence is the
+    /// absence of a preimage, which is forgotten once the HTLC has been claimed on the ledger.
+    fn check_rerouting(
+        &self,
+        validation_context: &ValidationContext,
+        htlc_id: u64,
+        route: Route,
+    ) -> Result<(), Refusal> {
+        let live = self.state.get_channel()?.find_htlc(Side::Remote, htlc_id);
+        let state = validation_context.get_state(route.slot)?;
+        let is_listed = state
+            .get_channel()?
+            .tickets
+            .released
+            .contains(&route.ticket);
+        let is_routable = live.is_some_and(LiveHtlc::is_routable);
+        require_evidence(Rule::ForwardOnce, is_listed || !is_routable, route.slot)
     }
 }
 
@@ -111,26 +140,14 @@ fn check_release(
     route: Route,
     payment_hash: [u8; 32],
     evidence: Evidence,
-    incoming_funding: Option<OutPoint>,
 ) -> Result<(), Refusal> {
     let state = validation_context.get_state(route.slot)?;
     let channel = state.get_channel()?;
-    let is_listed = channel.tickets.released.contains(&route.ticket);
-    // Any other evidence is the absence of a preimage, which may be forgotten once the incoming channel
-    // has closed. An honest voter of this step's quorum has voted for that, and so has seen the close.
-    if let Some(outpoint) = incoming_funding.filter(|_| !is_listed) {
-        let ledger = validation_context.ledger;
-        let is_known = ledger.get_height().is_some() && ledger.is_history_known(&outpoint);
-        if !is_known || ledger.get_spend(&outpoint).is_some() {
-            return Err(Missing::Ledger.into());
-        }
-    }
     let Evidence::Ledger {
         per_commitment_point,
     } = evidence
     else {
-        let is_released =
-            is_listed || (incoming_funding.is_some() && channel.is_forward_released(route.ticket));
+        let is_released = channel.is_forward_released(route.ticket);
         require_evidence(Rule::FailBack, is_released, route.slot)?;
         return check_unclaimed(validation_context, channel, &payment_hash);
     };

@@ -200,6 +200,7 @@ impl Draft<'_> {
             Operation::UnrouteHtlc { htlc_id, evidence } => {
                 self.unroute_htlc(*htlc_id, *evidence)?
             }
+            Operation::BarRoutes { htlc_id } => self.bar_routes(*htlc_id)?,
             Operation::CancelTicket(ticket) => self.cancel_ticket(*ticket)?,
             Operation::RaiseTicketFloor(floor) => self.raise_ticket_floor(*floor)?,
             Operation::ForgetRelease(ticket) => get_channel(&mut self.state)?

@@ -21,11 +21,11 @@ const MAX_PART_COUNT: usize = 64;
 impl Draft<'_> {
     pub(super) fn route_htlc(&mut self, htlc_id: u64, route: Route) -> Result<(), Violation> {
         let channel = get_channel(&mut self.state)?;
-        let live = find_incoming(channel, htlc_id)?;
+        let live = find_unrouted(channel, htlc_id)?;
         Rule::ForwardOnce.require(
-            live.get_route().is_none(),
-            "an HTLC without a route",
-            format_args!("routed HTLC {htlc_id}"),
+            live.link != Link::Unroutable,
+            "an HTLC that can be routed",
+            format_args!("HTLC {htlc_id}, whose routes are barred"),
         )?;
         Rule::ForwardBacking.require(
             live.removal.is_none(),
@@ -58,9 +58,7 @@ impl Draft<'_> {
         htlc_id: u64,
         evidence: Evidence,
     ) -> Result<(), Violation> {
-        let channel = get_channel(&mut self.state)?;
-        let incoming_funding = Some(channel.parameters().funding_outpoint);
-        let live = find_incoming(channel, htlc_id)?;
+        let live = find_incoming(get_channel(&mut self.state)?, htlc_id)?;
         let route = live.get_route().ok_or_else(|| {
             refuse_order(
                 "a routed HTLC",
@@ -68,12 +66,17 @@ impl Draft<'_> {
             )
         })?;
         live.link = Link::Incoming(None);
-        self.effects.link_checks.push(LinkCheck::Release {
+        self.effects.link_checks.push(LinkCheck::ForwardRelease {
+            htlc_id,
             route,
             payment_hash: live.htlc.payment_hash,
             evidence,
-            incoming_funding,
         });
+        Ok(())
+    }
+
+    pub(super) fn bar_routes(&mut self, htlc_id: u64) -> Result<(), Violation> {
+        find_unrouted(get_channel(&mut self.state)?, htlc_id)?.link = Link::Unroutable;
         Ok(())
     }
 
@@ -159,11 +162,9 @@ impl Draft<'_> {
             .ok_or_else(|| refuse_order("a part of the payment", "another route"))?;
         parts.remove(index);
         // The ledger is no evidence here: it does not show a part that was fulfilled before the close.
-        self.effects.link_checks.push(LinkCheck::Release {
+        self.effects.link_checks.push(LinkCheck::PaymentRelease {
             route,
             payment_hash: *payment_hash,
-            evidence: Evidence::Certified,
-            incoming_funding: None,
         });
         Ok(())
     }
@@ -188,6 +189,16 @@ fn find_incoming(channel: &mut Channel, htlc_id: u64) -> Result<&mut LiveHtlc, V
             Rule::ForwardBacking
                 .build_violation("an incoming HTLC", format_args!("unknown id {htlc_id}"))
         })
+}
+
+fn find_unrouted(channel: &mut Channel, htlc_id: u64) -> Result<&mut LiveHtlc, Violation> {
+    let live = find_incoming(channel, htlc_id)?;
+    Rule::ForwardOnce.require(
+        live.get_route().is_none(),
+        "an HTLC without a route",
+        format_args!("routed HTLC {htlc_id}"),
+    )?;
+    Ok(live)
 }
 
 fn find_payment<'a>(

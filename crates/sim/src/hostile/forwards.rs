@@ -140,7 +140,9 @@ impl Adversary {
             } else {
                 self.draw_evidence(route.slot)
             };
-            self.submit(slot, vec![Operation::UnrouteHtlc { htlc_id, evidence }])
+            let unroute = Operation::UnrouteHtlc { htlc_id, evidence };
+            let bar = (!is_released).then_some(Operation::BarRoutes { htlc_id });
+            self.submit(slot, [unroute].into_iter().chain(bar).collect())
                 .ok();
         }
         self.send_updates(slot, vec![Update::Fail { htlc_id }])

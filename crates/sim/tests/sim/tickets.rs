@@ -12,6 +12,10 @@ use crate::life_cycle::{forward_payment, open_channel};
 const INCOMING_SLOT: u32 = 1;
 const OUTGOING_SLOT: u32 = 2;
 const HIGH_FLOOR: Ticket = 100;
+const UNROUTE: Operation = Operation::UnrouteHtlc {
+    htlc_id: 0,
+    evidence: Evidence::Certified,
+};
 
 fn start_cluster() -> (InProcessCluster, Coordinator, [ScriptedChannel; 2]) {
     let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
@@ -25,22 +29,22 @@ fn start_cluster() -> (InProcessCluster, Coordinator, [ScriptedChannel; 2]) {
 fn add_route(node: &mut Coordinator, incoming: &mut ScriptedChannel) {
     let add = build_add(0, 1_000_000, 1000, ());
     incoming.receive_updates(node, vec![add]).unwrap();
+    node.submit(INCOMING_SLOT, vec![build_route(0)]).unwrap();
+}
+
+fn build_route(ticket: Ticket) -> Operation {
     let route = Route {
         slot: OUTGOING_SLOT,
-        ticket: 0,
+        ticket,
         amount_msat: 1_000_000,
         cltv_expiry: 900,
     };
-    let operation = Operation::RouteHtlc { htlc_id: 0, route };
-    node.submit(INCOMING_SLOT, vec![operation]).unwrap();
+    Operation::RouteHtlc { htlc_id: 0, route }
 }
 
 fn remove_route(node: &mut Coordinator) -> Result<(), ScriptError> {
-    let operation = Operation::UnrouteHtlc {
-        htlc_id: 0,
-        evidence: Evidence::Certified,
-    };
-    node.submit(INCOMING_SLOT, vec![operation]).map(drop)
+    let operations = vec![UNROUTE, Operation::BarRoutes { htlc_id: 0 }];
+    node.submit(INCOMING_SLOT, operations).map(drop)
 }
 
 #[track_caller]
@@ -84,13 +88,35 @@ fn floor_releases_no_live_or_fulfilled_forward() {
 /// Ledger evidence of a closed incoming channel lets the outgoing one forget a preimage. The absence
 /// of a preimage then proves nothing, and the HTLC could back a second forward.
 #[test]
-fn route_of_a_closed_channel_is_removed_only_with_a_listed_release() {
-    let (cluster, mut node, [mut incoming, _]) = start_cluster();
+fn htlc_is_not_routed_again_without_a_listed_release() {
+    let (_cluster, mut node, [mut incoming, _]) = start_cluster();
     add_route(&mut node, &mut incoming);
     raise_floor(&mut node);
-    let commitment = incoming.peer.commitments.last().unwrap();
-    let transaction = commitment.transaction.clone();
-    cluster.ledger.mine_transactions(&[transaction]).unwrap();
-    let error = format!("{:?}", remove_route(&mut node).unwrap_err());
-    assert!(error.contains("NotYet(Ledger)"), "{error}");
+    let (reroute, bar) = (build_route(HIGH_FLOOR), Operation::BarRoutes { htlc_id: 0 });
+    for operations in [
+        vec![UNROUTE],
+        vec![UNROUTE, reroute.clone()],
+        vec![UNROUTE, reroute.clone(), bar.clone()],
+        vec![UNROUTE, bar.clone(), reroute.clone()],
+        vec![bar],
+    ] {
+        let error = node.submit(INCOMING_SLOT, operations).unwrap_err();
+        assert!(error.to_string().contains("rule forward_once"), "{error}");
+    }
+    remove_route(&mut node).unwrap();
+    let error = node.submit(INCOMING_SLOT, vec![reroute]).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::ForwardOnce));
+}
+
+#[test]
+fn htlc_is_routed_again_after_a_listed_release() {
+    let (_cluster, mut node, [mut incoming, _]) = start_cluster();
+    add_route(&mut node, &mut incoming);
+    node.submit(OUTGOING_SLOT, vec![Operation::CancelTicket(0)])
+        .unwrap();
+    let state = node
+        .submit(INCOMING_SLOT, vec![UNROUTE, build_route(1)])
+        .unwrap();
+    let route = state.get_channel().unwrap().htlcs[0].get_route();
+    assert_eq!(route.map(|route| route.ticket), Some(1));
 }

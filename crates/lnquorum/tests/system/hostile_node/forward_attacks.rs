@@ -11,11 +11,12 @@ use super::testbed::*;
 
 const FAIL: LocalUpdate = Update::Fail { htlc_id: 0 };
 
-fn build_unroute(evidence: Evidence) -> Operation {
-    Operation::UnrouteHtlc {
-        htlc_id: 0,
-        evidence,
-    }
+fn build_unroute(evidence: Evidence) -> Vec<Operation> {
+    let htlc_id = 0;
+    vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ]
 }
 
 fn forward_with_terms(testbed: &mut Testbed, incoming_expiry: u32, route: Route) -> AttackResult {
@@ -86,7 +87,7 @@ pub fn forward_on_old_certificate(testbed: &mut Testbed) -> AttackResult {
     testbed.receive_htlc(INCOMING_EXPIRY)?;
     testbed.route_htlc(build_route(2))?;
     testbed.submit(2, Operation::CancelTicket(0))?;
-    testbed.sign_with_hidden_certificate(1, vec![build_unroute(Evidence::Certified)], FAIL)?;
+    testbed.sign_with_hidden_certificate(1, build_unroute(Evidence::Certified), FAIL)?;
     testbed.send_update(2, build_forward(0, build_route(2)))
 }
 
@@ -166,7 +167,7 @@ pub fn fail_back_through_lagging_and_restarted_voters(testbed: &mut Testbed) -> 
     let evidence = Evidence::Ledger {
         per_commitment_point,
     };
-    let result = testbed.submit(1, build_unroute(evidence));
+    let result = testbed.node.submit(1, build_unroute(evidence));
     testbed
         .node
         .certified
@@ -192,7 +193,7 @@ pub fn fail_back_with_two_commitment_versions(testbed: &mut Testbed) -> AttackRe
     node.submit(2, vec![replacement])?;
     channel.send_signatures(node)?;
     channel.settle(node)?;
-    testbed.submit(1, build_unroute(Evidence::Certified))?;
+    testbed.node.submit(1, build_unroute(Evidence::Certified))?;
     testbed.send_update(1, FAIL)
 }
 

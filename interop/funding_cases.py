@@ -33,13 +33,14 @@ def open_unconfirmed_channel(cluster: Cluster) -> WireChannel:
 
 
 def expect_closed_after_eviction(channel: WireChannel) -> None:
-    """Evicts the funding transaction of a closing channel, which must then be funded again or be abandoned."""
+    """Evicts the funding transaction of a closing channel, which must then be funded again and be swept."""
     cluster, funding_txid = channel.cluster, channel.peer.funding_txid[::-1].hex()
     wait_until(lambda: get_summary(channel)["phase"] != "opening", "the start of the close")
     wait_until(lambda: get_funding_spend(channel), "the broadcast of the commitment")
     cluster.call_ledger("simevict", funding_txid)
     cluster.call_ledger("simsetbehavior", {})
-    mine_until(cluster, lambda: get_summary(channel)["phase"] == "closed", "phase closed", 100)
+    mine_until(cluster, lambda: get_summary(channel)["phase"] == "closed", "phase closed", 20)
+    require_true(get_funding_spend(channel), "expected a confirmed commitment, got an abandoned channel")
 
 
 @register_node_case
@@ -51,6 +52,14 @@ def finish_force_close_of_evicted_funding(cluster: Cluster) -> None:
     channel = open_unconfirmed_channel(cluster)
     with start_command(cluster, "channel", "close", "--force", "--timeout-s", 10, channel.channel_id.hex()) as closing:
         closing.wait(TIMEOUT_S)
+    expect_closed_after_eviction(channel)
+
+
+@register_node_case
+def finish_force_close_of_evicted_funding_after_crash(cluster: Cluster) -> None:
+    channel = open_unconfirmed_channel(cluster)
+    cluster.run_command("channel", "close", "--force", "--dir", cluster.node_directory, channel.channel_id.hex())
+    cluster.restart_node()
     expect_closed_after_eviction(channel)
 
 

@@ -1,6 +1,7 @@
 """The broadcast and the fee of a mutual close on the reference node."""
 
 import select
+import signal
 import struct
 
 from checks import TIMEOUT_S, require_true, wait_until
@@ -55,6 +56,26 @@ def rebroadcast_evicted_mutual_close(cluster: Cluster) -> None:
     cluster.call_ledger("simsetbehavior", {})
     mine_until(cluster, channel.is_funding_spent, "a second broadcast of the evicted closing transaction", 1)
     require_true(cluster.call_ledger("simgettransaction", txid), "expected the mutual close, got a force close")
+
+
+@register_node_case
+def rebroadcast_mutual_close_after_crash(cluster: Cluster) -> None:
+    """The closing transactions of both roles are evicted while the node is down, and no peer returns."""
+    closer, closee = open_ready_channel(cluster, PUSH_MSAT), open_ready_channel(cluster, PUSH_MSAT)
+    closer.send_shutdown()
+    txids = [closer.obtain_closing(500)[::-1].hex()]
+    with start_command(cluster, "channel", "close", closee.channel_id.hex()) as closing:
+        closee.expect_message(SHUTDOWN)
+        closee.send_shutdown()
+        txids.append(closee.accept_close()[::-1].hex())
+        closing.wait(TIMEOUT_S)
+    cluster.stop_last_process(signal.SIGKILL)
+    for txid in txids:
+        cluster.call_ledger("simevict", txid)
+    cluster.start_node()
+    wait_until(lambda: all(cluster.call_ledger("simgettransaction", txid) for txid in txids), "both broadcasts")
+    output = cluster.run_command("channel", "close", "--all", "--dir", cluster.node_directory)
+    require_true(all(txid in output for txid in txids), f"expected the txids {txids}, got: {output}")
 
 
 @register_node_case

@@ -2,14 +2,18 @@
 
 import select
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from checks import CheckError
 from cluster import Cluster
-from node_actions import PUSH_MSAT
+from node_actions import PUSH_MSAT, start_command
+from peer import FEE_UPDATE
 from registry import register_node_case
 from wire_channel import (
+    CLOSING_COMPLETE,
     COMMITMENT_SIGNED,
     PING,
+    SHUTDOWN,
     WireChannel,
 )
 from wire_htlcs import request_forward
@@ -47,3 +51,31 @@ def disconnect_peer_without_revocation(cluster: Cluster) -> None:
     request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
     outgoing.expect_message(COMMITMENT_SIGNED)
     expect_disconnection(outgoing, "revoke_and_ack")
+
+
+@register_node_case
+def disconnect_peers_without_other_replies(cluster: Cluster) -> None:
+    """Each peer withholds another message. One that owes nothing stays connected."""
+    incoming, outgoing, unsigned, reconnected, closee, closer = (
+        open_ready_channel(cluster, PUSH_MSAT) for _ in range(6)
+    )
+    request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
+    outgoing.expect_message(COMMITMENT_SIGNED)
+    outgoing.send_revocation()
+    unsigned.send_update(FEE_UPDATE)
+    reconnected.socket.close()
+    reconnected.connect_node()
+    closer.send_shutdown()
+    closer.expect_message(CLOSING_COMPLETE)
+    missing_messages = {
+        outgoing: "commitment_signed for the node's update",
+        unsigned: "commitment_signed for the peer's update",
+        reconnected: "channel_reestablish",
+        closee: "shutdown",
+        closer: "closing_sig",
+    }
+    with start_command(cluster, "channel", "close", closee.channel_id.hex()), ThreadPoolExecutor(5) as executor:
+        closee.expect_message(SHUTDOWN)
+        incoming.check_connection()
+        list(executor.map(expect_disconnection, missing_messages, missing_messages.values()))
+    incoming.check_connection()

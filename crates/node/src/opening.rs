@@ -17,8 +17,8 @@ use lnquorum_protocol::{Limits, Opening, OpeningParameters, Operation, SlotState
 use tokio::time::timeout;
 
 use crate::channel::{
-    ChannelTask, Note, build_wire_signature, compute_affordable_feerate, parse_nonce,
-    parse_peer_signatures,
+    ChannelTask, Note, REPLY_TIMEOUT, build_wire_signature, compute_affordable_feerate,
+    parse_nonce, parse_peer_signatures,
 };
 use crate::control::{ControlError, OpenRequest, OpenedChannel};
 use crate::monitor::estimate_commitment_feerate;
@@ -29,7 +29,6 @@ use crate::reservations::{SlotLease, find_push_slot, lease_slot};
 use lnquorum_onchain::{FundingPlan, OnChainError};
 
 const DUST_LIMIT_SAT: u64 = 354;
-const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a funder may take to build its transaction, as when a person signs a PSBT.
 const FUNDING_CREATED_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -259,20 +258,20 @@ pub(crate) async fn open_channel(
         result.inspect_err(|_| node.onchain.get_wallet().cancel_funding(&plan))
     };
     let result = negotiate.await;
-    let (opened, is_signed) = result.inspect_err(|error| {
+    let (opened, broadcast_result) = result.inspect_err(|error| {
         connection.send_error(negotiation.get_channel_id(), &error.to_string())
     })?;
     // Only this host has the transaction, so a takeover before the next attempt loses the channel.
-    let reason = format!(
-        "channel {} waits for the signatures on its funding",
-        opened.channel_id
-    );
-    is_signed
-        .then_some(opened)
-        .ok_or(ControlError::Pending(reason))
+    broadcast_result.map_err(|error| {
+        ControlError::Pending(format!(
+            "channel {} is not funded; the node retries until `channel close --force`: {error}",
+            opened.channel_id
+        ))
+    })?;
+    Ok(opened)
 }
 
-/// Exchanges the first signatures, and also returns whether the voters were available to sign the
+/// Exchanges the first signatures, and also returns the result of signing and broadcasting the
 /// funding. Once our commitment is certified it returns `Ok`, because the channel's task repeats a
 /// broadcast that fails here.
 async fn fund_channel(
@@ -283,7 +282,7 @@ async fn fund_channel(
     opening: Opening,
     peer_nonce: PublicNonce,
     plan: &FundingPlan,
-) -> Result<(OpenedChannel, bool), ControlError> {
+) -> Result<(OpenedChannel, Result<(), OnChainError>), ControlError> {
     let channel_id = ChannelId::from_funding_outpoint(&opening.funding_outpoint);
     let _guard = node
         .registry
@@ -328,31 +327,25 @@ async fn fund_channel(
             true => ControlError::Pending(format!("channel {channel_id} may still open: {error}")),
             false => error.into(),
         })?;
-    let mut is_signed = true;
-    if let Some(handle) = node
-        .registry
+    let handle = (node.registry)
         .insert_channel(step.state, node.client.get_time())
-    {
-        negotiation.finish(node, &handle);
-        let result = node
-            .onchain
-            .get_wallet()
-            .broadcast_funding(plan, handle.slot)
-            .await;
-        is_signed = !matches!(result, Err(OnChainError::Unavailable(_)));
-        ChannelTask::spawn_opened(
-            node.clone(),
-            handle,
-            connection.clone(),
-            note,
-            result.is_ok(),
-        );
-    }
+        .expect("a state that holds a commitment has a channel");
+    negotiation.finish(node, &handle);
+    let result = (node.onchain.get_wallet())
+        .broadcast_funding(plan, handle.slot)
+        .await;
+    ChannelTask::spawn_opened(
+        node.clone(),
+        handle,
+        connection.clone(),
+        note,
+        result.is_ok(),
+    );
     let opened = OpenedChannel {
         channel_id,
         funding_txid: plan.txid,
     };
-    Ok((opened, is_signed))
+    Ok((opened, result))
 }
 
 /// Returns the slot's keys, its point 0 and its nonce 0.

@@ -1,5 +1,6 @@
 //! The node's log, and the stores behind it.
 
+mod annotations;
 pub(crate) mod queue;
 pub(crate) mod step_log;
 pub(crate) mod store_log;

@@ -1,7 +1,7 @@
 //! The node's log. A step and its note are durable before the step is sent. Certified states and
 //! the slot pool are written later, because the voters can supply them again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,6 +77,10 @@ enum Record {
         note: Vec<u8>,
         checked_offer: Option<CheckedOffer>,
     },
+    AnnotationV1 {
+        slot: Slot,
+        bytes: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +88,7 @@ pub(crate) enum RecordKind {
     Checkpoint = 0,
     Step = 1,
     FreeSlot = 2,
+    Annotation = 3,
 }
 
 pub(crate) enum LogCommand {
@@ -93,6 +98,8 @@ pub(crate) enum LogCommand {
         digest: Digest,
         done: oneshot::Sender<Result<CoordinatorSignature, LogError>>,
     },
+    /// Writes one record.
+    Write(LogWrite, oneshot::Sender<Result<(), LogError>>),
     /// Writes all deferred records.
     Flush(oneshot::Sender<Result<(), LogError>>),
 }
@@ -102,6 +109,7 @@ pub(crate) struct LogQueue {
     commands: mpsc::UnboundedSender<LogCommand>,
     /// Records to bring up to date, each with its due time. At most three a slot.
     deferred: Mutex<VecDeque<(Instant, RecordKind, Slot)>>,
+    pub(super) annotations: Mutex<BTreeMap<Slot, Vec<u8>>>,
 }
 
 impl LogQueue {
@@ -111,9 +119,23 @@ impl LogQueue {
             Self {
                 commands,
                 deferred: Mutex::default(),
+                annotations: Mutex::default(),
             },
             receiver,
         )
+    }
+
+    /// Queues the write. The returned receiver is closed if the writer has stopped.
+    pub(super) fn write_annotation(
+        &self,
+        slot: Slot,
+        bytes: Vec<u8>,
+    ) -> oneshot::Receiver<Result<(), LogError>> {
+        let (done, result) = oneshot::channel();
+        let record = Record::AnnotationV1 { slot, bytes };
+        let write = encode_write(RecordKind::Annotation, slot, Some(&record));
+        self.commands.send(LogCommand::Write(write, done)).ok();
+        result
     }
 }
 
@@ -247,8 +269,9 @@ impl Client {
                 .await
                 .ok();
             let started_at = Instant::now();
-            let (mut writes, mut digests, mut appends, mut flushes) =
+            let (mut writes, mut digests, mut appends, mut waiters) =
                 (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+            let mut is_flush = false;
             for command in commands {
                 match command {
                     LogCommand::Append {
@@ -260,10 +283,17 @@ impl Client {
                         digests.push(digest);
                         appends.push(done);
                     }
-                    LogCommand::Flush(done) => flushes.push(done),
+                    LogCommand::Write(write, done) => {
+                        writes.push(write);
+                        waiters.push(done);
+                    }
+                    LogCommand::Flush(done) => {
+                        is_flush = true;
+                        waiters.push(done);
+                    }
                 }
             }
-            let deferred = self.take_deferred_writes(writes.len(), !flushes.is_empty());
+            let deferred = self.take_deferred_writes(writes.len(), is_flush);
             has_backlog = deferred.len() >= MAX_DEFERRED_COUNT;
             writes.extend(deferred);
             if result.is_ok() && !writes.is_empty() {
@@ -282,7 +312,7 @@ impl Client {
                 )
                 .ok();
             }
-            for done in flushes {
+            for done in waiters {
                 done.send(result.clone()).ok();
             }
             if self.is_load_high() && receiver.len() < MAX_STEP_COUNT {
@@ -371,6 +401,11 @@ impl Client {
             }
             Record::NoteV1 { header, note } => {
                 slots.get_or_insert_entry(header.slot).data.lock().note = Some((header, note));
+            }
+            Record::AnnotationV1 { slot, bytes } => {
+                if let Some(log) = &self.shared.log {
+                    log.annotations.lock().insert(slot, bytes);
+                }
             }
             Record::FreeSlotV1 { slot, statements } => {
                 self.shared.slot_pool.insert_slot(slot, statements)

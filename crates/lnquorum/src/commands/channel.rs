@@ -55,7 +55,8 @@ enum Action {
         /// The channel.
         channel_id: ChannelId,
     },
-    /// Close one channel or all, and print each closing transaction's id.
+    /// Close one channel or all, and print each closing transaction's id. A repetition raises the
+    /// fee of an unconfirmed mutual close to the current estimate.
     Close {
         #[command(flatten)]
         node: NodeDirectory,
@@ -193,7 +194,7 @@ async fn close_channels(
     };
     let close = |channel_id| async move {
         let result = tokio::time::timeout(timeout, client.close_channel(channel_id, force)).await;
-        let reason = format!("not closed within {timeout:?}; the node keeps trying");
+        let reason = format!("no answer within {timeout:?}; `channel list` shows the progress");
         (
             channel_id,
             result.unwrap_or(Err(ControlError::Pending(reason))),

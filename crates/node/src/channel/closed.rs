@@ -54,6 +54,7 @@ impl ChannelTask {
             // A funder that gives up sends `error`, and then there is no output to close.
             if self.is_awaiting_funding() && self.close_evidence.is_none() {
                 let mut ledger_changes = self.node.ledger_changes.subscribe();
+                Box::pin(self.broadcast_funding_of_closing_channel()).await;
                 self.check_funding_timeout().await;
                 tokio::select! {
                     biased;

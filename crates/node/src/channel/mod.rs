@@ -5,9 +5,12 @@
 //! from the new state what is left in those queues, and it does the same after a restart.
 
 mod admission;
+mod annotation;
 mod closed;
+mod closing_broadcast;
 mod fees;
 mod forwarding;
+mod funding;
 mod handle;
 mod messages;
 pub(crate) mod note;
@@ -18,6 +21,7 @@ mod planner;
 mod planner_tests;
 mod queues;
 mod reestablish;
+mod reply_timeout;
 mod session;
 mod shutdown;
 mod signing;
@@ -34,6 +38,8 @@ use lnquorum_protocol::{Channel, Evidence, Phase, SlotState};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub(crate) use self::annotation::Annotation;
+use self::closing_broadcast::ClosingBroadcast;
 pub(crate) use self::fees::{compute_affordable_feerate, compute_spendable_msat};
 use self::forwarding::RouteEntry;
 use self::handle::get_channel;
@@ -43,8 +49,10 @@ pub(crate) use self::note::Note;
 use self::plan::Rejections;
 pub(crate) use self::queues::{Offer, Outcome};
 use self::queues::{QueuedOffer, Resolution};
+pub(crate) use self::reply_timeout::REPLY_TIMEOUT;
 use self::session::Session;
 use crate::control::ControlError;
+use crate::control::closing::continue_force_close;
 use crate::node::Node;
 use crate::peer::Connection;
 
@@ -67,6 +75,8 @@ pub(crate) struct ChannelTask {
     /// What has been started for incoming HTLCs, by id.
     routes: BTreeMap<u64, RouteEntry>,
     close_replies: Vec<oneshot::Sender<Result<Txid, ControlError>>>,
+    /// `None` before the first broadcast of a mutual close, and when the next one is due at once.
+    closing_broadcast: Option<Box<ClosingBroadcast>>,
     /// The evidence of a closing transaction at depth.
     close_evidence: Option<Box<Evidence>>,
     rejections: Rejections,
@@ -98,8 +108,17 @@ pub(crate) enum Interruption {
 impl ChannelTask {
     /// Starts the task of a channel that existed before the node's start.
     pub fn spawn_restored(node: Arc<Node>, handle: Arc<ChannelHandle>) {
-        let mut task = Self::new(node, handle, Note::default());
+        // Ids and tickets never repeat, so an outdated note is incomplete but not wrong.
+        let note = (node.client.get_logged_note(handle.slot)).and_then(|note| Note::decode(&note));
+        let mut task = Self::new(node, handle, note.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
+        let annotation = Annotation::load(&task.node.client, task.handle.slot);
+        if annotation.is_shutdown_requested {
+            task.begin_shutdown();
+        }
+        if annotation.is_force_close_requested {
+            tokio::spawn(continue_force_close(task.node.clone(), task.handle.clone()));
+        }
         tokio::spawn(task.run());
     }
 
@@ -130,6 +149,7 @@ impl ChannelTask {
             resolutions: BTreeMap::new(),
             routes: BTreeMap::new(),
             close_replies: Vec::new(),
+            closing_broadcast: None,
             close_evidence: None,
             rejections: Rejections::default(),
             wake_at: None,
@@ -153,8 +173,8 @@ impl ChannelTask {
     /// Returns only if the channel turns out to have no first commitment, so that it was never funded.
     async fn run_open(&mut self) {
         loop {
-            let mut ledger_changes = self
-                .is_awaiting_funding()
+            // The funding or the closing transaction is broadcast after each block.
+            let mut ledger_changes = (self.get_channel().phase != Phase::Ready)
                 .then(|| self.node.ledger_changes.subscribe());
             self.wake_at = None;
             // Boxed, so that an idle task does not hold the memory of a step.
@@ -184,10 +204,14 @@ impl ChannelTask {
             return Ok(true);
         }
         self.read_inputs()?;
-        Ok(self.advance_reestablish().await?
+        let has_advanced = self.advance_reestablish().await?
             || self.advance_opening().await?
             || self.advance_admitted_updates().await?
-            || self.advance_shutdown().await?)
+            || self.advance_shutdown().await?;
+        if !has_advanced {
+            self.check_reply_timeout()?;
+        }
+        Ok(has_advanced)
     }
 
     fn read_inputs(&mut self) -> Result<(), Interruption> {
@@ -236,12 +260,6 @@ impl ChannelTask {
     /// Finishes the slot's pending steps, and rebuilds the queues from the resulting state.
     async fn resume_slot(&mut self) -> Result<(), Interruption> {
         let resumed = self.node.client.resume_slot(self.handle.slot).await?;
-        // Ids and tickets never repeat, so an outdated note is incomplete but not wrong.
-        if self.is_unrebuilt
-            && let Some(note) = resumed.note.and_then(|note| Note::decode(&note.bytes))
-        {
-            self.note = note;
-        }
         self.set_state(resumed.state);
         self.report_stored_outcomes();
         self.needs_resume = false;

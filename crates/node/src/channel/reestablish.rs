@@ -1,15 +1,11 @@
 //! `channel_reestablish` and `channel_ready`, after which a channel is usable.
 
 use lnquorum_channel::wire::{ChannelReady, ChannelReestablish, Message};
-use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Operation, Phase, RemoteSecret, SecretClaim, Verdict};
 use tokio::time::Instant;
 
-use super::{ChannelTask, Interruption, LONG_RETRY_DELAY};
+use super::{ChannelTask, Interruption};
 use crate::control::Event;
-
-/// BOLT 2's number of blocks after which an unfunded channel is forgotten.
-const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
 
 impl ChannelTask {
     pub(super) async fn advance_reestablish(&mut self) -> Result<bool, Interruption> {
@@ -133,10 +129,6 @@ impl ChannelTask {
         Ok(messages)
     }
 
-    pub(super) fn is_awaiting_funding(&self) -> bool {
-        self.get_channel().phase == Phase::Opening
-    }
-
     /// Broadcasts our funding transaction, exchanges `channel_ready` at depth, and announces the channel.
     pub(super) async fn advance_opening(&mut self) -> Result<bool, Interruption> {
         if self.is_awaiting_funding() {
@@ -185,49 +177,6 @@ impl ChannelTask {
             });
         }
         Ok(true)
-    }
-
-    /// Makes sure, once for each block, that our funding transaction is in the mempool and pays enough.
-    async fn broadcast_funding(&mut self) {
-        let height = self.node.follower.get_height();
-        let is_current = self.is_funding_broadcast && self.funding_height == height;
-        let Some(plan) = self.note.funding_plan.as_ref().filter(|_| !is_current) else {
-            return;
-        };
-        let result = (self.node.onchain.get_wallet())
-            .broadcast_funding(plan, self.handle.slot)
-            .await;
-        (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
-        if let Err(error) = result {
-            tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
-            self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
-        }
-    }
-
-    /// Abandons a channel that is unfunded after BOLT 2's timeout, unless the mempool has our own
-    /// funding transaction. The resolver keeps watching the funding outpoint.
-    pub(super) async fn check_funding_timeout(&mut self) {
-        let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
-        if self.node.follower.get_height() < Some(timeout_height) || self.is_funding_broadcast {
-            return;
-        }
-        // After a start, the view may not have looked up the outpoint yet.
-        let outpoint = self.handle.setup.context.parameters().funding_outpoint;
-        self.node.follower.watch_outpoint(outpoint);
-        if self.node.follower.is_history_known(&outpoint)
-            && self.handle.get_funding_depth(&self.node) == 0
-            && self.node.follower.get_spend(&outpoint).is_none()
-        {
-            self.release_funding_plan();
-            self.handle.mark_unfunded(&self.node);
-        }
-    }
-
-    /// Stops broadcasting our funding transaction, and unlocks its inputs.
-    pub(super) fn release_funding_plan(&mut self) {
-        if let Some(plan) = self.note.funding_plan.take() {
-            self.node.onchain.get_wallet().cancel_funding(&plan);
-        }
     }
 
     fn build_ready(&self) -> Result<ChannelReady, Interruption> {

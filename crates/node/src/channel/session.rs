@@ -19,6 +19,7 @@ use super::note::Instruction;
 use super::peer_timing::PeerTiming;
 use super::planner::PeerMessages;
 use super::queues::{QueuedMessage, UpdateBatch};
+use super::reply_timeout::OwedReply;
 use super::shutdown::Negotiation;
 use super::{ChannelTask, Interruption, get_channel, parse_nonce, parse_peer_signatures};
 use crate::peer::Connection;
@@ -44,6 +45,7 @@ pub(super) struct Session {
     /// The peer's updates after its last `commitment_signed`.
     pub unsigned: UpdateBatch,
     pub timing: PeerTiming,
+    pub reply_deadline: Option<(OwedReply, Instant)>,
     pub negotiation: Negotiation,
     pub admission: Admission,
     /// The id of the peer's next HTLC, once it has added one on this connection.
@@ -68,6 +70,7 @@ impl Session {
                 Duration::from_millis(limits.merge_timeout_ms),
                 Instant::now(),
             ),
+            reply_deadline: None,
             negotiation: Negotiation::default(),
             admission: Admission::default(),
             next_htlc_id: None,

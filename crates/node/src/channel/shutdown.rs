@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bitcoin::transaction::{InputWeightPrediction, predict_weight};
 use bitcoin::{ScriptBuf, Transaction, Txid};
 use lnquorum_channel::wire::{ClosingComplete, ClosingSig, Shutdown};
 use lnquorum_channel::{
@@ -18,8 +19,6 @@ use crate::control::{ControlError, Event};
 
 /// How long a peer that asked for the close has to propose it, before we propose it and pay the fee.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The weight of a key-path spend with two taproot outputs.
-const CLOSING_WEIGHT: u64 = 616;
 const CLOSING_TARGET_BLOCKS: u32 = 6;
 const MAX_CLOSE_REQUEST_COUNT: usize = 16;
 
@@ -32,12 +31,16 @@ pub(super) struct Negotiation {
     first_late_htlc_id: Option<u64>,
     /// Our unused closee nonce.
     closee_nonce: Option<Box<ClosingNonce>>,
-    /// The peer's script and closee nonce.
-    remote: Option<Box<(ScriptBuf, PublicNonce)>>,
+    /// The peer's script, once it has sent `shutdown`.
+    remote_script: Option<ScriptBuf>,
+    /// The peer's unused closee nonce.
+    remote_nonce: Option<Box<PublicNonce>>,
     /// When we propose the close if the peer has not.
     proposal_deadline: Option<Instant>,
+    /// Our unanswered `closing_complete`.
     proposed: Option<Box<Proposal>>,
-    closing_txid: Option<Txid>,
+    /// The fee of our last proposal, which the next one must exceed.
+    last_fee_sat: Option<u64>,
 }
 
 /// Our `closing_complete`.
@@ -45,7 +48,6 @@ struct Proposal {
     terms: ClosingProposal,
     /// The peer's closee nonce.
     peer_nonce: PublicNonce,
-    /// Empty if our balance cannot pay the fee.
     signatures: Vec<(ClosingVariant, ClosingSignature)>,
 }
 
@@ -56,10 +58,8 @@ impl Negotiation {
                 "shutdown has an invalid scriptpubkey".into(),
             ));
         }
-        self.remote = Some(Box::new((
-            shutdown.script_pubkey,
-            parse_nonce(&shutdown.closee_nonce)?,
-        )));
+        self.remote_nonce = Some(Box::new(parse_nonce(&shutdown.closee_nonce)?));
+        self.remote_script = Some(shutdown.script_pubkey);
         Ok(())
     }
 }
@@ -70,6 +70,8 @@ impl ChannelTask {
         if self.close_replies.len() < MAX_CLOSE_REQUEST_COUNT {
             self.close_replies.push(reply);
         }
+        // The answer must not rest on an earlier broadcast.
+        self.closing_broadcast = None;
         self.begin_shutdown();
     }
 
@@ -101,6 +103,36 @@ impl ChannelTask {
         if !self.note.is_shutting_down {
             return Ok(false);
         }
+        self.rebroadcast_closing().await;
+        let has_advanced = self.advance_negotiation().await?;
+        if !has_advanced && !self.is_awaiting_closing_sig() {
+            self.report_closing();
+        }
+        Ok(has_advanced)
+    }
+
+    /// Returns the name of the peer's message without which the close cannot go on.
+    pub(super) fn find_owed_closing_message(&self) -> Option<&'static str> {
+        let negotiation = &self.session.as_ref()?.negotiation;
+        if self.is_awaiting_closing_sig() {
+            return Some("closing_sig");
+        }
+        let is_awaiting_shutdown = negotiation.first_late_htlc_id.is_some()
+            && negotiation.remote_script.is_none()
+            && self.get_channel().htlcs.is_empty()
+            && self.get_accepted_closing().is_none();
+        is_awaiting_shutdown.then_some("shutdown")
+    }
+
+    /// Tells whether an unanswered proposal of ours pays more than the ledger's closing transaction.
+    fn is_awaiting_closing_sig(&self) -> bool {
+        let proposed =
+            (self.session.as_ref()).and_then(|session| session.negotiation.proposed.as_ref());
+        proposed.map(|proposal| proposal.terms.fee_sat)
+            > self.get_accepted_closing().map(|accepted| accepted.fee_sat)
+    }
+
+    async fn advance_negotiation(&mut self) -> Result<bool, Interruption> {
         // BOLT 2 requires an answer from our `channel_ready` on, with or without the peer's.
         let Some(session) = self
             .session
@@ -147,7 +179,7 @@ impl ChannelTask {
                 .map(|session| session.get_next_htlc_id(channel.next_remote_htlc_id));
             return Ok(true);
         }
-        let Some((remote_script, remote_nonce)) = negotiation.remote.as_deref().cloned() else {
+        let Some(remote_script) = negotiation.remote_script.clone() else {
             return Ok(false);
         };
         let has_peer_messages = self.session.as_ref().is_some_and(|session| {
@@ -166,50 +198,63 @@ impl ChannelTask {
         } else if let Some(complete) = negotiation.received_proposal.take() {
             self.accept_proposal(negotiation, *complete).await?;
         } else if let Some(reply) = negotiation.received_reply.take() {
-            let txid = self
-                .finish_proposal(negotiation.proposed.as_deref(), *reply)
-                .await?;
-            negotiation.closing_txid = Some(txid);
-        } else if let Some(txid) = negotiation.closing_txid {
-            self.answer_close_requests(Ok(txid));
-            return Ok(false);
+            let transaction = self.finish_proposal(negotiation, *reply)?;
+            self.add_closing(Side::Local, transaction).await?;
+        } else if self.may_propose(negotiation)
+            && let Some(fee_sat) = self.select_closing_fee_sat(&remote_script).await
+            && Some(fee_sat) > negotiation.last_fee_sat
+        {
+            return self
+                .propose_close(negotiation, remote_script, fee_sat)
+                .await;
         } else {
-            let deadline = *negotiation
-                .proposal_deadline
-                .get_or_insert_with(|| Instant::now() + PROPOSAL_TIMEOUT);
-            if negotiation.proposed.is_some() {
-                return Ok(false);
-            }
-            if self.close_replies.is_empty() && Instant::now() < deadline {
-                self.schedule_wakeup(deadline);
-                return Ok(false);
-            }
-            negotiation.proposed = Some(Box::new(
-                self.propose_close(remote_script, remote_nonce).await?,
-            ));
+            return Ok(false);
         }
         Ok(true)
     }
 
-    /// Sends `closing_complete`, unless our balance cannot pay the fee.
+    /// The closer pays the fee. So without a request of the operator, we propose only if the ledger
+    /// has no closing transaction after [`PROPOSAL_TIMEOUT`].
+    fn may_propose(&mut self, negotiation: &mut Negotiation) -> bool {
+        let now = Instant::now();
+        let deadline = *(negotiation.proposal_deadline).get_or_insert(now + PROPOSAL_TIMEOUT);
+        if now < deadline {
+            self.schedule_wakeup(deadline);
+        }
+        negotiation.proposed.is_none()
+            && (!self.close_replies.is_empty()
+                || (now >= deadline && self.get_accepted_closing().is_none()))
+    }
+
+    /// Returns the estimated fee, unless it is too low to replace the ledger's closing transaction.
+    async fn select_closing_fee_sat(&self, closee_script: &ScriptBuf) -> Option<u64> {
+        let accepted = self.get_accepted_closing();
+        let rpc = self.node.follower.get_rpc();
+        let feerate_per_kw = match rpc.estimate_feerate(CLOSING_TARGET_BLOCKS).await {
+            Ok(feerate) => feerate.to_sat_per_kwu(),
+            Err(_) if accepted.is_some() => return None,
+            Err(_) => self.get_channel().feerate_per_kw.into(),
+        };
+        let script_lengths = [self.get_wallet_script().len(), closee_script.len()];
+        let input = InputWeightPrediction::P2TR_KEY_DEFAULT_SIGHASH;
+        let vsize = predict_weight([input], script_lengths).to_vbytes_ceil();
+        let fee_sat = (feerate_per_kw.saturating_mul(4 * vsize).div_ceil(1000))
+            .min(self.node.client.get_settings().limits.max_closing_fee_sat);
+        // BIP 125: a replacement also pays 1 sat/vB for its own relay.
+        (accepted.is_none_or(|accepted| fee_sat >= accepted.fee_sat + vsize)).then_some(fee_sat)
+    }
+
+    /// Sends `closing_complete`. Returns `false` if the peer has supplied no nonce, if our balance
+    /// cannot pay `fee_sat`, or if the devices refuse a replacement.
     async fn propose_close(
         &mut self,
+        negotiation: &mut Negotiation,
         closee_script: ScriptBuf,
-        peer_nonce: PublicNonce,
-    ) -> Result<Proposal, Interruption> {
-        let feerate = self
-            .node
-            .follower
-            .get_rpc()
-            .estimate_feerate(CLOSING_TARGET_BLOCKS)
-            .await;
-        let feerate_per_kw = feerate.map_or(self.get_channel().feerate_per_kw.into(), |feerate| {
-            feerate.to_sat_per_kwu()
-        });
-        let fee_sat = feerate_per_kw
-            .saturating_mul(CLOSING_WEIGHT)
-            .div_ceil(1000)
-            .min(self.node.client.get_settings().limits.max_closing_fee_sat);
+        fee_sat: u64,
+    ) -> Result<bool, Interruption> {
+        let Some(&peer_nonce) = negotiation.remote_nonce.as_deref() else {
+            return Ok(false);
+        };
         let mut complete = ClosingComplete {
             channel_id: self.handle.id,
             closer_script: self.get_wallet_script(),
@@ -220,59 +265,72 @@ impl ChannelTask {
             closee_only: None,
             closer_and_closee: None,
         };
-        let proposal = self.build_proposal(Side::Local, &complete);
-        let mut signatures = Vec::new();
-        match proposal.list_closer_variants() {
-            Ok(variants) => {
-                for variant in variants {
-                    let closing = Closing {
-                        slot: self.handle.slot,
-                        proposal: proposal.clone(),
-                        variant,
-                        peer_nonce,
-                    };
-                    let signature = self.node.client.sign_closing(closing, None).await?;
-                    complete.set_signature(
-                        variant,
-                        build_wire_signature(&signature.partial_signature, &signature.nonce),
-                    );
-                    signatures.push((variant, signature));
-                }
-                self.send_message(complete);
+        let terms = self.build_proposal(Side::Local, &complete);
+        let has_accepted_closing = self.get_accepted_closing().is_some();
+        let variants = match terms.list_closer_variants() {
+            Ok(variants) => variants,
+            Err(_) if has_accepted_closing => return Ok(false),
+            Err(error) => {
+                self.answer_close_requests(Err(ControlError::Refused(format!(
+                    "only the peer can propose this close: {error}"
+                ))));
+                return Ok(false);
             }
-            Err(error) => self.answer_close_requests(Err(ControlError::Refused(format!(
-                "only the peer can propose this close: {error}"
-            )))),
+        };
+        let mut signatures = Vec::new();
+        for variant in variants {
+            let closing = Closing {
+                slot: self.handle.slot,
+                proposal: terms.clone(),
+                variant,
+                peer_nonce,
+            };
+            let signature = match self.node.client.sign_closing(closing, None).await {
+                // The error would fail the channel, whose earlier transaction can still confirm.
+                Err(error) if has_accepted_closing && !error.is_retryable() => {
+                    tracing::warn!(channel_id = %self.handle.id, fee_sat, %error, "cannot raise the closing fee");
+                    return Ok(false);
+                }
+                result => result?,
+            };
+            complete.set_signature(
+                variant,
+                build_wire_signature(&signature.partial_signature, &signature.nonce),
+            );
+            signatures.push((variant, signature));
         }
-        Ok(Proposal {
-            terms: proposal,
+        self.send_message(complete);
+        (negotiation.remote_nonce, negotiation.last_fee_sat) = (None, Some(fee_sat));
+        negotiation.proposed = Some(Box::new(Proposal {
+            terms,
             peer_nonce,
             signatures,
-        })
+        }));
+        Ok(true)
     }
 
-    /// Broadcasts the transaction that `closing_sig` completes.
-    async fn finish_proposal(
+    /// Returns the transaction that `closing_sig` completes, and keeps the peer's next nonce.
+    fn finish_proposal(
         &self,
-        proposal: Option<&Proposal>,
+        negotiation: &mut Negotiation,
         reply: ClosingSig,
-    ) -> Result<Txid, Interruption> {
+    ) -> Result<Transaction, Interruption> {
         let build_error =
             || Interruption::Disconnect("closing_sig does not match our closing_complete".into());
         let Proposal {
             terms,
             peer_nonce,
             signatures,
-        } = proposal.ok_or_else(build_error)?;
+        } = *negotiation.proposed.take().ok_or_else(build_error)?;
         let has_same_terms = (reply.fee_sat, reply.lock_time) == (terms.fee_sat, terms.lock_time)
             && (&reply.closer_script, &reply.closee_script)
                 == (&terms.closer_script, &terms.closee_script);
         let (_, signature) = (signatures.iter())
             .find(|(variant, _)| has_same_terms && *variant == reply.variant)
             .ok_or_else(build_error)?;
-        let transaction = self.complete_closing(signature, peer_nonce, reply.partial_signature)?;
-        self.broadcast_closing(&transaction).await;
-        Ok(transaction.compute_txid())
+        let next_nonce = reply.next_closee_nonce.as_ref().map(parse_nonce);
+        negotiation.remote_nonce = next_nonce.transpose()?.map(Box::new);
+        self.complete_closing(signature, &peer_nonce, reply.partial_signature)
     }
 
     /// Answers `closing_complete`. Any error uses up our closee nonce, so it drops the connection.
@@ -314,12 +372,8 @@ impl ChannelTask {
         let transaction =
             self.complete_closing(&signature, &peer_nonce, peer_signature.partial_signature)?;
         // If the peer's fee is too low or its lock time lies ahead, we still propose our own close.
-        if self.broadcast_closing(&transaction).await {
-            negotiation.closing_txid = Some(transaction.compute_txid());
-        }
-        if let Some((remote_script, _)) = negotiation.remote.as_deref_mut() {
-            remote_script.clone_from(&complete.closer_script);
-        }
+        self.add_closing(Side::Remote, transaction).await?;
+        negotiation.remote_script = Some(complete.closer_script.clone());
         negotiation.closee_nonce = self
             .node
             .client
@@ -366,20 +420,6 @@ impl ChannelTask {
             &ours.closing.transaction,
             &signature.0,
         ))
-    }
-
-    /// Returns whether the ledger accepts `transaction`. It may already have the other party's version.
-    async fn broadcast_closing(&self, transaction: &Transaction) -> bool {
-        let result = self
-            .node
-            .follower
-            .get_rpc()
-            .send_transaction(transaction)
-            .await;
-        if let Err(error) = &result {
-            tracing::warn!(channel_id = %self.handle.id, %error, "the ledger did not accept the closing transaction");
-        }
-        result.is_ok()
     }
 
     fn build_proposal(&self, closer: Side, terms: &ClosingComplete) -> ClosingProposal {

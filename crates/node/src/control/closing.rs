@@ -1,6 +1,7 @@
-//! The operator's requests to close a channel.
+//! The operator's requests to close a channel. Each is durable before it has any effect.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Txid;
@@ -8,32 +9,62 @@ use lnquorum_onchain::OnChainError;
 use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::ControlError;
-use crate::channel::{ChannelHandle, Input};
+use crate::channel::{Annotation, ChannelHandle, Input};
 use crate::node::Node;
 
 /// A mutual close has no HTLC and so no deadline. One that is expected to confirm within about a
 /// day returns the funds no later than a force close, whose contest delay is at least as long.
 const MUTUAL_CLOSE_TARGET_BLOCKS: u32 = 144;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+const FORCE_CLOSE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Broadcasts our commitment, unless a mutual close has confirmed or can confirm.
-pub(super) async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, ControlError> {
+pub(super) async fn force_close(
+    node: &Arc<Node>,
+    handle: &Arc<ChannelHandle>,
+) -> Result<Txid, ControlError> {
     if handle.get_state().get_next_local_number() == 0 {
         return Err(ControlError::Refused(
             "the channel has no commitment".into(),
         ));
     }
+    store_force_close_request(node, handle, true).await?;
+    attempt_force_close(node, handle).await.map_err(|error| {
+        tokio::spawn(continue_force_close(node.clone(), handle.clone()));
+        build_pending_error(error)
+    })
+}
+
+/// Repeats a stored request until the resolver has taken it over, or a mutual close makes it needless.
+pub(crate) async fn continue_force_close(node: Arc<Node>, handle: Arc<ChannelHandle>) {
+    while !handle.is_closing() && attempt_force_close(&node, &handle).await.is_err() {
+        sleep(FORCE_CLOSE_RETRY_DELAY).await;
+    }
+}
+
+async fn store_force_close_request(
+    node: &Node,
+    handle: &ChannelHandle,
+    is_requested: bool,
+) -> Result<(), OnChainError> {
+    let update = |annotation: &mut Annotation| annotation.is_force_close_requested = is_requested;
+    Ok(Annotation::update(&node.client, handle.slot, update).await?)
+}
+
+/// Returns only a transaction that the ledger has.
+async fn attempt_force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid, OnChainError> {
     if !handle.is_closing()
         && let Some(txid) = find_viable_close(node, handle).await?
     {
+        store_force_close_request(node, handle, false).await?;
         return Ok(txid);
     }
     let reason = "the operator requested a force close";
     let is_first_request = handle.mark_closing(node, reason);
-    let txid = (node.onchain.force_close(handle.slot).await).map_err(build_pending_error)?;
+    let txid = node.onchain.force_close(handle.slot).await?;
     // Sent after the broadcast, so that the peer's commitment does not compete with ours.
     if let Some(connection) = node
         .registry
@@ -42,15 +73,30 @@ pub(super) async fn force_close(node: &Node, handle: &ChannelHandle) -> Result<T
     {
         connection.send_error(handle.id, reason);
     }
+    // The resolver reports no error if the commitment is not worth the fee that the mempool requires.
+    let outpoint = handle.setup.context.parameters().funding_outpoint;
+    if node.follower.get_spend(&outpoint).is_none()
+        && let Err(error) = node.follower.get_rpc().get_transaction(txid).await
+    {
+        return Err(OnChainError::Unavailable(format!(
+            "the ledger has not accepted commitment {txid}: {error}"
+        )));
+    }
     Ok(txid)
 }
 
-pub(super) async fn negotiate_close(handle: &ChannelHandle) -> Result<Txid, ControlError> {
+/// Starts a mutual close, or raises its fee to the estimate.
+pub(super) async fn negotiate_close(
+    node: &Node,
+    handle: &ChannelHandle,
+) -> Result<Txid, ControlError> {
     if handle.is_closing() {
         return Err(ControlError::Refused(
             "the channel is already closing on the ledger".into(),
         ));
     }
+    let update = |annotation: &mut Annotation| annotation.is_shutdown_requested = true;
+    Annotation::update(&node.client, handle.slot, update).await?;
     let (reply, receiver) = oneshot::channel();
     handle.send_input(Input::Shutdown(reply));
     let result = receiver.await;

@@ -48,7 +48,7 @@ pub(crate) async fn handle_request(
             encode_answer(if force {
                 force_close(node, &handle).await?
             } else {
-                negotiate_close(&handle).await?
+                negotiate_close(node, &handle).await?
             })
         }
         Request::CreateInvoice { amount_msat } => {

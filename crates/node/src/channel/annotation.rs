@@ -1,0 +1,66 @@
+//! What the node stores about a channel without a step, so that it needs no quorum.
+
+use bitcoin::Transaction;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::borsh_adapter::Consensus;
+use lnquorum_client::{Client, ClientError};
+use lnquorum_protocol::Slot;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The work that a restart must continue. Losing it delays a close, and loses no funds.
+#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Annotation {
+    /// Whether the ledger has ever accepted our funding transaction.
+    pub has_broadcast_funding: bool,
+    /// Whether the operator has requested a mutual close.
+    pub is_shutdown_requested: bool,
+    /// Whether the operator has requested a force close.
+    pub is_force_close_requested: bool,
+    /// The signed closing transaction whose fee we pay.
+    pub local_closing: Option<Consensus<Transaction>>,
+    /// The signed closing transaction whose fee the peer pays.
+    pub remote_closing: Option<Consensus<Transaction>>,
+}
+
+impl Annotation {
+    pub fn load(client: &Client, slot: Slot) -> Self {
+        Self::decode(client.get_annotation(slot).as_deref())
+    }
+
+    /// Applies `update`, and returns once the result is durable.
+    pub async fn update(
+        client: &Client,
+        slot: Slot,
+        update: impl FnOnce(&mut Self),
+    ) -> Result<(), ClientError> {
+        let update_bytes = |bytes: Option<&[u8]>| {
+            let mut annotation = Self::decode(bytes);
+            update(&mut annotation);
+            borsh::to_vec(&(FORMAT_VERSION, annotation)).expect("writing to a vector cannot fail")
+        };
+        client.update_annotation(slot, update_bytes).await
+    }
+
+    /// An annotation of another format version counts as empty.
+    fn decode(bytes: Option<&[u8]>) -> Self {
+        bytes
+            .and_then(|bytes| borsh::from_slice(bytes.strip_prefix(&[FORMAT_VERSION])?).ok())
+            .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_fixture_decodes() {
+        let expected = Annotation {
+            has_broadcast_funding: true,
+            is_force_close_requested: true,
+            ..Annotation::default()
+        };
+        assert_eq!(Annotation::decode(Some(&[1, 1, 0, 1, 0, 0])), expected);
+    }
+}

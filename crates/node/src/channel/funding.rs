@@ -1,0 +1,80 @@
+//! The funding transaction, until it confirms or the channel is abandoned.
+
+use lnquorum_protocol::Phase;
+use lnquorum_protocol::ledger::LedgerView;
+use tokio::time::Instant;
+
+use super::{Annotation, ChannelTask, LONG_RETRY_DELAY};
+
+/// BOLT 2's number of blocks after which an unfunded channel is forgotten.
+const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
+
+impl ChannelTask {
+    pub(super) fn is_awaiting_funding(&self) -> bool {
+        self.get_channel().phase == Phase::Opening
+    }
+
+    /// Makes sure, once for each block, that our funding transaction is in the mempool and pays enough.
+    pub(super) async fn broadcast_funding(&mut self) {
+        let height = self.node.follower.get_height();
+        let is_current = self.is_funding_broadcast && self.funding_height == height;
+        let Some(plan) = self.note.funding_plan.as_ref().filter(|_| !is_current) else {
+            return;
+        };
+        let result = (self.node.onchain.get_wallet())
+            .broadcast_funding(plan, self.handle.slot)
+            .await;
+        (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
+        if let Err(error) = result {
+            tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
+            self.schedule_wakeup(Instant::now() + LONG_RETRY_DELAY);
+        } else if !self.has_broadcast_funding() {
+            let update = |annotation: &mut Annotation| annotation.has_broadcast_funding = true;
+            // The log reports its own failure, and the next step then stops the node.
+            (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+        }
+    }
+
+    /// A commitment cannot confirm without its parent, so the broadcasts continue during a force
+    /// close. A transaction that the ledger has never accepted is dropped instead, which costs no fee.
+    pub(super) async fn broadcast_funding_of_closing_channel(&mut self) {
+        let outpoint = self.handle.setup.context.parameters().funding_outpoint;
+        if !self.is_funding_broadcast && !self.has_broadcast_funding() {
+            self.release_funding_plan();
+        } else if self.handle.get_funding_depth(&self.node) == 0
+            && self.node.follower.get_spend(&outpoint).is_none()
+        {
+            self.broadcast_funding().await;
+        }
+    }
+
+    fn has_broadcast_funding(&self) -> bool {
+        Annotation::load(&self.node.client, self.handle.slot).has_broadcast_funding
+    }
+
+    /// Abandons a channel that is unfunded after BOLT 2's timeout, unless the mempool has our own
+    /// funding transaction. The resolver keeps watching the funding outpoint.
+    pub(super) async fn check_funding_timeout(&mut self) {
+        let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
+        if self.node.follower.get_height() < Some(timeout_height) || self.is_funding_broadcast {
+            return;
+        }
+        // After a start, the view may not have looked up the outpoint yet.
+        let outpoint = self.handle.setup.context.parameters().funding_outpoint;
+        self.node.follower.watch_outpoint(outpoint);
+        if self.node.follower.is_history_known(&outpoint)
+            && self.handle.get_funding_depth(&self.node) == 0
+            && self.node.follower.get_spend(&outpoint).is_none()
+        {
+            self.release_funding_plan();
+            self.handle.mark_unfunded(&self.node);
+        }
+    }
+
+    /// Stops broadcasting our funding transaction, and unlocks its inputs.
+    pub(super) fn release_funding_plan(&mut self) {
+        if let Some(plan) = self.note.funding_plan.take() {
+            self.node.onchain.get_wallet().cancel_funding(&plan);
+        }
+    }
+}

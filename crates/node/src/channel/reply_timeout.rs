@@ -1,0 +1,70 @@
+//! Disconnects a peer that answers pings, but not the channel's messages. `channel_reestablish`
+//! often resumes such a peer, long before an HTLC's deadline would close the channel.
+
+use std::time::Duration;
+
+use lnquorum_channel::Side;
+use lnquorum_protocol::Phase;
+use tokio::time::Instant;
+
+use super::session::Session;
+use super::{ChannelTask, Interruption};
+
+/// How long a peer may take to send a message that it owes.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A message that the peer owes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct OwedReply {
+    name: &'static str,
+    /// Distinguishes consecutive messages with one name.
+    commitment_number: Option<u64>,
+}
+
+impl ChannelTask {
+    /// Call it when the task has no work left, so that only the peer's time is measured.
+    pub(super) fn check_reply_timeout(&mut self) -> Result<(), Interruption> {
+        let owed = (self.session.as_ref()).and_then(|session| self.find_owed_reply(session));
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        (session.reply_deadline).take_if(|(reply, _)| Some(*reply) != owed);
+        // The reply may be among the messages that wait for admission.
+        let Some(reply) = owed.filter(|_| session.queue.is_empty()) else {
+            return Ok(());
+        };
+        let now = Instant::now();
+        let (_, deadline) = *(session.reply_deadline).get_or_insert((reply, now + REPLY_TIMEOUT));
+        if now >= deadline {
+            return Err(Interruption::Disconnect(format!(
+                "expected {} within {} s",
+                reply.name,
+                REPLY_TIMEOUT.as_secs()
+            )));
+        }
+        self.schedule_wakeup(deadline);
+        Ok(())
+    }
+
+    fn find_owed_reply(&self, session: &Session) -> Option<OwedReply> {
+        let channel = self.get_channel();
+        let (name, commitment_number) = if !session.is_usable {
+            // In the other phases the peer may have forgotten the channel.
+            let is_owed = !session.is_reestablished && channel.phase == Phase::Ready;
+            (is_owed.then_some("channel_reestablish")?, None)
+        } else if channel.is_awaiting_revocation() {
+            ("revoke_and_ack", Some(channel.history.count))
+        } else if !session.unsigned.updates.is_empty() || channel.is_commitment_due(Side::Local) {
+            (
+                "commitment_signed",
+                Some(self.state.get_next_local_number()),
+            )
+        } else {
+            (self.find_owed_closing_message()?, None)
+        };
+        Some(OwedReply {
+            name,
+            commitment_number,
+        })
+    }
+}

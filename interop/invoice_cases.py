@@ -1,14 +1,17 @@
 """Payments that the reference node receives."""
 
+import signal
+import struct
 import time
 
-from checks import require_never, require_true
+from checks import require_never, require_true, wait_until
 from cluster import Cluster
-from node_actions import create_invoice
+from node_actions import create_invoice, get_funding_spend
 from registry import register_node_case
 from wire_channel import (
     UPDATE_FAIL,
     UPDATE_FULFILL,
+    WireChannel,
 )
 from wire_htlcs import expect_removal, get_removal, process_messages, process_until, send_part
 from wire_setup import (
@@ -16,6 +19,30 @@ from wire_setup import (
     open_ready_channel,
     require_open,
 )
+
+
+def commit_part(channel: WireChannel, payment_hash: bytes, amount_msat: int, expiry_blocks: int = 200) -> None:
+    send_part(channel, payment_hash, amount_msat, channel.cluster.get_height() + expiry_blocks)
+    channel.commit_updates()
+
+
+def crash_after_receipt(cluster: Cluster, downtime_blocks: int) -> WireChannel:
+    """Restarts the node with a receipt for two unfulfilled parts, and returns the channel of the second.
+
+    The first expires in 25 blocks. The receipt is in the file of format 3, which the node migrates.
+    """
+    channels = [open_ready_channel(cluster), open_ready_channel(cluster)]
+    payment_hash, receipts = create_invoice(cluster, 300_000_000), b""
+    for index, (amount_msat, expiry_blocks) in enumerate([(298_000_000, 25), (1_000_000, 200)]):
+        commit_part(channels[index], payment_hash, amount_msat, expiry_blocks)
+        process_messages(channels[index], 1)
+        receipts += payment_hash + struct.pack("<IQBB", get_summary(channels[index])["slot"], 0, index, 2)
+    cluster.stop_last_process(signal.SIGKILL)
+    (cluster.node_directory / "data" / "receipts-v1").write_bytes(receipts)
+    cluster.call_ledger("simmine", downtime_blocks)
+    cluster.start_node()
+    channels[1].reestablish_channel()
+    return channels[1]
 
 
 @register_node_case
@@ -78,4 +105,44 @@ def time_out_incomplete_payment(cluster: Cluster) -> None:
     process_messages(channel, 1)
     send_part(channel, payment_hash, 10_000_000, cluster.get_height() + 200)
     channel.commit_updates()
+    expect_removal(channel, 1, "fulfill")
+
+
+@register_node_case
+def ignore_payment_part_on_closed_channel(cluster: Cluster) -> None:
+    """A dust part has no output, so it is lost when its channel closes."""
+    first, second = open_ready_channel(cluster), open_ready_channel(cluster)
+    payment_hash = create_invoice(cluster, 300_000)
+    commit_part(first, payment_hash, 299_000)
+    process_messages(first, 1)
+    cluster.run_command("channel", "close", "--force", first.channel_id.hex(), "--dir", cluster.node_directory)
+    wait_until(lambda: get_funding_spend(first), "the commitment")
+    cluster.mine_and_wait(1)
+    commit_part(second, payment_hash, 1_000)
+    process_messages(second, 2)
+    require_true(not get_removal(second, 0), "expected the part of 1 of 300 sat to wait for the rest")
+    commit_part(second, payment_hash, 299_000)
+    expect_removal(second, 0, "fulfill")
+
+
+@register_node_case
+def settle_stored_receipt(cluster: Cluster) -> None:
+    """Control for fail_stored_receipt_with_expired_part."""
+    expect_removal(crash_after_receipt(cluster, 1), 0, "fulfill")
+
+
+@register_node_case
+def fail_stored_receipt_with_expired_part(cluster: Cluster) -> None:
+    """The preimage has not left the node, and one part expires while the node is down."""
+    expect_removal(crash_after_receipt(cluster, 26), 0, "fail")
+
+
+@register_node_case
+def refuse_overpayment(cluster: Cluster) -> None:
+    """BOLT 4: more than twice the amount fails with incorrect_or_unknown_payment_details."""
+    channel, payment_hash = open_ready_channel(cluster), create_invoice(cluster, 10_000_000)
+    commit_part(channel, payment_hash, 20_000_001)
+    reason = channel.receive_update(UPDATE_FAIL)[42:]
+    require_true(reason.startswith(struct.pack(">HQ", 0x400F, 20_000_001)), f"unexpected reason {reason.hex()}")
+    commit_part(channel, payment_hash, 20_000_000)
     expect_removal(channel, 1, "fulfill")

@@ -80,3 +80,11 @@ def split_payment_within_in_flight_limit(cluster: Cluster) -> None:
     channels = open_shared_channels(cluster, max_htlc_value_in_flight_msat=100_000_000)
     for amount_msat in (60_000_000, 60_000_000, 70_000_000):
         receive_payment(channels, amount_msat)
+
+
+@register_node_case
+def split_payment_above_htlc_minimum(cluster: Cluster) -> None:
+    """100,100 sat need two channels, and a remainder of 100 sat would be below htlc_minimum_msat."""
+    allow_payments(cluster)
+    channels = open_shared_channels(cluster, max_htlc_value_in_flight_msat=100_000_000, htlc_minimum_msat=1_000_000)
+    receive_payment(channels, 100_100_000)

@@ -14,7 +14,7 @@ use libfuzzer_sys::fuzz_target;
 use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_crypto::{PublicIdentity, PublicNonce};
-use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, PaymentHistory};
+use lnquorum_node::{Invoices, PaymentHistory, PaymentStore};
 use lnquorum_protocol::{
     Limits, Operation, Request, Response, StoredRecord, Transition, ValidationContext,
     run_sign_checks,
@@ -33,7 +33,7 @@ const STEP: u8 = 4;
 const FILE: u8 = 5;
 const TEXT: u8 = 6;
 const HANDSHAKE: u8 = 7;
-const NODE_LOG: u8 = 8;
+const PAYMENT_RECORD: u8 = 8;
 const LEDGER_RESPONSE: u8 = 9;
 
 static RECORDING: LazyLock<Recording> = LazyLock::new(record_channel);
@@ -49,7 +49,7 @@ fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [FILE, bytes @ ..] => drop((StoredRecord::decode(bytes), ProposalFile::parse(bytes, "input"))),
     [TEXT, bytes @ ..] => drop(str::from_utf8(bytes).map(parse_text)),
     [HANDSHAKE, bytes @ ..] => RUNTIME.block_on(answer_handshake(bytes)),
-    [NODE_LOG, bytes @ ..] => RUNTIME.block_on(load_node_logs(bytes)),
+    [PAYMENT_RECORD, bytes @ ..] => load_payment_record(bytes),
     [LEDGER_RESPONSE, bytes @ ..] => RUNTIME.block_on(ledger_responses::call_methods(bytes)),
     _ => {}
 });
@@ -59,12 +59,11 @@ async fn answer_handshake(bytes: &[u8]) {
     let _ = Session::respond(&mut stream, &NodeKey::from_hash(&[1; 32])).await;
 }
 
-async fn load_node_logs(bytes: &[u8]) {
-    let [log, empty_log] = [(); 2].map(|()| Arc::new(MemoryAppendLog::default()));
-    log.append_bytes(bytes.to_vec()).await.unwrap();
-    let _ = Invoices::load(log.clone(), empty_log.clone());
-    let _ = Invoices::load(empty_log, log.clone());
-    let _ = PaymentHistory::load(log);
+fn load_payment_record(bytes: &[u8]) {
+    let records = [(Vec::new(), bytes.to_vec())];
+    let store = Arc::new(PaymentStore::from_records(records.into()));
+    let _ = Invoices::load(store.clone());
+    let _ = PaymentHistory::load(store);
 }
 
 fn parse_peer_message(bytes: &[u8]) {

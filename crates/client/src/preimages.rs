@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Request, Response, Rule, Slot, SlotState, Source,
+    MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Request, Response, Rule, Slot,
+    SlotState, Source,
 };
 use tokio::time::sleep;
 
@@ -21,10 +22,47 @@ const MAX_CONCURRENT_READ_COUNT: usize = 16;
 /// How long a fulfillment may take before its preimage is recorded separately.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Blocks between the last acceptance of an HTLC and the force close for its claim, which comes half
+/// of `min_expiry_gap_blocks` before its expiry.
+const SETTLEMENT_MARGIN_BLOCKS: u32 = 2;
+
 /// The recorded preimages of each slot that has any.
 pub type RecordedPreimages = BTreeMap<Slot, BTreeSet<[u8; 32]>>;
 
 impl Client {
+    /// Checks that the incoming HTLC `source` can be claimed, and sets its allowance aside.
+    ///
+    /// Call it for every part of a received payment right before releasing the preimage, also for a
+    /// part that passed earlier. It does not wait, and a repeated call changes nothing.
+    pub fn accept_payment_part(&self, source: Source) -> Result<()> {
+        let Source { slot, htlc_id } = source;
+        let state = self.require_state(slot)?;
+        let channel = state.get_channel()?;
+        let htlc = self.with_validation_context(&self.get_settings(), |validation_context| {
+            let live = (channel.find_htlc(Side::Remote, htlc_id))
+                .filter(|live| live.removal.is_none() || live.is_fulfilled())
+                .ok_or_else(|| {
+                    let actual = format_args!("unknown or failed id {htlc_id}");
+                    Rule::FeeReserve.build_violation("an incoming HTLC", actual)
+                })?;
+            let ledger = validation_context.ledger;
+            let height = ledger.get_height().ok_or(Missing::Ledger)?;
+            let gap_blocks = validation_context.settings.limits.min_expiry_gap_blocks;
+            Rule::ExpiryMargin.require_at_least(
+                "blocks until expiry",
+                live.htlc.cltv_expiry.saturating_sub(height),
+                gap_blocks / 2 + SETTLEMENT_MARGIN_BLOCKS + 1,
+            )?;
+            Rule::FundingConfirmed.require(
+                (ledger.get_spend(&channel.parameters().funding_outpoint)).is_none(),
+                "an unspent funding output",
+                "a closed channel",
+            )?;
+            Ok::<_, Refusal>(live.htlc)
+        })?;
+        self.request_allowance(&state, &htlc)
+    }
+
     /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every
     /// watchtower and every recovery then finds them. No step or close of the channel delays it.
     pub async fn record_preimages(&self, slot: Slot, preimages: &[[u8; 32]]) -> Result<()> {

@@ -2,97 +2,78 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::{Htlc, compute_payment_hash};
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Evidence, SlotState, Source};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::append_log::{AppendLog, FileLog, append_records, read_records};
 use crate::channel::{Input, Outcome};
 use crate::control::Invoice;
+use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
 use crate::node::Node;
+use crate::payment_store::{PaymentStore, Record};
 
-/// Each record is a preimage and an amount in msat.
-const INVOICE_FILE: &str = "invoices-v1";
-const INVOICE_RECORD_SIZE: u64 = 40;
-/// Each record is a [`Receipt`].
-const RECEIPT_FILE: &str = "receipts-v1";
-const RECEIPT_RECORD_SIZE: u64 = 46;
 /// How long the parts of a payment wait for the rest.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PART_COUNT: usize = 64;
-const FAILURE: Outcome = Outcome::Released(Evidence::Certified);
+/// BOLT 4: the recipient fails a payment of more than this multiple of the invoice's amount.
+const MAX_OVERPAYMENT_FACTOR: u64 = 2;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The invoices of the node.
 pub struct Invoices {
-    invoice_log: Arc<dyn AppendLog>,
-    receipt_log: Arc<dyn AppendLog>,
+    store: Arc<PaymentStore>,
     entries: Mutex<BTreeMap<[u8; 32], Entry>>,
 }
 
 struct Entry {
     preimage: [u8; 32],
+    /// 0 accepts any amount.
     amount_msat: u64,
     status: Status,
 }
 
-#[derive(Debug, PartialEq)]
 enum Status {
     /// The HTLCs that wait for the total, with their amounts.
     Open(Vec<(Source, u64)>),
-    /// The receipts are being written.
-    Settling,
+    /// The receipt from before the start: the only HTLCs that can get the preimage.
+    Restored(Vec<Source>),
+    /// [`settle_invoice`] decides the outcome of these HTLCs.
+    Settling(Vec<Source>),
     /// The only HTLCs that get the preimage.
     Paid(Vec<Source>),
 }
 
-/// One of the HTLCs that paid an invoice. All are written together, before any is fulfilled.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Receipt {
-    payment_hash: [u8; 32],
-    source: Source,
-    part_index: u8,
-    part_count: u8,
-}
-
 impl Invoices {
-    /// Loads the invoices in `data_directory`.
-    pub fn open(data_directory: &Path) -> io::Result<Self> {
-        Self::load(
-            FileLog::open(data_directory, INVOICE_FILE, INVOICE_RECORD_SIZE)?,
-            FileLog::open(data_directory, RECEIPT_FILE, RECEIPT_RECORD_SIZE)?,
-        )
-    }
-
-    /// Loads the invoices from `invoice_log`, and the HTLCs that paid them from `receipt_log`.
-    pub fn load(
-        invoice_log: Arc<dyn AppendLog>,
-        receipt_log: Arc<dyn AppendLog>,
-    ) -> io::Result<Self> {
-        let mut entries: BTreeMap<_, _> = (read_records(&*invoice_log)?.into_iter())
-            .map(|(preimage, amount_msat)| build_entry(preimage, amount_msat))
-            .collect();
-        let mut sources = Vec::new();
-        for receipt in read_records::<Receipt>(&*receipt_log)? {
-            // No preimage was released for a set of receipts that a crash cut short.
-            sources.truncate(receipt.part_index.into());
-            sources.push(receipt.source);
-            if sources.len() == usize::from(receipt.part_count)
-                && let Some(entry) = entries.get_mut(&receipt.payment_hash)
-            {
-                entry.status = Status::Paid(sources.clone());
+    /// Loads the invoices, and the HTLCs that paid them, from `store`.
+    pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
+        let invoices = Self {
+            store,
+            entries: Mutex::default(),
+        };
+        for record in invoices.store.read_records()? {
+            match record {
+                Record::Invoice {
+                    preimage,
+                    amount_msat,
+                } => {
+                    invoices.insert_invoice(preimage, amount_msat);
+                }
+                Record::Receipt {
+                    payment_hash,
+                    sources,
+                } if !sources.is_empty() => {
+                    invoices.set_status(&payment_hash, Status::Restored(sources));
+                }
+                Record::Receipt { .. } | Record::Part(_) => {}
             }
         }
-        Ok(Self {
-            invoice_log,
-            receipt_log,
-            entries: Mutex::new(entries),
-        })
+        Ok(invoices)
     }
 
     /// Returns the invoice for `preimage` once that is durable.
@@ -101,51 +82,41 @@ impl Invoices {
         preimage: [u8; 32],
         amount_msat: u64,
     ) -> io::Result<Invoice> {
-        append_records(&*self.invoice_log, &[(preimage, amount_msat)]).await?;
-        let (payment_hash, entry) = build_entry(preimage, amount_msat);
-        self.entries.lock().insert(payment_hash, entry);
-        Ok(Invoice {
-            payment_hash,
+        let record = Record::Invoice {
+            preimage,
             amount_msat,
-        })
+        };
+        self.store.write_record(record).await?;
+        Ok(self.insert_invoice(preimage, amount_msat))
     }
 
-    /// Records that `sources` pay the invoice, and returns its preimage. After an error the invoice
-    /// is open again.
-    async fn record_payment(
-        &self,
-        payment_hash: [u8; 32],
-        sources: &[Source],
-    ) -> io::Result<[u8; 32]> {
-        let build_receipt = |(part_index, &source)| Receipt {
-            payment_hash,
-            source,
-            part_index,
-            part_count: sources.len() as u8,
-        };
-        let receipts: Vec<_> = (0..).zip(sources).map(build_receipt).collect();
-        let result = append_records(&*self.receipt_log, &receipts).await;
-        let mut entries = self.entries.lock();
-        let entry = entries
-            .get_mut(&payment_hash)
-            .ok_or(io::ErrorKind::NotFound)?;
-        entry.status = match result {
-            Ok(()) => Status::Paid(sources.to_vec()),
-            Err(_) => Status::Open(Vec::new()),
-        };
-        result.map(|()| entry.preimage)
-    }
-}
-
-fn build_entry(preimage: [u8; 32], amount_msat: u64) -> ([u8; 32], Entry) {
-    (
-        compute_payment_hash(&preimage),
-        Entry {
+    fn insert_invoice(&self, preimage: [u8; 32], amount_msat: u64) -> Invoice {
+        let payment_hash = compute_payment_hash(&preimage);
+        let entry = Entry {
             preimage,
             amount_msat,
             status: Status::Open(Vec::new()),
-        },
-    )
+        };
+        self.entries.lock().insert(payment_hash, entry);
+        Invoice {
+            payment_hash,
+            amount_msat,
+        }
+    }
+
+    fn set_status(&self, payment_hash: &[u8; 32], status: Status) {
+        if let Some(entry) = self.entries.lock().get_mut(payment_hash) {
+            entry.status = status;
+        }
+    }
+
+    async fn write_receipt(&self, payment_hash: [u8; 32], sources: Vec<Source>) -> io::Result<()> {
+        let record = Record::Receipt {
+            payment_hash,
+            sources,
+        };
+        self.store.write_record(record).await
+    }
 }
 
 /// Fulfills the irrevocable incoming `htlc` of the channel with `state` once its invoice has the
@@ -155,73 +126,157 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
         slot: state.slot,
         htlc_id: htlc.id,
     };
+    let reject_part = || {
+        let height = node.follower.get_height().unwrap_or(0);
+        fail_part(
+            node,
+            source,
+            &build_incorrect_payment_reason(htlc.amount_msat, height),
+        );
+    };
     let mut entries = node.invoices.entries.lock();
     let Some(entry) = entries.get_mut(&htlc.payment_hash) else {
-        return send_outcome(node, source, FAILURE);
+        return reject_part();
     };
-    let parts = match &mut entry.status {
+    let (sources, is_restored) = match &mut entry.status {
         Status::Paid(sources) if sources.contains(&source) => {
             return send_outcome(node, source, Outcome::Fulfilled(entry.preimage));
         }
-        Status::Open(parts) if parts.len() < MAX_PART_COUNT && is_claimable(node, state, htlc) => {
-            parts
+        Status::Settling(receipt) if receipt.contains(&source) => return,
+        Status::Restored(receipt) if receipt.contains(&source) => (receipt.clone(), true),
+        Status::Paid(_) | Status::Settling(_) | Status::Restored(_) => return reject_part(),
+        Status::Open(parts) => {
+            for (part, _) in parts.extract_if(.., |(part, _)| !is_claimable(node, *part)) {
+                fail_part(node, part, &MPP_TIMEOUT);
+            }
+            let amounts_msat = parts.iter().map(|&(_, amount_msat)| amount_msat);
+            let total_msat = amounts_msat.fold(htlc.amount_msat, u64::saturating_add);
+            let max_total_msat = entry.amount_msat.saturating_mul(MAX_OVERPAYMENT_FACTOR);
+            if parts.len() >= MAX_PART_COUNT
+                || (entry.amount_msat > 0 && total_msat > max_total_msat)
+            {
+                return reject_part();
+            }
+            if !is_claimable(node, source) {
+                return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
+            }
+            parts.push((source, htlc.amount_msat));
+            if total_msat < entry.amount_msat {
+                tokio::spawn(expire_part(node.clone(), htlc.payment_hash, source));
+                return;
+            }
+            (parts.iter().map(|&(part, _)| part).collect(), false)
         }
-        _ => return send_outcome(node, source, FAILURE),
     };
-    parts.push((source, htlc.amount_msat));
-    let (node, payment_hash) = (node.clone(), htlc.payment_hash);
-    if parts
-        .iter()
-        .map(|(_, amount_msat)| amount_msat)
-        .sum::<u64>()
-        >= entry.amount_msat
-    {
-        let sources = parts.iter().map(|&(source, _)| source).collect();
-        entry.status = Status::Settling;
-        tokio::spawn(settle_invoice(node, payment_hash, sources));
-    } else {
-        tokio::spawn(fail_part_after_timeout(node, payment_hash, source));
-    }
+    entry.status = Status::Settling(sources.clone());
+    tokio::spawn(settle_invoice(
+        node.clone(),
+        entry.preimage,
+        sources,
+        is_restored,
+    ));
 }
 
-/// Tells whether the time and the fee reserve suffice to claim `htlc` on the ledger.
-fn is_claimable(node: &Node, state: &SlotState, htlc: &Htlc) -> bool {
-    let margin_blocks = node.client.get_settings().limits.min_expiry_gap_blocks / 2 + 2;
-    let has_margin = (node.follower.get_height())
-        .is_some_and(|height| htlc.cltv_expiry.saturating_sub(height) > margin_blocks);
-    has_margin
-        && (node.client.request_allowance(state, htlc))
-            .inspect_err(|error| tracing::warn!(htlc.id, state.slot, "refusing a payment: {error}"))
+/// Tells whether the HTLC `source` is on an open channel, and the time and the fee reserve suffice
+/// to claim it on the ledger.
+fn is_claimable(node: &Node, source: Source) -> bool {
+    (node.registry.find_by_slot(source.slot)).is_some_and(|incoming| !incoming.is_closing())
+        && (node.client.accept_payment_part(source))
+            .inspect_err(|error| tracing::warn!(?source, "refusing a payment: {error}"))
             .is_ok()
 }
 
-async fn settle_invoice(node: Arc<Node>, payment_hash: [u8; 32], sources: Vec<Source>) {
-    let outcome = match node.invoices.record_payment(payment_hash, &sources).await {
-        Ok(preimage) => Outcome::Fulfilled(preimage),
-        Err(error) => {
-            tracing::error!("refusing a payment whose receipt cannot be stored: {error}");
-            FAILURE
+/// Fulfills all of `sources` once their receipt is durable. If one was lost during that write, or
+/// while the node was down, it fails all and reopens the invoice. An error stops the node.
+async fn settle_invoice(
+    node: Arc<Node>,
+    preimage: [u8; 32],
+    sources: Vec<Source>,
+    is_restored: bool,
+) -> io::Result<()> {
+    let (invoices, payment_hash) = (&node.invoices, compute_payment_hash(&preimage));
+    if !is_restored {
+        invoices
+            .write_receipt(payment_hash, sources.clone())
+            .await?;
+    }
+    while node.follower.get_height().is_none() && !has_removed_part(&node, &sources) {
+        sleep(RETRY_DELAY).await;
+    }
+    if sources.iter().all(|&source| is_claimable(&node, source))
+        || (is_restored && is_preimage_released(&node, &sources, preimage).await)
+    {
+        invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
+        for source in sources {
+            node.keep_preimage(source, preimage);
+            send_outcome(&node, source, Outcome::Fulfilled(preimage));
         }
-    };
-    for source in sources {
-        send_outcome(&node, source, outcome);
+    } else {
+        invoices.write_receipt(payment_hash, Vec::new()).await?;
+        invoices.set_status(&payment_hash, Status::Open(Vec::new()));
+        for source in sources {
+            fail_part(&node, source, &MPP_TIMEOUT);
+        }
+    }
+    Ok(())
+}
+
+/// Tells whether an earlier process may have given `preimage` to the voters for one of `sources`.
+async fn is_preimage_released(node: &Node, sources: &[Source], preimage: [u8; 32]) -> bool {
+    while !has_removed_part(node, sources) {
+        // Until a slot is rebuilt, its pending step may fulfill a part.
+        let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;
+        let reads = (sources.iter()).map(|source| node.client.read_preimages(source.slot));
+        match futures::future::try_join_all(reads).await {
+            Ok(lists) if lists.iter().any(|list| list.contains(&preimage)) => break,
+            Ok(_) if is_rebuilt => return has_removed_part(node, sources),
+            _ => sleep(RETRY_DELAY).await,
+        }
+    }
+    true
+}
+
+fn has_removed_part(node: &Node, sources: &[Source]) -> bool {
+    sources.iter().any(|source| {
+        let state = node.client.get_state(source.slot);
+        let channel = state.as_ref().and_then(|state| state.channel.as_ref());
+        let live = channel.and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id));
+        live.is_none_or(|live| live.removal.is_some())
+    })
+}
+
+/// Fails the HTLC `source` if it still waits for other parts after [`PART_TIMEOUT`], or when it
+/// stops being claimable.
+async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
+    let deadline = Instant::now() + PART_TIMEOUT;
+    let mut ledger_changes = node.ledger_changes.subscribe();
+    loop {
+        let has_timed_out = timeout_at(deadline, ledger_changes.changed())
+            .await
+            .is_err();
+        let mut entries = node.invoices.entries.lock();
+        let status = entries
+            .get_mut(&payment_hash)
+            .map(|entry| &mut entry.status);
+        let Some(Status::Open(parts)) = status else {
+            return;
+        };
+        let Some(index) = parts.iter().position(|&(part, _)| part == source) else {
+            return;
+        };
+        if has_timed_out || !is_claimable(&node, source) {
+            parts.remove(index);
+            return fail_part(&node, source, &MPP_TIMEOUT);
+        }
     }
 }
 
-async fn fail_part_after_timeout(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
-    tokio::time::sleep(PART_TIMEOUT).await;
-    if let Some(entry) = node.invoices.entries.lock().get_mut(&payment_hash)
-        && let Status::Open(parts) = &mut entry.status
-        && parts.extract_if(.., |(part, _)| *part == source).count() > 0
-    {
-        send_outcome(&node, source, FAILURE);
-    }
+fn fail_part(node: &Node, source: Source, reason: &[u8]) {
+    node.set_failure_reason(source, reason.into());
+    send_outcome(node, source, Outcome::Released(Evidence::Certified));
 }
 
 fn send_outcome(node: &Node, source: Source, outcome: Outcome) {
-    if let Outcome::Fulfilled(preimage) = outcome {
-        node.keep_preimage(source, preimage);
-    }
     if let Some(incoming) = node.registry.find_by_slot(source.slot) {
         incoming.send_input(Input::Outcome {
             htlc_id: source.htlc_id,
@@ -232,56 +287,19 @@ fn send_outcome(node: &Node, source: Source, outcome: Outcome) {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::OpenOptions;
-
     use super::*;
     use crate::stored_formats::{AMOUNT_MSAT, copy_files, read_expected_values};
-
-    fn truncate_file(path: &Path, removed_byte_count: u64) -> io::Result<()> {
-        let file = OpenOptions::new().write(true).open(path)?;
-        file.set_len(file.metadata()?.len() - removed_byte_count)
-    }
 
     #[test]
     fn stored_formats_have_the_preimage_and_amount_of_an_invoice() {
         let hash_text = &read_expected_values()["invoice_hash"];
         let payment_hash: [u8; 32] = hex::serde::deserialize(hash_text).unwrap();
-        let invoices = Invoices::open(copy_files("node/data").path()).unwrap();
+        let directory = copy_files("node/data");
+        let store = PaymentStore::open(directory.path()).unwrap();
+        let invoices = Invoices::load(Arc::new(store)).unwrap();
         assert_eq!(
             invoices.entries.lock()[&payment_hash].amount_msat,
             AMOUNT_MSAT
         );
-    }
-
-    #[tokio::test]
-    async fn invoices_survive_a_restart_with_a_torn_record() -> io::Result<()> {
-        let directory = tempfile::tempdir()?;
-        let open = || Invoices::open(directory.path());
-        let first = open()?.create_invoice([1; 32], 5).await?;
-        open()?.create_invoice([2; 32], 7).await?;
-        truncate_file(&directory.path().join(INVOICE_FILE), 7)?;
-        let second = open()?.create_invoice([3; 32], 6).await?;
-        let entries = open()?.entries.into_inner();
-        assert_eq!(entries.len(), 2);
-        assert_eq!(
-            [first, second].map(|invoice| entries[&invoice.payment_hash].amount_msat),
-            [5, 6]
-        );
-        Ok(())
-    }
-
-    #[tokio::test]
-    async fn invoice_is_paid_only_by_a_complete_set_of_receipts() -> io::Result<()> {
-        let directory = tempfile::tempdir()?;
-        let open = || Invoices::open(directory.path());
-        let payment_hash = open()?.create_invoice([1; 32], 5).await?.payment_hash;
-        let sources = [0, 1, 2, 3].map(|htlc_id| Source { slot: 1, htlc_id });
-        open()?.record_payment(payment_hash, &sources[..2]).await?;
-        truncate_file(&directory.path().join(RECEIPT_FILE), 1)?;
-        let is_status = |status| open().unwrap().entries.lock()[&payment_hash].status == status;
-        assert!(is_status(Status::Open(Vec::new())));
-        open()?.record_payment(payment_hash, &sources[2..]).await?;
-        assert!(is_status(Status::Paid(sources[2..].to_vec())));
-        Ok(())
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! [`run_node`] starts the node. `docs/node.md` describes its tasks and its configuration.
 
-mod append_log;
 mod channel;
 pub mod control;
+mod failure_reason;
 mod invoices;
+mod legacy;
 mod load;
 mod monitor;
 mod negotiation;
@@ -13,6 +14,8 @@ mod node;
 mod node_handle;
 mod opening;
 mod payment_history;
+mod payment_split;
+mod payment_store;
 mod payments;
 mod peer;
 mod registry;
@@ -22,8 +25,8 @@ mod startup;
 #[cfg(test)]
 mod stored_formats;
 
-pub use append_log::{AppendLog, MemoryAppendLog};
 pub use invoices::Invoices;
 pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;
+pub use payment_store::PaymentStore;
 pub use startup::{NodeError, run_node};

@@ -83,6 +83,30 @@ impl Node {
         self.client.record_preimage_if_unsettled(source, preimage);
     }
 
+    /// Sets the `reason` that is sent if the incoming HTLC `source` is failed.
+    pub fn set_failure_reason(&self, source: Source, reason: Vec<u8>) {
+        if let Some(incoming) = self.registry.find_by_slot(source.slot) {
+            incoming.set_failure_reason(source.htlc_id, reason);
+        }
+    }
+
+    /// Tells what pays for an offered HTLC of `slot` why the peer fails that HTLC.
+    pub fn report_failure_reason(
+        &self,
+        slot: Slot,
+        ticket: Ticket,
+        backing: Backing,
+        reason: Vec<u8>,
+    ) {
+        match backing {
+            Backing::Forward(source) => self.set_failure_reason(source, reason),
+            Backing::Payment | Backing::Allowance => {
+                self.payments.record_failure_reason(slot, ticket, &reason)
+            }
+            Backing::Probe => {}
+        }
+    }
+
     /// Tells what pays for an offered HTLC of `slot` how that HTLC ended. It can be repeated.
     pub fn report_outcome(&self, slot: Slot, ticket: Ticket, backing: Backing, outcome: Outcome) {
         match backing {

@@ -2,32 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_protocol::{Backing, Route, Slot, Ticket};
 use parking_lot::Mutex;
 
-use crate::append_log::{AppendLog, FileLog, append_records, read_records};
 use crate::channel::{Offer, Outcome};
-
-/// Each record is a [`Part`]. The last record of a part counts.
-const PAYMENT_FILE: &str = "payments-v1";
-const RECORD_SIZE: u64 = 90;
+use crate::payment_store::{PaymentStore, Record};
 
 /// The parts of the node's own payments.
 pub struct PaymentHistory {
-    log: Arc<dyn AppendLog>,
+    store: Arc<PaymentStore>,
     parts: Mutex<BTreeMap<PartKey, Part>>,
     /// The hashes that a call is paying.
     active_hashes: Mutex<BTreeSet<[u8; 32]>>,
 }
 
-type PartKey = ([u8; 32], Slot, Ticket);
+pub(crate) type PartKey = ([u8; 32], Slot, Ticket);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Part {
+pub(crate) struct Part {
     payment_hash: [u8; 32],
     route: Route,
     is_approved: bool,
@@ -69,19 +64,16 @@ impl Drop for PaymentGuard<'_> {
 }
 
 impl PaymentHistory {
-    /// Loads the history in `data_directory`.
-    pub fn open(data_directory: &Path) -> io::Result<Self> {
-        Self::load(FileLog::open(data_directory, PAYMENT_FILE, RECORD_SIZE)?)
-    }
-
-    /// Loads the history from `log`.
-    pub fn load(log: Arc<dyn AppendLog>) -> io::Result<Self> {
+    /// Loads the history from `store`.
+    pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
         let mut parts = BTreeMap::new();
-        for part in read_records::<Part>(&*log)? {
-            parts.insert(part.get_key(), part);
+        for record in store.read_records()? {
+            if let Record::Part(part) = record {
+                parts.insert(part.get_key(), part);
+            }
         }
         Ok(Self {
-            log,
+            store,
             parts: Mutex::new(parts),
             active_hashes: Mutex::default(),
         })
@@ -120,7 +112,7 @@ impl PaymentHistory {
     /// Records `offer` durably. No channel may get it before.
     pub(crate) async fn record_offer(&self, offer: &Offer) -> io::Result<()> {
         let part = Part::from_offer(offer);
-        append_records(&*self.log, &[part]).await?;
+        self.store.write_record(Record::Part(part)).await?;
         self.parts.lock().insert(part.get_key(), part);
         Ok(())
     }
@@ -141,7 +133,7 @@ impl PaymentHistory {
         if known_status.is_some_and(|status| status != PartStatus::Pending) {
             return;
         }
-        if let Err(error) = append_records(&*self.log, &[part]).await {
+        if let Err(error) = self.store.write_record(Record::Part(part)).await {
             tracing::error!("cannot store the outcome of a payment: {error}");
         }
         self.parts.lock().insert(part.get_key(), part);
@@ -182,7 +174,7 @@ impl Part {
         }
     }
 
-    fn get_key(&self) -> PartKey {
+    pub fn get_key(&self) -> PartKey {
         (self.payment_hash, self.route.slot, self.route.ticket)
     }
 }
@@ -195,8 +187,8 @@ mod tests {
 
     #[tokio::test]
     async fn hash_is_paid_again_only_after_every_part_has_failed() -> io::Result<()> {
-        let directory = tempfile::tempdir()?;
-        let open = || PaymentHistory::open(directory.path()).unwrap();
+        let store = Arc::new(PaymentStore::default());
+        let open = || PaymentHistory::load(store.clone()).unwrap();
         let find_refusal = |certified_parts: &[_], is_approved| {
             open()
                 .start_payment([1; 32], certified_parts, is_approved)

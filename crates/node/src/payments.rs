@@ -1,5 +1,6 @@
 //! The node's own payments to a peer, in parts over its channels, with retries.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,10 +18,11 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use crate::channel::{ChannelHandle, Input, Offer, Outcome, compute_spendable_msat};
+use crate::channel::{ChannelHandle, Input, Offer, Outcome};
 use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
 use crate::node::{Node, check_offer_expiry};
 use crate::payment_history::RepeatedPayment;
+use crate::payment_split::{compute_part_range, split_amount};
 
 /// Blocks from the tip to the expiry of a part.
 const PAYMENT_EXPIRY_BLOCKS: u32 = 80;
@@ -32,8 +34,8 @@ const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Payments {
     waiters: Mutex<HashMap<(Slot, Ticket), oneshot::Sender<Outcome>>>,
-    /// Why the devices did not sign a part that has a waiter.
-    refusals: Mutex<HashMap<(Slot, Ticket), Violation>>,
+    /// The error message for each part with a waiter that the devices or the peer have refused.
+    refusals: Mutex<HashMap<(Slot, Ticket), String>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
     table_lock: tokio::sync::Mutex<()>,
     /// Whether the parts from before the start are registered.
@@ -43,10 +45,22 @@ pub(crate) struct Payments {
 impl Payments {
     /// Keeps `violation` for the caller that waits for the part with `ticket`, if there is one.
     pub fn record_refusal(&self, slot: Slot, ticket: Ticket, violation: &Violation) {
-        if self.waiters.lock().contains_key(&(slot, ticket)) {
-            self.refusals
-                .lock()
-                .insert((slot, ticket), violation.clone());
+        let message = format!("a part was refused by the devices: {violation}");
+        self.insert_refusal(slot, ticket, message);
+    }
+
+    /// Keeps the failure code in the peer's `reason` likewise.
+    pub fn record_failure_reason(&self, slot: Slot, ticket: Ticket, reason: &[u8]) {
+        if let Some(code) = reason.first_chunk::<2>().map(hex::encode) {
+            let message = format!("the parts were failed by the peer, the last with code 0x{code}");
+            self.insert_refusal(slot, ticket, message);
+        }
+    }
+
+    fn insert_refusal(&self, slot: Slot, ticket: Ticket, message: String) {
+        let waiters = self.waiters.lock();
+        if waiters.contains_key(&(slot, ticket)) {
+            self.refusals.lock().insert((slot, ticket), message);
         }
     }
 
@@ -297,38 +311,29 @@ fn split_payment(
     if let Some(reason) = node.find_htlc_overload() {
         return Err(ControlError::Unavailable(reason.into()));
     }
-    let channels = node
-        .registry
-        .list_peer_channels(&request.peer_id)
-        .into_iter();
-    let mut shares: Vec<_> = channels
-        .filter_map(|channel| Some((channel.clone(), find_spendable_msat(&channel)?)))
-        .collect();
-    shares.sort_by_key(|(channel, spendable_msat)| {
-        (
-            failed_slots.contains(&channel.slot),
-            u64::MAX - spendable_msat,
-        )
+    let find_range = |handle: Arc<ChannelHandle>| {
+        handle.build_summary().filter(|summary| summary.is_usable)?;
+        let range = compute_part_range(handle.get_state().channel.as_ref()?)?;
+        Some((handle, range))
+    };
+    let channels = node.registry.list_peer_channels(&request.peer_id);
+    let mut candidates: Vec<_> = channels.into_iter().filter_map(find_range).collect();
+    candidates.sort_by_key(|(channel, range)| {
+        (failed_slots.contains(&channel.slot), Reverse(*range.end()))
     });
-    let mut remaining_msat = amount_msat;
-    shares.retain_mut(|(_, share_msat)| {
-        *share_msat = remaining_msat.min(*share_msat);
-        remaining_msat -= *share_msat;
-        *share_msat > 0
-    });
-    if remaining_msat > 0 {
-        return Err(ControlError::Unavailable(format!(
-            "the usable channels with the peer can send {} of {amount_msat} msat",
-            amount_msat - remaining_msat
-        )));
-    }
-    Ok(shares)
-}
-
-/// Returns the largest part that the channel can take now.
-fn find_spendable_msat(handle: &ChannelHandle) -> Option<u64> {
-    handle.build_summary().filter(|summary| summary.is_usable)?;
-    compute_spendable_msat(handle.get_state().channel.as_ref()?)
+    let (channels, ranges): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
+    let parts_msat = split_amount(amount_msat, &ranges).ok_or_else(|| {
+        let capacity_msat: u64 = ranges.iter().map(|range| range.end()).sum();
+        ControlError::Unavailable(if capacity_msat < amount_msat {
+            format!(
+                "the usable channels with the peer can send {capacity_msat} of {amount_msat} msat"
+            )
+        } else {
+            format!("no split of {amount_msat} msat meets the peer's htlc_minimum_msat")
+        })
+    })?;
+    let shares = channels.into_iter().zip(parts_msat);
+    Ok(shares.filter(|&(_, part_msat)| part_msat > 0).collect())
 }
 
 async fn send_part(
@@ -422,9 +427,7 @@ async fn finish_part(
             .remove(&(route.slot, route.ticket)),
         outcome,
     ) {
-        (Some(violation), Outcome::Released(_)) => Err(ControlError::Refused(format!(
-            "a part was refused by the devices: {violation}"
-        ))),
+        (Some(message), Outcome::Released(_)) => Err(ControlError::Refused(message)),
         _ => Ok(outcome),
     }
 }

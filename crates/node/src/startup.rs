@@ -18,6 +18,7 @@ use crate::control;
 use crate::invoices::Invoices;
 use crate::node_handle::{NodeHandle, NodeParts};
 use crate::payment_history::PaymentHistory;
+use crate::payment_store::PaymentStore;
 use crate::peer::MAX_HANDSHAKE_COUNT;
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -76,10 +77,11 @@ pub async fn run_node(
     let client = Client::open(&directory, Arc::new(follower.clone()))
         .await
         .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
-    let invoices = Invoices::open(&directory.data_directory)
-        .map_err(|error| NodeError::new("cannot read the invoices", error))?;
-    let payment_history = PaymentHistory::open(&directory.data_directory)
-        .map_err(|error| NodeError::new("cannot read the payments", error))?;
+    let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
+    let payment_store =
+        Arc::new(PaymentStore::open(&directory.data_directory).map_err(build_read_error)?);
+    let invoices = Invoices::load(payment_store.clone()).map_err(build_read_error)?;
+    let payment_history = PaymentHistory::load(payment_store.clone()).map_err(build_read_error)?;
     let token = control::create_token(path)
         .map_err(|error| NodeError::new("cannot write the control token", error))?;
     // Peers that dial during the recovery wait in the backlog.
@@ -116,6 +118,9 @@ pub async fn run_node(
     tokio::select! {
         () = serve => {}
         _ = log_failure.changed() => {}
+        error = payment_store.wait_for_failure() => {
+            return Err(NodeError::new("cannot store an invoice or a payment", error));
+        }
         _ = shutdown => {}
     }
     if let Some(error) = node.log_failure.send_replace(None) {

@@ -1,6 +1,6 @@
 //! What other tasks can do with a channel. No method waits for the channel's task.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::queues::{Offer, Outcome};
 use crate::control::closing::find_viable_close;
 use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
+use crate::failure_reason::extract_failure;
 use crate::node::Node;
 use crate::peer::{Connection, format_peer_reason};
 
@@ -76,6 +77,8 @@ pub(super) struct Shared {
     /// The tickets that a route of another slot names, or is about to name.
     pub routed_tickets: BTreeSet<Ticket>,
     pub next_ticket: Ticket,
+    /// The reasons for failing incoming HTLCs, by id. They are not stored.
+    pub failure_reasons: BTreeMap<u64, Vec<u8>>,
 }
 
 impl ChannelHandle {
@@ -107,6 +110,7 @@ impl ChannelHandle {
                 is_failure_deferred: false,
                 routed_tickets: BTreeSet::new(),
                 next_ticket,
+                failure_reasons: BTreeMap::new(),
             }),
             wakeup: Notify::new(),
             closing: CancellationToken::new(),
@@ -116,6 +120,11 @@ impl ChannelHandle {
     /// Returns the latest certified state that the channel's task has seen.
     pub fn get_state(&self) -> Arc<SlotState> {
         self.shared.lock().state.clone()
+    }
+
+    /// Sets the `reason` that is sent if the incoming HTLC `htlc_id` is failed.
+    pub fn set_failure_reason(&self, htlc_id: u64, reason: Vec<u8>) {
+        self.shared.lock().failure_reasons.insert(htlc_id, reason);
     }
 
     pub fn send_input(&self, input: Input) {
@@ -161,6 +170,13 @@ impl ChannelHandle {
                 backing,
                 Outcome::Fulfilled(fulfill.payment_preimage),
             );
+        }
+        if let Some((htlc_id, reason)) = extract_failure(&message)
+            && let Some(channel) = &self.get_state().channel
+            && let Some(live) = channel.find_htlc(Side::Local, htlc_id)
+            && let Some((ticket, backing)) = live.get_backing()
+        {
+            node.report_failure_reason(self.slot, ticket, backing, reason);
         }
         if let Message::RevokeAndAck(revocation) = &message {
             node.onchain

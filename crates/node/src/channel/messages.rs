@@ -14,9 +14,7 @@ use lnquorum_protocol::{LiveHtlc, Outcome, PeerSignatures, Stage};
 
 use super::note::Instruction;
 use super::{ChannelTask, Interruption};
-
-/// BOLT 4's `temporary_node_failure`, in plaintext: the sender may try again.
-const FAILURE_REASON: [u8; 2] = [0x20, 0x02];
+use crate::failure_reason::TEMPORARY_NODE_FAILURE;
 
 pub(crate) fn parse_nonce(bytes: &PublicNonceBytes) -> Result<PublicNonce, Interruption> {
     PublicNonce::from_bytes(bytes)
@@ -52,6 +50,8 @@ impl ChannelTask {
         signatures: CommitmentSignatures,
     ) -> Vec<Message> {
         let (channel, channel_id) = (self.get_channel(), self.handle.id);
+        (self.handle.shared.lock().failure_reasons)
+            .retain(|&id, _| channel.find_htlc(Side::Remote, id).is_some());
         let mut messages: Vec<_> = channel
             .htlcs
             .iter()
@@ -135,7 +135,8 @@ impl ChannelTask {
             (Outcome::Failed, _) => UpdateFailHtlc {
                 channel_id,
                 id,
-                reason: FAILURE_REASON.into(),
+                reason: (self.handle.shared.lock().failure_reasons.get(&id).cloned())
+                    .unwrap_or_else(|| TEMPORARY_NODE_FAILURE.into()),
             }
             .into(),
         })

@@ -6,14 +6,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
 use lnquorum_crypto::Point;
 use lnquorum_node::control::{ControlError, Request};
-use lnquorum_node::{AppendLog, Invoices, MemoryAppendLog, NodeHandle, NodeParts, PaymentHistory};
+use lnquorum_node::{Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore};
 use lnquorum_protocol::Slot;
 use lnquorum_setup::NodeLimits;
 use serde::de::DeserializeOwned;
@@ -48,7 +47,7 @@ struct Host {
     /// An earlier content of the log.
     log_backup: MemoryLog,
     /// The invoices, their receipts and the payments.
-    append_logs: [Arc<MemoryAppendLog>; 3],
+    payment_store: Arc<PaymentStore>,
     process: Option<Process<NodeHandle>>,
 }
 
@@ -109,13 +108,13 @@ impl Nodes {
         let ledger = Arc::new(follower.clone());
         let client =
             (simulation.start_client(&simulation.keys.node, Some(log), ledger, &token)).await?;
-        let [invoice_log, receipt_log, payment_log] = self.hosts[host].borrow().append_logs.clone();
+        let store = self.hosts[host].borrow().payment_store.clone();
         let handle = NodeHandle::start(NodeParts {
             client: client.clone(),
             follower,
             limits: NodeLimits::default(),
-            invoices: Invoices::load(invoice_log, receipt_log).expect("the node wrote these logs"),
-            payment_history: PaymentHistory::load(payment_log).expect("the node wrote this log"),
+            invoices: Invoices::load(store.clone()).expect("the node wrote this store"),
+            payment_history: PaymentHistory::load(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),
         });
         self.hosts[host].borrow_mut().process = Some(Process {
@@ -140,7 +139,8 @@ impl Nodes {
             host.log_backup = log.take_snapshot();
         }
         host.log = Arc::new(log);
-        host.append_logs = host.append_logs.each_ref().map(|log| copy_log(log));
+        let records = (host.payment_store.take_snapshot()).expect("a store in memory cannot fail");
+        host.payment_store = Arc::new(PaymentStore::from_records(records));
     }
 
     pub fn crash_all_nodes(&self) {
@@ -234,17 +234,6 @@ impl Nodes {
         }
         Ok(())
     }
-}
-
-fn copy_log(log: &MemoryAppendLog) -> Arc<MemoryAppendLog> {
-    let copy = MemoryAppendLog::default();
-    let written =
-        (log.read_content().ok()).and_then(|bytes| copy.append_bytes(bytes).now_or_never());
-    assert!(
-        matches!(written, Some(Ok(()))),
-        "a log in memory does not fail or wait"
-    );
-    Arc::new(copy)
 }
 
 /// Copies bytes with a delay, so that a reset or a crash loses those in flight.

@@ -86,10 +86,25 @@ impl Index {
         roots.map(|(outpoint, _)| *outpoint).collect()
     }
 
-    /// Tells whether a block that the index has applied created or spent `outpoint`.
+    /// Tells whether the index has the creation or the spend of the root `outpoint`, with all
+    /// descendants. It lacks some of those if it first recorded `outpoint` as another root's descendant.
     pub fn has_history(&self, outpoint: &OutPoint) -> bool {
-        (self.entries.get(outpoint))
-            .is_some_and(|entry| entry.output.is_some() || entry.spend.is_some())
+        self.has_subtree(outpoint, 0)
+    }
+
+    fn has_subtree(&self, outpoint: &OutPoint, level: u8) -> bool {
+        let Some(entry) = (self.entries.get(outpoint)).filter(|entry| entry.level <= level) else {
+            return false;
+        };
+        match &entry.spend {
+            None => entry.output.is_some(),
+            Some(_) if level == MAX_LEVEL => true,
+            Some((spend, _)) => {
+                let txid = spend.compute_txid();
+                (0..spend.output.len() as u32)
+                    .all(|vout| self.has_subtree(&OutPoint::new(txid, vout), level + 1))
+            }
+        }
     }
 
     /// Stops watching `outpoint` and its descendants.

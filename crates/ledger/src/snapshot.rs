@@ -161,6 +161,12 @@ pub(crate) fn load_snapshot(shared: &Shared) {
     state.wallet_scan_height = snapshot.wallet_scan_height;
     state.index = snapshot.index.into();
     state.index.update_balances(snapshot.height);
+    // Format 3 could end a search before the index had all descendants of its outpoint.
+    for outpoint in state.index.spent_roots.clone() {
+        if !state.index.has_history(&outpoint) {
+            state.searches.insert(outpoint, Search::default());
+        }
+    }
     for (outpoint, creation_height) in snapshot.searches {
         let stage = creation_height.map_or(SearchStage::Pending, |creation_height| {
             SearchStage::Spent { creation_height }

@@ -95,6 +95,14 @@ impl TestLedger {
 
     /// Confirms a spend of `outpoint` whose output is to no tracked script.
     fn confirm_spend(&self, outpoint: OutPoint) -> Transaction {
+        let output = TxOut {
+            value: Amount::from_sat(90_000),
+            script_pubkey: ScriptBuf::new().to_p2wsh(),
+        };
+        self.confirm_spend_to(outpoint, output)
+    }
+
+    fn confirm_spend_to(&self, outpoint: OutPoint, output: TxOut) -> Transaction {
         let spend = Transaction {
             version: transaction::Version::TWO,
             lock_time: absolute::LockTime::ZERO,
@@ -103,10 +111,7 @@ impl TestLedger {
                 witness: Witness::from_slice(&[OP_TRUE]),
                 ..TxIn::default()
             }],
-            output: vec![TxOut {
-                value: Amount::from_sat(90_000),
-                script_pubkey: ScriptBuf::new().to_p2wsh(),
-            }],
+            output: vec![output],
         };
         self.ledger
             .mine_transactions(std::slice::from_ref(&spend))
@@ -416,5 +421,40 @@ async fn wallet_is_found_in_the_blocks_if_its_scan_fails_or_hangs() {
         wait_until_synced(&follower).await;
         assert_eq!(follower.get_unspent_output(&outpoint).unwrap().depth, 302);
         assert_eq!(follower.get_unspent_output(&spent_outpoint), None);
+    }
+}
+
+/// Confirms a chain of five spends, and returns the six outpoints.
+fn confirm_spend_chain(test: &TestLedger) -> Vec<OutPoint> {
+    let mut outpoints = vec![test.confirm_output()];
+    for index in 0..5 {
+        let spend = test.confirm_spend_to(outpoints[index], build_output());
+        outpoints.push(OutPoint::new(spend.compute_txid(), 0));
+    }
+    outpoints
+}
+
+#[tokio::test(start_paused = true)]
+async fn descendant_that_becomes_a_funding_outpoint_gets_its_own_descendants() {
+    for (level, delay_ms) in [1, 2]
+        .into_iter()
+        .flat_map(|level| (0..40).map(move |step| (level, 10 * step)))
+    {
+        let test = TestLedger::create();
+        let outpoints = confirm_spend_chain(&test);
+        let follower = test.start_follower(FollowerConfig::default(), &outpoints[..1]);
+        // The second outpoint is watched before, during or after the search for the first.
+        sleep(Duration::from_millis(delay_ms)).await;
+        let known_spend = follower.get_spend(&outpoints[level]);
+        follower.watch_outpoint(outpoints[level]);
+        assert_eq!(follower.get_spend(&outpoints[level]), known_spend);
+        test.ledger.mine(1);
+        wait_until_synced(&follower).await;
+        for outpoint in &outpoints[..=level + 2] {
+            assert!(
+                follower.get_spend(outpoint).is_some(),
+                "level {level}, delay {delay_ms} ms"
+            );
+        }
     }
 }

@@ -20,7 +20,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Generate keys and start a ledger, the voters and a node in the background.
+    /// Generate keys and start a ledger, the voters, two watchtowers and a node in the background.
     Up(UpArgs),
     /// Like `up`, but in the foreground, until Ctrl-C or `down`.
     Run(UpArgs),
@@ -46,8 +46,8 @@ struct UpArgs {
     /// Voters without key shares [default: 3K-2-N, with which any K-1 voters may fail].
     #[arg(long, value_name = "W")]
     witnesses: Option<u8>,
-    /// Also start a watchtower.
-    #[arg(long)]
+    /// Has no effect: both watchtowers always start.
+    #[arg(long, hide = true)]
     watchtower: bool,
     /// Start no node, to connect your own with the keys in DIR/node.
     #[arg(long)]
@@ -111,9 +111,8 @@ async fn run_in_foreground(args: UpArgs) -> anyhow::Result<()> {
         device_count: args.devices,
         witness_count: args.witnesses,
         starts_node: !args.no_node,
-        starts_watchtower: args.watchtower,
         block_interval: Some(BLOCK_INTERVAL),
-        ..ClusterOptions::new(std::env::current_exe()?, args.dir)
+        ..ClusterOptions::for_deployment(std::env::current_exe()?, args.dir)
     })?;
     print_processes(&cluster);
     shutdown.await;
@@ -127,7 +126,7 @@ fn print_processes(cluster: &LocalCluster) {
             Process::Ledger => cluster.get_ledger_config().url,
             Process::Voter(index) => cluster.get_voter_address(index).to_string(),
             Process::Node => cluster.get_node_config().peer_listen.to_string(),
-            Process::Watchtower | Process::Other(_) => "-".into(),
+            Process::Watchtower | Process::SecondWatchtower | Process::Other(_) => "-".into(),
         };
         let pid = cluster.get_pid(process).unwrap_or_default();
         println!("{:<11} {pid:>8}  {address}", cluster.get_name(process));

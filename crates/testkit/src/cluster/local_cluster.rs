@@ -97,18 +97,21 @@ impl LocalCluster {
     /// running, and waits until they listen.
     pub fn start_all(&mut self) -> Result<(), ClusterError> {
         let voters: Vec<_> = (0..self.voter_count).map(Process::Voter).collect();
-        let node = self.options.starts_node.then_some(Process::Node);
-        let watchtower = self
-            .options
-            .starts_watchtower
-            .then_some(Process::Watchtower);
+        let options = &self.options;
+        let coordinators = [
+            options.starts_watchtower.then_some(Process::Watchtower),
+            options
+                .starts_second_watchtower
+                .then_some(Process::SecondWatchtower),
+            options.starts_node.then_some(Process::Node),
+        ];
         let is_ledger_new = !self.children.contains_key(&Process::Ledger);
         self.start(Process::Ledger)?;
         self.wait_until_listening(Process::Ledger)?;
         if is_ledger_new && self.options.funds_fee_reserve {
             self.fund_fee_reserve()?;
         }
-        for stage in [voters, node.into_iter().chain(watchtower).collect()] {
+        for stage in [voters, coordinators.into_iter().flatten().collect()] {
             stage.iter().try_for_each(|&process| self.start(process))?;
             stage
                 .iter()
@@ -336,6 +339,7 @@ impl LocalCluster {
             Process::Voter(index) => self.get_voter_name(index).to_string(),
             Process::Node => Name::Node.to_string(),
             Process::Watchtower => Name::Watchtower(0).to_string(),
+            Process::SecondWatchtower => Name::Watchtower(1).to_string(),
             Process::Other(name) => name.into(),
         }
     }
@@ -415,6 +419,12 @@ impl LocalCluster {
             (Some(arguments), _) => command.args(arguments),
             (None, Process::Ledger) => command.arg("sim-ledger"),
             (None, Process::Voter(_)) => command.arg("voter"),
+            (None, Process::Watchtower | Process::SecondWatchtower) => {
+                let interval_s = self.options.watchtower_poll_interval_s;
+                command
+                    .arg("watchtower")
+                    .args(interval_s.map(|interval_s| format!("--poll-interval-s={interval_s}")))
+            }
             (None, _) => command.arg(self.get_name(process)),
         };
         match process {
@@ -424,7 +434,7 @@ impl LocalCluster {
                     command.arg(format!("--block-interval-ms={}", interval.as_millis()));
                 }
             }
-            Process::Voter(_) | Process::Node | Process::Watchtower => {
+            Process::Voter(_) | Process::Node | Process::Watchtower | Process::SecondWatchtower => {
                 command.arg("--dir").arg(self.get_directory(process));
             }
             Process::Other(_) => {}

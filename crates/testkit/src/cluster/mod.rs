@@ -1,7 +1,7 @@
 //! A whole cluster on one machine: real processes, sockets, key generation and `fsync`.
 //!
 //! ```text
-//! DIR/device0 ... witness0 ... node watchtower operator   one directory per participant
+//! DIR/device0 ... witness0 ... node watchtower ...        one directory per participant
 //! DIR/exchange                                            the public files of set-up
 //! DIR/logs/NAME.log                                       each process's output
 //! DIR/cluster.lock                                        locked while the cluster runs
@@ -10,6 +10,7 @@
 mod child;
 mod directory;
 mod local_cluster;
+mod pass_observer;
 mod port;
 mod provision;
 mod reserve;
@@ -24,6 +25,7 @@ pub use child::{Child, bind_to_parent_process, read_log_tail};
 pub use directory::{copy_directory, stop_cluster_owner};
 use lnquorum_protocol::{Limits, VoterIndex};
 pub use local_cluster::LocalCluster;
+pub use pass_observer::PassObserver;
 pub use port::ReservedPort;
 pub use reserve::build_reserve_outputs;
 pub use standby::Standby;
@@ -47,8 +49,12 @@ pub struct ClusterOptions {
     pub funds_fee_reserve: bool,
     /// Whether [`LocalCluster::start_all`] starts the node.
     pub starts_node: bool,
-    /// Whether [`LocalCluster::start_all`] starts the watchtower.
+    /// Whether [`LocalCluster::start_all`] starts the first watchtower.
     pub starts_watchtower: bool,
+    /// Whether it starts the second.
+    pub starts_second_watchtower: bool,
+    /// The watchtowers' `--poll-interval-s`, unless they have the default.
+    pub watchtower_poll_interval_s: Option<u64>,
     /// The ledger mines one block per interval; with `None`, only on request.
     pub block_interval: Option<Duration>,
 }
@@ -66,7 +72,20 @@ impl ClusterOptions {
             funds_fee_reserve: true,
             starts_node: true,
             starts_watchtower: false,
+            starts_second_watchtower: false,
+            watchtower_poll_interval_s: Some(1),
             block_interval: None,
+        }
+    }
+
+    /// Returns the options of the default deployment, with both watchtowers.
+    pub fn for_deployment(executable: impl Into<PathBuf>, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            limits: Limits::default(),
+            starts_watchtower: true,
+            starts_second_watchtower: true,
+            watchtower_poll_interval_s: None,
+            ..Self::new(executable, directory)
         }
     }
 }
@@ -80,8 +99,10 @@ pub enum Process {
     Voter(VoterIndex),
     /// The reference node.
     Node,
-    /// The watchtower.
+    /// The first watchtower.
     Watchtower,
+    /// The second watchtower.
+    SecondWatchtower,
     /// A further subcommand, such as the simulated peers, with the name of its log.
     Other(&'static str),
 }

@@ -10,7 +10,12 @@ use super::child::POLL_INTERVAL;
 use super::directory::{EXCHANGE_DIRECTORY, LOG_DIRECTORY};
 use super::{Child, ClusterError, ClusterOptions};
 
-const COORDINATORS: [Name; 3] = [Name::Node, Name::Watchtower(0), Name::Operator];
+const COORDINATORS: [Name; 4] = [
+    Name::Node,
+    Name::Watchtower(0),
+    Name::Watchtower(1),
+    Name::Operator,
+];
 
 /// Creates every participant's directory. `voters` has each voter's name and listen address.
 pub(super) fn provision_participants(

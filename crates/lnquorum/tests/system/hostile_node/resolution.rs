@@ -22,6 +22,8 @@ pub const KNOWN_PAYMENT_COUNT: u64 = 100;
 /// An upper bound on the ordinary fees of one test, far below the value of every attack.
 const MAX_FEE_SAT: u64 = 5_000;
 const CONTEST_DELAY_BLOCKS: u32 = 144;
+/// A commitment, an HTLC transaction and a sweep each need their own block.
+const MAX_CLAIM_DEPTH: usize = 3;
 
 /// Where the operator's missing funds are.
 #[derive(Clone, Copy, Debug)]
@@ -98,8 +100,7 @@ impl Testbed {
             self.mine(CONTEST_DELAY_BLOCKS);
             closed.iter().for_each(|closed| self.claim_outputs(closed));
         }
-        self.wait_for_watchtower(|testbed| {
-            testbed.mine(1);
+        self.mine_watchtower_transactions([1; MAX_CLAIM_DEPTH], |testbed| {
             let outcome = testbed.measure_outcome();
             outcome.unresolved_sat == 0 || outcome.find_loss().is_none()
         });
@@ -110,16 +111,33 @@ impl Testbed {
     /// has `funding_sat`, and the attackers claim nothing.
     pub fn check_gross_balance(&mut self, funding_sat: u64, expected_sat: u64) {
         let scripts = Account::ALL.map(|account| self.node.cluster.get_script(account).clone());
-        let (mut balance_sat, mut poll_count) = (0, 0);
-        self.wait_for_watchtower(|testbed| {
-            // Sweeps wait for the contest delay, and a watchtower needs time between blocks.
-            poll_count += 1;
-            testbed.mine(if poll_count % 20 == 0 { 50 } else { 0 });
+        let sum_balance_sat = |testbed: &Self| {
             let balance = sum_gross_balance_sat(&testbed.ledger, &scripts, funding_sat);
-            balance_sat = testbed.runtime.block_on(balance);
-            balance_sat == expected_sat
+            testbed.runtime.block_on(balance)
+        };
+        // Sweeps wait for the contest delay.
+        let block_counts = [1; MAX_CLAIM_DEPTH]
+            .into_iter()
+            .chain([CONTEST_DELAY_BLOCKS, 1, 1]);
+        self.mine_watchtower_transactions(block_counts, |testbed| {
+            sum_balance_sat(testbed) == expected_sat
         });
-        assert_eq!(balance_sat, expected_sat);
+        assert_eq!(sum_balance_sat(self), expected_sat);
+    }
+
+    /// Until `is_done`, lets the watchtower do all that it can, and mines the next of `block_counts`.
+    fn mine_watchtower_transactions(
+        &mut self,
+        block_counts: impl IntoIterator<Item = u32>,
+        is_done: impl Fn(&Self) -> bool,
+    ) {
+        for block_count in block_counts {
+            if is_done(self) {
+                return;
+            }
+            self.wait_for_watchtower(|_| false);
+            self.mine(block_count);
+        }
     }
 
     /// Closes `slot` with the watchtower's key and the honest voters alone, if that is possible.

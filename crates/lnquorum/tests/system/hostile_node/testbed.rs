@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use lnquorum_channel::Side;
@@ -61,7 +61,6 @@ pub struct Testbed {
     pub cluster: LocalCluster,
     pub ledger: LedgerClient,
     pub runtime: Runtime,
-    watchtower_timeout: Duration,
     _directory: TempDir,
 }
 
@@ -165,12 +164,6 @@ impl Testbed {
             cluster,
             ledger,
             runtime,
-            // A successful attack can leave the watchtower nothing to do, so its waits expire.
-            watchtower_timeout: Duration::from_secs(match mutation.as_str() {
-                "" => 60,
-                "no_watchtower" => 0,
-                _ => 6,
-            }),
             _directory: directory,
         };
         testbed.relay_reports();
@@ -194,10 +187,14 @@ impl Testbed {
         })
     }
 
-    /// Polls `is_done` until it is true, or until the watchtower has had ample time to make it true.
+    /// Polls `is_done` until it is true, or until the watchtower, if it runs, has done all that it
+    /// can at the current height.
     pub fn wait_for_watchtower(&mut self, mut is_done: impl FnMut(&mut Self) -> bool) {
-        let deadline = Instant::now() + self.watchtower_timeout;
-        while !is_done(self) && Instant::now() < deadline {
+        if self.cluster.get_pid(Process::Watchtower).is_none() {
+            return;
+        }
+        let (height, mut observer) = (self.mine(0), self.cluster.observe_passes().unwrap());
+        while !is_done(self) && !observer.is_settled(height).unwrap() {
             std::thread::sleep(Duration::from_millis(20));
         }
     }

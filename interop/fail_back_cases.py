@@ -55,11 +55,21 @@ def fail_back_htlc_with_shared_hash(cluster: Cluster) -> None:
     Two parts of one payment differ in amount and expiry. The first times out on the ledger, and must be failed
     back although the output of the second is unspent.
     """
+    check_shared_hash(cluster, 60_000_000)
+
+
+@register_node_case
+def fail_back_htlc_with_identical_output(cluster: Cluster) -> None:
+    """The two parts differ only in expiry, so their outputs on the node's commitment are identical."""
+    check_shared_hash(cluster, 50_000_000)
+
+
+def check_shared_hash(cluster: Cluster, second_amount_msat: int) -> None:
     incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
     fund_wallet(cluster)
     incoming_expiry = request_forward(incoming, outgoing, 50_000_000, cluster.get_height() + 25)
     outgoing.receive_update(UPDATE_ADD)
-    request_forward(incoming, outgoing, 60_000_000, cluster.get_height() + 500)
+    request_forward(incoming, outgoing, second_amount_msat, cluster.get_height() + 500)
     outgoing.receive_update(UPDATE_ADD)
     outgoing.socket.close()
     expect_failure_by_height(incoming, 0, incoming_expiry)

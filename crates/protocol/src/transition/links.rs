@@ -2,6 +2,8 @@
 //!
 //! Missing evidence is always "not yet", never a violation: the voter may just be lagging.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{OutPoint, Transaction};
 use lnquorum_channel::{
     ChannelContext, ChannelError, Htlc, Side, compute_payment_hash, extract_preimage,
@@ -158,7 +160,7 @@ fn check_release(
         .iter()
         .filter_map(|pending| pending.channel.as_ref())
         .chain([channel]);
-    let is_fulfilled = channels
+    let is_fulfilled = channels.clone()
         .flat_map(|channel| &channel.tickets.fulfilled)
         .any(|fulfillment| fulfillment.ticket == route.ticket)
         // Likewise, an update quorum is locked on the version that a ballot has closed with.
@@ -182,6 +184,7 @@ fn check_release(
         channel,
         &htlc,
         &per_commitment_point,
+        count_candidate_outputs(channels, route, &htlc),
     )?;
     Ok(Rule::FailBack.require(!is_paid, "no fulfilled forward", "a preimage on the ledger")?)
 }
@@ -244,6 +247,7 @@ fn check_settlement(
             channel,
             &live.htlc,
             &per_commitment_point,
+            None,
         )
         .map(drop),
         _ => require_evidence(
@@ -254,14 +258,38 @@ fn check_settlement(
     }
 }
 
+/// On our commitment, offered HTLCs that differ only in expiry have identical outputs, which BOLT 3
+/// orders by expiry. Returns how many of the first ones can be that of `htlc`, unless `channels`
+/// lack the HTLC of `route`.
+///
+/// An update quorum voted for each offer, and a state keeps the HTLCs of our unrevoked commitments.
+/// So an honest voter of this step's quorum counts them all.
+fn count_candidate_outputs<'a>(
+    channels: impl Iterator<Item = &'a Channel>,
+    route: Route,
+    htlc: &Htlc,
+) -> Option<usize> {
+    let tickets: BTreeSet<_> = channels
+        .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
+        .filter(|live| {
+            live.htlc.payment_hash == htlc.payment_hash
+                && live.htlc.amount_msat / 1000 == htlc.amount_msat / 1000
+                && live.htlc.cltv_expiry <= htlc.cltv_expiry
+        })
+        .filter_map(|live| Some(live.get_backing()?.0))
+        .collect();
+    tickets.contains(&route.ticket).then_some(tickets.len())
+}
+
 /// Waits until the channel is closed and each output for `htlc` is spent, all at depth, and tells
-/// whether a spend revealed the preimage.
+/// whether a spend revealed the preimage. `candidate_count` is from [`count_candidate_outputs`].
 fn is_paid_on_ledger(
     validation_context: &ValidationContext,
     rule: Rule,
     channel: &Channel,
     htlc: &Htlc,
     point: &Point,
+    mut candidate_count: Option<usize>,
 ) -> Result<bool, Refusal> {
     let get_final_spend = |outpoint: &OutPoint| {
         let spend = validation_context
@@ -281,6 +309,7 @@ fn is_paid_on_ledger(
     for owner in [Side::Local, Side::Remote] {
         if has_anchors(context, &closing, owner, point)? {
             scripts.push(context.build_htlc_script(owner, point, htlc)?);
+            candidate_count = candidate_count.filter(|_| owner == Side::Local);
         }
     }
     rule.require(
@@ -290,12 +319,18 @@ fn is_paid_on_ledger(
     )?;
     let txid = closing.compute_txid();
     let mut is_paid = false;
-    for (vout, _) in (0..)
-        .zip(&closing.output)
-        .filter(|(_, output)| scripts.contains(&output.script_pubkey))
-    {
+    let outputs = (0..).zip(&closing.output).filter(|(_, output)| {
+        output.value.to_sat() == htlc.amount_msat / 1000 && scripts.contains(&output.script_pubkey)
+    });
+    for (spent_count, (vout, _)) in (1..).zip(outputs) {
         let spend = get_final_spend(&OutPoint { txid, vout })?;
         is_paid |= has_preimage(&spend, &htlc.payment_hash);
+        // The peer's signature fixes the lock time of an HTLC-timeout transaction at the expiry.
+        if candidate_count.is_some_and(|count| spent_count >= count)
+            && spend.lock_time.to_consensus_u32() >= htlc.cltv_expiry
+        {
+            break;
+        }
     }
     Ok(is_paid)
 }

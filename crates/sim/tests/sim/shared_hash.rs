@@ -1,0 +1,89 @@
+//! Fail-backs of forwards that have identical outputs on our commitment.
+
+use bitcoin::{Amount, OutPoint, TxOut};
+use lnquorum_channel::{Claim, compute_payment_hash};
+use lnquorum_protocol::spend::{
+    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
+};
+use lnquorum_protocol::{Backing, Evidence, Operation, Route, Source};
+use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::script::{ClusterKeys, InProcessCluster, build_add, build_preimage};
+
+use crate::life_cycle::open_channel;
+
+const AMOUNT_SAT: u64 = 100_000;
+/// The expiry of each forward, by HTLC id.
+const EXPIRIES: [u32; 3] = [340, 300, 300];
+
+#[test]
+fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
+    let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
+    let cluster = InProcessCluster::start(keys);
+    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
+    let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(&cluster, node, slot));
+    let amount_msat = AMOUNT_SAT * 1000;
+    for (htlc_id, cltv_expiry) in (0..).zip(EXPIRIES) {
+        let addition = build_add(0, amount_msat, 400, ());
+        incoming.receive_updates(node, vec![addition]).unwrap();
+        let route = Route {
+            slot: 2,
+            ticket: htlc_id,
+            amount_msat,
+            cltv_expiry,
+        };
+        (node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])).unwrap();
+        let backing = Backing::Forward(Source { slot: 1, htlc_id });
+        let offer = build_add(0, amount_msat, cltv_expiry, (htlc_id, backing));
+        outgoing.send_updates(node, vec![offer]).unwrap();
+    }
+    let (commitment, certificate) = node.force_close(2).unwrap();
+    let txid = commitment.compute_txid();
+    ledger.mine_transactions(&[commitment]).unwrap();
+    let deposit = TxOut {
+        value: Amount::from_sat(AMOUNT_SAT),
+        script_pubkey: node.cluster.wallet_script().clone(),
+    };
+    let deposits = ledger.fund(&vec![deposit; 2]).unwrap();
+    ledger.mine(300 - ledger.get_height());
+
+    let per_commitment_point = certificate.commitment.content.per_commitment_point;
+    for (index, expected) in [[false; 3], [false, true, true]].into_iter().enumerate() {
+        let input = ClaimInput {
+            // The two anchors come first.
+            outpoint: OutPoint::new(txid, 2 + index as u32),
+            value_sat: AMOUNT_SAT,
+            claim: Claim::HtlcTimeout {
+                payment_hash: compute_payment_hash(&build_preimage(0)),
+                cltv_expiry: 300,
+                remote_signature: certificate.commitment.signatures.htlc_signatures[index].0,
+            },
+        };
+        let request = SpendRequest {
+            account: Account::Wallet,
+            purpose: Purpose::Claims(Box::new(ChannelClaims {
+                slot: 2,
+                key: CommitmentKey::Point(per_commitment_point),
+                inputs: vec![input],
+            })),
+            wallet_inputs: vec![WalletInput {
+                outpoint: deposits[index],
+                value_sat: AMOUNT_SAT,
+            }],
+            fee_sat: 500,
+        };
+        let timeout = node.sign_spend(request, ledger, 0).unwrap();
+        ledger.mine_transactions(&[timeout]).unwrap();
+        ledger.mine(3);
+        let is_removed = [0, 1, 2].map(|htlc_id| {
+            let evidence = Evidence::Ledger {
+                per_commitment_point,
+            };
+            let operations = vec![
+                Operation::UnrouteHtlc { htlc_id, evidence },
+                Operation::BarRoutes { htlc_id },
+            ];
+            node.submit(1, operations).is_ok()
+        });
+        assert_eq!(is_removed, expected, "after the timeout of output {index}");
+    }
+}

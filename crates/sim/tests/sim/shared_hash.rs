@@ -62,7 +62,7 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
             account: Account::Wallet,
             purpose: Purpose::Claims(Box::new(ChannelClaims {
                 slot: 2,
-                key: CommitmentKey::Point(per_commitment_point),
+                key: CommitmentKey::Close(certificate.clone()),
                 inputs: vec![input],
             })),
             wallet_inputs: vec![WalletInput {

@@ -5,7 +5,7 @@ import signal
 
 from checks import TIMEOUT_S, require_true, wait_until
 from cluster import Cluster, mine_until
-from node_actions import PUSH_MSAT, get_wallet_script, start_command
+from node_actions import PUSH_MSAT, get_wallet_script, start_command, suspend_confirmations
 from registry import register_node_case
 from wire_channel import FUNDING_SIGNED, SHUTDOWN, WireChannel
 from wire_setup import get_summary, open_ready_channel
@@ -65,6 +65,16 @@ def report_rejected_commitment(cluster: Cluster) -> None:
     expect_pending_close(channel, "--force")
     cluster.call_ledger("simsetminfeerate", 250)
     mine_until(cluster, channel.is_funding_spent, "the force close", 1)
+
+
+@register_node_case
+def report_commitment_that_replaces_nothing(cluster: Cluster) -> None:
+    """Our balance of 2,000 sat cannot pay for the replacement of a mutual close that pays 3,000 sat."""
+    channel = open_ready_channel(cluster, 2_000_000)
+    suspend_confirmations(cluster, 100)
+    channel.send_shutdown()
+    channel.propose_close(3_000)
+    expect_pending_close(channel, "--force")
 
 
 @register_node_case

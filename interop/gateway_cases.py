@@ -1,35 +1,16 @@
 """Cases for the gateway, from public bug reports and from its documented contract."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from typing import Any
 
 import grpc
 
-from checks import CheckError, Fields, require_true, wait_until
+from checks import require_true, wait_until
 from cluster import Cluster, format_error, mine_until
-from gateway_channel import GatewayChannel
+from gateway_channel import GatewayChannel, build_offer, expect_status, get_wallet_balance
 from peer import FEE_UPDATE, NODE, PEER, PEER_SCRIPT, build_addition, build_fulfillment
 from registry import register_gateway_case
 from taproot import Nonce
-
-
-@contextmanager
-def expect_status(*names: str) -> Iterator[None]:
-    try:
-        yield
-    except grpc.RpcError as error:
-        require_true(error.code().name in names, f"expected {' or '.join(names)}, got {format_error(error)}")
-    else:
-        raise CheckError(f"expected {' or '.join(names)}, got OK")
-
-
-def build_offer(cluster: Cluster, amount_msat: int, ticket: int = 0) -> Fields:
-    return build_addition(amount_msat, cluster.get_height() + 200, kind="ALLOWANCE", ticket=ticket)
-
-
-def get_wallet_balance(channel: GatewayChannel) -> int:
-    return int(channel.cluster.call_ledger("simgetbalance", channel.wallet_script.hex()))
 
 
 @register_gateway_case

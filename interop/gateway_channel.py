@@ -1,11 +1,15 @@
 """Plays a node that uses the gateway."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
-from checks import Fields, require_true
-from cluster import Cluster
-from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer
+import grpc
+
+from checks import CheckError, Fields, require_true
+from cluster import Cluster, format_error
+from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer, build_addition
 from taproot import Nonce
 
 
@@ -33,8 +37,9 @@ class GatewayChannel:
             txid, index = cluster.fund_script(self.wallet_script, funding_sat + 100_000)
             cluster.call_ledger("simmine", 1)
             inputs = [{"outpoint": {"txid": txid, "index": index}, "value_sat": funding_sat + 100_000}]
+            self.funding_terms = {"inputs": inputs, "fee_sat": 1_000}
             terms = {"counterparty_funding_key": theirs.keys["funding_key"], "funding_sat": funding_sat}
-            outpoint = self.call_slot("BuildFunding", inputs=inputs, fee_sat=1_000, **terms).funding_outpoint
+            outpoint = self.call_slot("BuildFunding", **self.funding_terms, **terms).funding_outpoint
             peer.funding_txid, peer.funding_index = outpoint.txid, outpoint.index
         else:
             peer.funding_txid, peer.funding_index = cluster.fund_script(peer.funding_key.script, funding_sat)
@@ -54,7 +59,7 @@ class GatewayChannel:
         self.send_commitment()
         self.receive_commitment()
         if funder == NODE:
-            cluster.broadcast_transaction(self.call_slot("SignFunding", inputs=inputs, fee_sat=1_000).transaction)
+            cluster.broadcast_transaction(self.call_slot("SignFunding", **self.funding_terms).transaction)
         cluster.call_ledger("simmine", 3)
         peer.parties[NODE].points.append(ours.second.per_commitment_point)
         peer.node_nonce = ours.second.nonce
@@ -159,3 +164,24 @@ class GatewayChannel:
         reply = self.call_slot("SignMutualClose", counterparty_nonce=nonce.encode_public(), **terms)
         spend = self.peer.build_closing(closer, fee_sat, self.wallet_script)
         return self.peer.complete_spend(spend, nonce, reply.partial_signature, reply.nonce)
+
+
+@contextmanager
+def expect_status(*names: str, ticket: int | None = None) -> Iterator[None]:
+    try:
+        yield
+    except grpc.RpcError as error:
+        require_true(error.code().name in names, f"expected {' or '.join(names)}, got {format_error(error)}")
+        trailers: Any = error.trailing_metadata()
+        named_ticket = dict(trailers).get("lnquorum-ticket")
+        require_true(ticket is None or named_ticket == str(ticket), f"expected ticket {ticket}, got {named_ticket!r}")
+    else:
+        raise CheckError(f"expected {' or '.join(names)}, got OK")
+
+
+def build_offer(cluster: Cluster, amount_msat: int, ticket: int = 0) -> Fields:
+    return build_addition(amount_msat, cluster.get_height() + 200, kind="ALLOWANCE", ticket=ticket)
+
+
+def get_wallet_balance(channel: GatewayChannel) -> int:
+    return int(channel.cluster.call_ledger("simgetbalance", channel.wallet_script.hex()))

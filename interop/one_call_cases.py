@@ -2,8 +2,7 @@
 
 from checks import Fields, require_true
 from cluster import Cluster
-from gateway_cases import expect_status
-from gateway_channel import GatewayChannel
+from gateway_channel import GatewayChannel, expect_status
 from peer import FEE_UPDATE, NODE, PEER, build_addition, build_fulfillment
 from registry import register_gateway_case
 

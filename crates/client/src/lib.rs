@@ -23,6 +23,7 @@ mod history;
 mod links;
 mod log;
 mod options;
+pub mod peer_rules;
 mod points;
 mod preimages;
 mod records;

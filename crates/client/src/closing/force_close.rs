@@ -77,6 +77,12 @@ impl Client {
             .await
     }
 
+    /// Tells whether this client has requested a force close of `slot`, or has read such a request.
+    pub fn has_close_request(&self, slot: Slot) -> bool {
+        (self.shared.slots.find_entry(slot))
+            .is_some_and(|entry| entry.data.lock().close_request.is_some())
+    }
+
     /// Cancels `needs_ballot` if a voter says so.
     async fn close_in_one_round(
         &self,

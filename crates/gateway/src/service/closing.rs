@@ -1,7 +1,8 @@
 //! The calls that close a channel.
 
-use bitcoin::{ScriptBuf, consensus};
-use lnquorum_channel::{ClosingProposal, ClosingVariant, Side};
+use bitcoin::{Script, consensus};
+use lnquorum_channel::{ClosingVariant, Side};
+use lnquorum_client::peer_rules::{build_closing_proposal, check_shutdown};
 use lnquorum_client::{Action, ClosingNonce, Origin};
 use lnquorum_protocol::{Closing, Operation, Phase, Rule};
 
@@ -27,6 +28,7 @@ impl Service {
     ) -> CallResult<proto::ClosingNonce> {
         let mut slot = self.lock_slot(request.slot).await?;
         if !slot.get_channel()?.extension.has_sent_shutdown {
+            check_shutdown(slot.get_channel()?)?;
             slot.submit_step(vec![Operation::BeginShutdown], None, Origin::OwnUpdate)
                 .await?;
         }
@@ -56,20 +58,11 @@ impl Service {
         } else {
             Side::Remote
         };
-        let (ours, theirs) = (
-            self.client.cluster().wallet_script(),
-            &ScriptBuf::from_bytes(request.counterparty_script),
-        );
-        let proposal = ClosingProposal {
-            closer,
-            local_balance_msat: channel.local_balance_msat,
-            remote_balance_msat: channel.parameters().funding_sat * 1000
-                - channel.local_balance_msat,
-            closer_script: closer.select(ours, theirs).clone(),
-            closee_script: closer.select(theirs, ours).clone(),
-            fee_sat: request.fee_sat,
-            lock_time: request.lock_time,
-        };
+        let ours = self.client.cluster().wallet_script().as_script();
+        let theirs = Script::from_bytes(&request.counterparty_script);
+        let scripts = closer.select([ours, theirs], [theirs, ours]);
+        let proposal =
+            build_closing_proposal(channel, closer, scripts, request.fee_sat, request.lock_time)?;
         let (phase, closing) = (
             channel.phase,
             Closing {

@@ -5,6 +5,7 @@ mod channel;
 mod closing;
 mod commitments;
 mod opening;
+mod peer_rules;
 mod replay;
 mod routes;
 mod slot;
@@ -88,6 +89,7 @@ impl Service {
         &self,
         _: proto::ListChannelsRequest,
     ) -> CallResult<proto::ListChannelsResponse> {
+        self.client.confirm_epoch().await?;
         let states = self.client.list_states();
         Ok(proto::ListChannelsResponse {
             slots: states

@@ -122,7 +122,9 @@ impl Service {
             Operation::RemovePayment { .. } => !is_removal || entry.is_none(),
             _ => entry.map(|entry| (entry.payment, entry.expires_at_s)) == payment,
         };
-        if !is_applied {
+        if is_applied {
+            self.client.confirm_epoch().await?;
+        } else {
             self.check_ticket(&operation)?;
             (slot.submit_step(vec![operation], None, Origin::OwnUpdate)).await?;
         }

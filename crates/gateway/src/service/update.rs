@@ -1,10 +1,12 @@
 //! Turns the parts of an update into as few steps as the cluster allows.
 
 use lnquorum_channel::Side;
+use lnquorum_client::peer_rules::check_new_offers;
 use lnquorum_client::{ClientError, CommitmentSignatures, Origin, PendingOutput, RevocationSecret};
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    Channel, LiveHtlc, Operation, Refusal, Rule, Slot, SlotState, Ticket, Transition, Update,
+    Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Ticket, Transition,
+    Update,
 };
 
 use super::Service;
@@ -107,6 +109,7 @@ impl Service {
         if let Some(commitment) = parts.peer_commitment {
             (self.plan_signing(slot, commitment, stores_secret, &mut own)).await?;
         }
+        self.check_new_updates(slot.get_channel()?, own.list_new_updates())?;
         if own.has_new_offer() || self.needs_two_steps(&received, &own) {
             let transition = self.dry_run_steps(slot, &received, &own)?;
             if let Some(transition) = transition.filter(|_| own.has_new_offer()) {
@@ -209,8 +212,11 @@ impl Service {
         slot.check_result(result, origin)
     }
 
-    /// Makes the devices' sign checks on `state`, before its commitment is recorded.
+    /// Checks the funder's balance and makes the devices' sign checks on `state`, before its
+    /// commitment is recorded.
     async fn check_offers(&self, state: &SlotState) -> CallResult<()> {
+        check_new_offers(state.get_channel()?)
+            .map_err(|(ticket, violation)| CallError::from(violation).with_ticket(Some(ticket)))?;
         if self.client.check_offers(state).is_ok() {
             return Ok(());
         }
@@ -279,14 +285,20 @@ impl Service {
 }
 
 impl PlannedStep {
-    /// Tells whether the step signs a first version of a commitment that offers an HTLC.
+    /// Lists our updates, if the step signs the first version of a commitment.
+    fn list_new_updates(&self) -> &[LocalUpdate] {
+        match self.operations.last() {
+            Some(Operation::SignRemote {
+                updates,
+                dropped_htlc_ids,
+                ..
+            }) if dropped_htlc_ids.is_empty() => updates,
+            _ => &[],
+        }
+    }
+
     fn has_new_offer(&self) -> bool {
-        matches!(
-            self.operations.last(),
-            Some(Operation::SignRemote { updates, dropped_htlc_ids, .. })
-                if dropped_htlc_ids.is_empty()
-                    && updates.iter().any(|update| matches!(update, Update::Add { .. }))
-        )
+        (self.list_new_updates().iter()).any(|update| matches!(update, Update::Add { .. }))
     }
 
     /// Returns the origin of a step with our own operations.

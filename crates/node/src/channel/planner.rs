@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{Htlc, Side};
+use lnquorum_client::peer_rules::FeeBudget;
 use lnquorum_protocol::{Backing, Channel, LiveHtlc, Operation, Route, Stage};
 use tokio::time::Instant;
 
-use super::fees::{FeeBudget, select_feerate};
+use super::fees::select_feerate;
 use super::note::Instruction;
 use super::peer_timing::{ExpectedMessage, PeerTiming};
 use super::plan::{Item, Plan, Rejections};
@@ -189,8 +190,9 @@ impl<'a> Planner<'a> {
                 (updates.check_queued_offer(queued, now)).and_then(|()| check_offer(&queued.offer));
             if can_sign && result.is_ok() {
                 result = budget
-                    .get_or_insert_with(|| FeeBudget::new(self.channel, feerate_per_kw))
-                    .add_offer(queued.offer.route.amount_msat);
+                    .get_or_insert_with(|| self.build_fee_budget(feerate_per_kw))
+                    .add_offer(queued.offer.route.amount_msat)
+                    .map_err(|_| "the funder cannot pay the commitment fee and keep its reserve");
             }
             match result {
                 Ok(()) if can_sign => self.plan.items.push(Item::Offer(queued.offer.clone())),
@@ -228,6 +230,16 @@ impl<'a> Planner<'a> {
         let probe = build_probe().filter(|_| !self.has_live_probe())?;
         self.plan.items.push(Item::Offer(probe));
         Some(self.plan)
+    }
+
+    fn build_fee_budget(&self, next_feerate_per_kw: Option<u32>) -> FeeBudget {
+        let mut budget = FeeBudget::new(self.channel, next_feerate_per_kw);
+        for operation in &self.plan.required {
+            if let Operation::HoldLocal { updates, .. } = operation {
+                budget.add_peer_updates(updates);
+            }
+        }
+        budget
     }
 
     fn can_sign(&self) -> bool {

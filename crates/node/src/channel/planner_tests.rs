@@ -7,6 +7,7 @@ use std::time::Duration;
 use bitcoin::OutPoint;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_channel::{ChannelContext, ChannelParameters, Htlc, PartyConfig, PartyKeys, Side};
+use lnquorum_client::peer_rules::compute_spendable_msat;
 use lnquorum_crypto::{MusigContext, PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::{
     Backing, Channel, ChannelSetup, Evidence, Link, LiveHtlc, LocalUpdate, Operation,
@@ -125,11 +126,15 @@ impl Fixture {
         });
     }
 
-    /// Queues a commitment of the peer that adds HTLC 0.
     fn queue_commitment(&mut self) {
+        self.queue_addition(1000);
+    }
+
+    /// Queues a commitment of the peer that adds HTLC 0.
+    fn queue_addition(&mut self, amount_msat: u64) {
         let batch = UpdateBatch {
             updates: vec![Update::Add {
-                amount_msat: 1000,
+                amount_msat,
                 payment_hash: [0; 32],
                 cltv_expiry: 500,
                 funding: (),
@@ -384,6 +389,21 @@ fn unaffordable_expired_and_rejected_offers_do_not_block_later_ones() {
         fixture.plan_step(),
         ["cancel 2", "cancel 3", "cancel 4", "sign(add 1, add 5)"]
     );
+}
+
+#[test]
+fn offer_leaves_the_fee_of_an_htlc_that_the_same_step_receives() {
+    for (received_msat, is_offered) in [(1000, true), (1_000_000, false)] {
+        let mut fixture = Fixture::new();
+        fixture.queue_offer(7, compute_spendable_msat(&fixture.channel).unwrap());
+        fixture.queue_addition(received_msat);
+        let operations = fixture.plan_step();
+        assert_eq!(
+            operations.contains(&"sign(add 7)".into()),
+            is_offered,
+            "{operations:?}"
+        );
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use lnquorum_channel::wire::{ClosingComplete, ClosingSig, Shutdown};
 use lnquorum_channel::{
     ClosingProposal, ClosingVariant, Side, attach_funding_signature, is_valid_shutdown_script,
 };
+use lnquorum_client::peer_rules::{build_closing_proposal, check_shutdown};
 use lnquorum_client::{ClosingNonce, ClosingSignature};
 use lnquorum_crypto::{PartialSignature, PublicNonce};
 use lnquorum_protocol::{Closing, Operation, Phase};
@@ -155,8 +156,7 @@ impl ChannelTask {
     ) -> Result<bool, Interruption> {
         let channel = self.get_channel();
         if negotiation.first_late_htlc_id.is_none() {
-            // Getting a replaced version revoked may take a probe, which cannot follow `shutdown`.
-            if channel.replaced_numbers.is_some() {
+            if check_shutdown(channel).is_err() {
                 return Ok(false);
             }
             if !channel.extension.has_sent_shutdown && channel.phase != Phase::Shutdown {
@@ -265,7 +265,7 @@ impl ChannelTask {
             closee_only: None,
             closer_and_closee: None,
         };
-        let terms = self.build_proposal(Side::Local, &complete);
+        let terms = self.build_proposal(Side::Local, &complete)?;
         let has_accepted_closing = self.get_accepted_closing().is_some();
         let variants = match terms.list_closer_variants() {
             Ok(variants) => variants,
@@ -342,10 +342,7 @@ impl ChannelTask {
         let build_error = |reason: &dyn std::fmt::Display| {
             Interruption::Disconnect(format!("closing_complete: {reason}"))
         };
-        if !is_valid_shutdown_script(&complete.closer_script) {
-            return Err(build_error(&"invalid closer_scriptpubkey"));
-        }
-        let proposal = self.build_proposal(Side::Remote, &complete);
+        let proposal = self.build_proposal(Side::Remote, &complete)?;
         let variant = proposal
             .select_closee_variant(complete.closer_and_closee.is_some())
             .map_err(|error| build_error(&error))?;
@@ -422,18 +419,20 @@ impl ChannelTask {
         ))
     }
 
-    fn build_proposal(&self, closer: Side, terms: &ClosingComplete) -> ClosingProposal {
-        let channel = self.get_channel();
-        ClosingProposal {
+    fn build_proposal(
+        &self,
+        closer: Side,
+        terms: &ClosingComplete,
+    ) -> Result<ClosingProposal, Interruption> {
+        let scripts = [&*terms.closer_script, &terms.closee_script];
+        build_closing_proposal(
+            self.get_channel(),
             closer,
-            local_balance_msat: channel.local_balance_msat,
-            remote_balance_msat: channel.parameters().funding_sat * 1000
-                - channel.local_balance_msat,
-            closer_script: terms.closer_script.clone(),
-            closee_script: terms.closee_script.clone(),
-            fee_sat: terms.fee_sat,
-            lock_time: terms.lock_time,
-        }
+            scripts,
+            terms.fee_sat,
+            terms.lock_time,
+        )
+        .map_err(|violation| Interruption::Disconnect(format!("closing_complete: {violation}")))
     }
 
     fn get_wallet_script(&self) -> ScriptBuf {

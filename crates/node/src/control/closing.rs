@@ -73,11 +73,12 @@ async fn attempt_force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid
     {
         connection.send_error(handle.id, reason);
     }
-    // The resolver reports no error if the commitment is not worth the fee that the mempool requires.
     let outpoint = handle.setup.context.parameters().funding_outpoint;
-    if node.follower.get_spend(&outpoint).is_none()
-        && let Err(error) = node.follower.get_rpc().get_transaction(txid).await
-    {
+    if let Some(spend) = node.follower.get_spend(&outpoint) {
+        return Ok(spend.transaction.compute_txid());
+    }
+    // The resolver reports no error if its fee cap is too low to replace another spend.
+    if let Err(error) = node.follower.get_rpc().get_transaction(txid).await {
         return Err(OnChainError::Unavailable(format!(
             "the ledger has not accepted commitment {txid}: {error}"
         )));

@@ -113,6 +113,8 @@ async fn replaced_gateway_neither_answers_nor_refuses_from_its_state() {
     let _replaced_server = fixture.start_successor().await;
     receive_htlc(&mut fixture, PREIMAGE).await;
 
+    let result = replaced.list_channels(proto::ListChannelsRequest {}).await;
+    assert_code(result, Code::Unavailable);
     // The replaced gateway has seen neither commitment 1.
     let signing = fixture.build_signing(vec![update::Kind::Fail(0)]).await;
     let result = replaced.sign_counterparty_commitment(signing).await;

@@ -382,6 +382,8 @@ pub struct Report {
     pub amendments: Vec<Arc<Approval>>,
     /// The highest epoch that the voter knows.
     pub epoch: Option<Arc<SignedEpoch>>,
+    /// Whether the voter has lost its state. Only a recovery gets such a report, and no voter counts it.
+    pub has_lost_state: bool,
     /// The slots with a later certified state, a pending step or a close request, in slot order.
     pub slots: Vec<SlotReport>,
     /// Where the next page starts; `None` after the voter's last slot.
@@ -443,6 +445,8 @@ pub struct VoterStatus {
     pub challenge: [u8; 32],
     /// The voters that have reported in full, while the voter is starting; then `None`.
     pub reporters: Option<Vec<VoterIndex>>,
+    /// Whether it has lost its store, and too few intact voters have reported to it since.
+    pub has_lost_state: bool,
     /// The latest settings version.
     pub settings_version: u32,
     /// The recovery that the device is frozen for.

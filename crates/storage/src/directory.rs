@@ -10,9 +10,19 @@ use crate::error::{Result, StorageError, WithPath};
 
 const FORMAT_FILE: &str = "FORMAT";
 const WATERMARK_FILE: &str = "WATERMARK";
-const FORMAT: &str = "lnquorum-storage 3";
+const FORMAT: &str = "lnquorum-storage 4";
 /// Their files are valid in the current format, so an upgrade only replaces the marker.
-const PREVIOUS_FORMATS: [&str; 2] = ["lnquorum-storage 1", "lnquorum-storage 2"];
+const PREVIOUS_FORMATS: [&str; 3] = [
+    "lnquorum-storage 1",
+    "lnquorum-storage 2",
+    "lnquorum-storage 3",
+];
+
+/// Tells whether `directory` is a store of an earlier release, which opening it upgrades.
+pub fn has_previous_format(directory: &Path) -> bool {
+    std::fs::read_to_string(directory.join(FORMAT_FILE))
+        .is_ok_and(|marker| PREVIOUS_FORMATS.contains(&marker.trim_end()))
+}
 
 /// Reads a file once from start to end, so that reading all of its pages in another order does not
 /// wait for the disk at each. Those reads report any error. The process must not have the file open

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{VoterConfig, VoterDirectory};
-use lnquorum_storage::Store;
+use lnquorum_storage::{Store, has_previous_format};
 use lnquorum_transport::Endpoint;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
@@ -21,7 +21,7 @@ use crate::exporter::serve_metrics;
 use crate::history::{StoreReader, run_history_maintenance};
 use crate::metrics::Metrics;
 use crate::network::Network;
-use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter};
+use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter, mark_intact};
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
@@ -56,7 +56,13 @@ pub async fn run_voter(
             .map_or_else(get_default_worker_count, |count| count.get().into()),
     )?;
     let mut tasks = start_tasks(&service, &config, &background, &threads.failure_sender)?;
-    let slot_count = service.voter.get_status(&service.ledger).slot_count;
+    let status = service.voter.get_status(&service.ledger);
+    if status.has_lost_state {
+        tracing::warn!(
+            "this voter has lost data/store; it counts for nothing until intact voters have reported"
+        );
+    }
+    let slot_count = status.slot_count;
     let listen = config.listen.map(tracing::field::display);
     tracing::info!(%name, listen, slot_count, "started; waiting for reports of other voters");
 
@@ -80,7 +86,12 @@ fn load_service(
     interceptor: Box<dyn Interceptor>,
     background: &BackgroundRuntime,
 ) -> Result<Service, VoterError> {
-    let store = Store::open(directory.data_directory.join(STORE_DIRECTORY))?;
+    let store_path = directory.data_directory.join(STORE_DIRECTORY);
+    let is_upgrade = has_previous_format(&store_path);
+    let store = Store::open(&store_path)?;
+    if is_upgrade {
+        mark_intact(&store)?;
+    }
     let recent_history_count = directory.config.recent_history_count;
     if recent_history_count.is_none() {
         store.unprune_history()?;

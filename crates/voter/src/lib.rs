@@ -27,5 +27,5 @@ pub use daemon::run_voter;
 pub use error::VoterError;
 pub use history::IRREVOCABLE_DEPTH;
 pub use interceptor::{Interceptor, PassThrough};
-pub use records::{RECORD_TABLE, STORE_DIRECTORY, open_records, open_store};
+pub use records::{RECORD_TABLE, STORE_DIRECTORY, create_store, open_records, open_store};
 pub use reply_schedule::{CommitNumber, ReplyBatch, ReplySchedule, Urgency};

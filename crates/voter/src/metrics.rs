@@ -117,6 +117,11 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
             Some(is_ready.into()),
         ),
         (
+            "lost_state",
+            "1 if the voter has lost its store and has not caught up since",
+            Some(status.has_lost_state.into()),
+        ),
+        (
             "update_quorum",
             "Votes that an update needs",
             Some(quorums.update as u64),

@@ -1,9 +1,10 @@
 //! The voter's records in its [`Store`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 
-use lnquorum_protocol::{Cluster, RecordError, RecordKey, Voter, VoterKeys, Writes};
+use lnquorum_protocol::{Cluster, RecordError, RecordKey, StoredRecord, Voter, VoterKeys, Writes};
 use lnquorum_setup::VoterDirectory;
 use lnquorum_storage::{Batch, RecordReader, Store, Table};
 
@@ -13,6 +14,18 @@ use crate::VoterError;
 pub const STORE_DIRECTORY: &str = "store";
 /// The table of the voter's records, each a [`lnquorum_protocol::StoredRecord`].
 pub const RECORD_TABLE: Table = Table(0);
+
+/// Creates the store of a voter whose key is new. A voter that starts without it has lost its state.
+pub fn create_store(data_directory: &Path) -> Result<(), VoterError> {
+    mark_intact(&Store::open(data_directory.join(STORE_DIRECTORY))?)
+}
+
+pub(crate) fn mark_intact(store: &Store) -> Result<(), VoterError> {
+    let (key, value) = StoredRecord::LostState(false).encode();
+    let mut batch = Batch::default();
+    batch.put(RECORD_TABLE, key, value);
+    Ok(store.commit(batch)?)
+}
 
 /// Opens the records of a stopped voter without writing. Each state is its slot's latest.
 pub fn open_records(directory: &VoterDirectory) -> Result<RecordReader, VoterError> {

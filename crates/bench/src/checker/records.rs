@@ -14,8 +14,8 @@ use lnquorum_protocol::history::{
     HistoryRange, HistoryRequest, HistoryResponse, MAX_CHUNK_ENTRY_COUNT,
 };
 use lnquorum_protocol::{
-    CertifiedState, REPORT_SLOT_COUNT, ReportRequest, Request, Response, Slot, SlotReport,
-    VoterIndex,
+    CertifiedState, Missing, REPORT_SLOT_COUNT, Refusal, ReportRequest, Request, Response, Slot,
+    SlotReport, VoterIndex,
 };
 use rayon::prelude::*;
 
@@ -271,6 +271,8 @@ async fn read_slots(
         };
         let report = match call_voter(&client, voter, Request::GetReport(request)).await? {
             Response::Report(report) => report,
+            // The voter has lost its state.
+            Response::Refused(Refusal::NotYet(Missing::Reports)) => return Ok((slots, false)),
             other => return Err(RecordError::BadResponse(voter, format!("{other:?}"))),
         };
         let report = &report.statement;

@@ -74,6 +74,8 @@ pub enum VoterState {
     Slow,
     /// It votes.
     Ready,
+    /// It has lost its store, and waits for the reports of voters that have theirs.
+    Lost,
 }
 
 impl LinkState {
@@ -84,6 +86,7 @@ impl LinkState {
             _ if self.is_transport_silent => VoterState::Silent,
             _ if self.get_silence(now) >= SILENCE_TIMEOUT => VoterState::Silent,
             Some(status) if status.freeze.is_some() => VoterState::Frozen,
+            Some(status) if status.has_lost_state => VoterState::Lost,
             _ if self.is_started() && self.epoch.is_claimed() => VoterState::Ready,
             _ => VoterState::Starting,
         }

@@ -168,11 +168,12 @@ impl TestCluster {
             rng: Mutex::new(rng),
         };
         for voter in 0..5 + witness_count as u8 {
+            let (key, value) = lnquorum_protocol::StoredRecord::LostState(false).encode();
             let host = Host {
                 voter: cluster.build_voter(voter),
                 rng: StdRng::seed_from_u64(100 + u64::from(voter)),
                 now_s: NOW_S,
-                disk: BTreeMap::new(),
+                disk: BTreeMap::from([(key, value.clone())]),
                 connections: Vec::new(),
                 responses: Weak::new(),
                 round_trip: Duration::from_millis(10 + 5 * u64::from(voter)),
@@ -180,6 +181,7 @@ impl TestCluster {
                 drops_requests: false,
                 signing_count: 0,
             };
+            host.voter.load_record(&value).unwrap();
             cluster.hosts.push(Arc::new(Mutex::new(host)));
         }
         cluster

@@ -83,7 +83,8 @@ async fn read_restores_the_preimage_on_a_voter_that_lost_its_disk() {
     recording.await.unwrap();
     cluster.crash_voter(0, false);
     cluster.connect_node(&channel.client, 0);
-    // Voter 0 responds first.
+    // Voter 0 responds first, once it has caught up. The clock is simulated.
+    sleep(Duration::from_secs(1)).await;
     assert!(read_as_watchtower(&cluster, 1).await.is_empty());
     read_as_watchtower(&cluster, 5).await;
     assert_eq!(read_as_watchtower(&cluster, 1).await, [PREIMAGE].into());

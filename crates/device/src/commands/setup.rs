@@ -248,6 +248,9 @@ fn initialize_participant(args: InitArgs) -> anyhow::Result<()> {
     };
     let (participant, path) =
         lnquorum_setup::initialize_participant(&args.dir, &args.exchange, options)?;
+    if participant.name.is_voter() {
+        lnquorum_voter::create_store(&args.dir.join(lnquorum_setup::DATA_DIRECTORY))?;
+    }
     println!(
         "Created {} with public key {}",
         participant.name, participant.identity

@@ -1,6 +1,7 @@
 //! End-to-end tests of the `lnquorum` binary, on clusters of real processes.
 #![allow(clippy::unwrap_used)]
 
+mod accidents;
 mod admin;
 mod bench;
 mod command;

@@ -137,7 +137,7 @@ impl Administration {
             || self.is_recovery_coordinator(key)
     }
 
-    fn is_recovery_coordinator(&self, key: &PublicIdentity) -> bool {
+    pub(super) fn is_recovery_coordinator(&self, key: &PublicIdentity) -> bool {
         self.freeze
             .as_ref()
             .is_some_and(|freeze| freeze.coordinator_key == *key)

@@ -12,6 +12,7 @@ mod archive;
 mod ballots;
 mod closing;
 mod fencing;
+mod lost_state;
 mod nonces;
 mod overview;
 mod pending_holds;
@@ -112,7 +113,8 @@ pub struct Voter {
 }
 
 impl Voter {
-    /// Creates a starting voter without records. Load the stored ones before the first request.
+    /// Creates a starting voter without records. Load the stored ones before the first request;
+    /// without any, the voter has lost its state.
     pub fn new(
         keys: VoterKeys,
         cluster: Arc<Cluster>,
@@ -237,6 +239,7 @@ impl Voter {
         context: &mut Context,
     ) -> Result<Progress, Refusal> {
         self.authorize_request(&context.sender, &request)?;
+        self.check_intact(&request, context)?;
         self.check_state_source(&request, context)?;
         let _epoch_guard = self.check_epoch(&request, context)?;
         if let Some(slot) = request.slot() {
@@ -344,6 +347,7 @@ impl Voter {
                 .restart
                 .is_starting(&self.cluster)
                 .then(|| records.restart.list_reporters()),
+            has_lost_state: records.has_lost_state,
             settings_version: administration.get_current_settings().version,
             freeze: administration.freeze.clone(),
             has_recovery_plan: administration.recovery_plan.is_some(),

@@ -110,6 +110,8 @@ pub enum StoredRecord {
     Preimages(Slot, BTreeSet<[u8; 32]>),
     /// The highest epoch of a node process.
     Epoch(Arc<SignedEpoch>),
+    /// Whether the voter has lost its state. Set-up stores `false` as the first record.
+    LostState(bool),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -131,6 +133,8 @@ pub enum RecordKey {
     Preimages(Slot),
     /// Of [`StoredRecord::Epoch`].
     Epoch,
+    /// Of [`StoredRecord::LostState`].
+    LostState,
 }
 
 impl StoredRecord {
@@ -160,6 +164,7 @@ impl StoredRecord {
             | Self::Allowance(_)
             | Self::Step(_)
             | Self::Epoch(_)
+            | Self::LostState(_)
             | Self::ApprovalOrders(_)
             | Self::Preimages(..) => (None, None),
         }
@@ -174,6 +179,7 @@ impl StoredRecord {
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
             Self::Epoch(_) => RecordKey::Epoch,
+            Self::LostState(_) => RecordKey::LostState,
             Self::Allowance(_) => RecordKey::Allowance,
             Self::Preimages(slot, _) => RecordKey::Preimages(*slot),
             Self::ApprovalOrders(_) => RecordKey::ApprovalOrders,
@@ -222,6 +228,7 @@ pub(super) struct Records {
     pub preimages: BTreeMap<Slot, BTreeSet<[u8; 32]>>,
     pub epoch: Option<Arc<SignedEpoch>>,
     pub restart: Restart,
+    pub has_lost_state: bool,
     /// The number of certified steps over all slots.
     pub step_count: u64,
     pub dirty_keys: BTreeSet<RecordKey>,
@@ -245,8 +252,9 @@ impl Records {
             preimages: BTreeMap::new(),
             epoch: None,
             restart,
+            has_lost_state: true,
             step_count: 0,
-            dirty_keys: BTreeSet::new(),
+            dirty_keys: BTreeSet::from([RecordKey::LostState]),
             step_log: StepLog::default(),
             memory_usage: MemoryUsage::default(),
             archivable_slots: BTreeSet::new(),
@@ -385,6 +393,7 @@ impl Records {
                 StoredRecord::Preimages(slot, self.preimages.get(&slot)?.clone())
             }
             RecordKey::Epoch => StoredRecord::Epoch(self.epoch.clone()?),
+            RecordKey::LostState => StoredRecord::LostState(self.has_lost_state),
             RecordKey::Step(..) => return None,
         })
     }
@@ -395,6 +404,7 @@ impl Voter {
     pub fn load_record(&self, value: &[u8]) -> Result<(), RecordError> {
         let stored = StoredRecord::decode(value)?;
         let mut records = self.records.lock();
+        records.note_stored_record();
         match stored {
             StoredRecord::Certified(certified) => records.load_state(certified),
             StoredRecord::Votes(slot, votes) => records.load_votes(slot, votes),
@@ -414,6 +424,7 @@ impl Voter {
                 records.update_memory_usage(slot, None);
             }
             StoredRecord::Epoch(epoch) => records.epoch = Some(epoch),
+            StoredRecord::LostState(has_lost_state) => records.has_lost_state = has_lost_state,
             StoredRecord::Step(step) => {
                 drop(records);
                 return self.replay_step(step);

@@ -150,7 +150,7 @@ impl Voter {
         let amendments = records
             .administration
             .list_amendments(request.settings_version);
-        let epoch = records.epoch.clone();
+        let (epoch, has_lost_state) = (records.epoch.clone(), records.has_lost_state);
         let (mut candidates, mut next_slot) = (Vec::new(), None);
         for (&slot, record) in records.slots.range(request.first_slot..) {
             let index = slot - request.first_slot;
@@ -187,6 +187,7 @@ impl Voter {
             request,
             amendments,
             epoch,
+            has_lost_state,
             slots,
             next_slot,
         };
@@ -222,7 +223,7 @@ impl Voter {
         context: &Context,
     ) -> Result<Response, Refusal> {
         let (report, reporter) = (&attested.statement, attested.vote.voter);
-        if !self.is_report_due(&report.request, reporter)? {
+        if !self.is_report_due(&report.request, reporter)? || report.has_lost_state {
             return Ok(Response::Recorded);
         }
         self.cluster.verify_attested(attested)?;
@@ -263,6 +264,7 @@ impl Voter {
                 restart.amendment_reports.clear();
                 let votes = std::mem::take(&mut restart.votes);
                 records.adopt_reported_votes(&self.cluster, votes);
+                records.clear_lost_state();
             }
         }
         Ok(Response::Recorded)

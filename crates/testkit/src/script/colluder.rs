@@ -71,6 +71,7 @@ impl Colluder {
             request,
             amendments: Vec::new(),
             epoch: None,
+            has_lost_state: false,
             slots: Vec::new(),
             next_slot: None,
         })

@@ -10,7 +10,8 @@ use lnquorum_crypto::{
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Progress, Proposal,
-    RecordedVote, Reply, Request, Response, Roster, Settings, Vote, Voter, VoterIndex, VoterKeys,
+    RecordedVote, Reply, Request, Response, Roster, Settings, StoredRecord, Vote, Voter,
+    VoterIndex, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -147,7 +148,7 @@ pub struct VoterHost {
 }
 
 impl VoterHost {
-    /// Starts a voter with an empty disk.
+    /// Starts a voter with the disk that set-up leaves.
     pub fn new(
         keys: &ClusterKeys,
         voter: VoterIndex,
@@ -155,7 +156,7 @@ impl VoterHost {
         seed: u64,
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed ^ (u64::from(voter) + 1) << 56);
-        Self {
+        let mut host = Self {
             core: create_core(&keys.get_voter_keys(voter), &keys.cluster, &mut rng),
             disk: Disk::default(),
             is_down: false,
@@ -164,18 +165,25 @@ impl VoterHost {
             connection_epoch: Arc::default(),
             keys: keys.get_voter_keys(voter),
             rng,
-        }
+        };
+        (host.disk.records).extend([StoredRecord::LostState(false).encode()]);
+        host.load_records();
+        host
     }
 
     /// Drops all memory and loads the disk. The voter then needs reports.
     pub fn reboot(&mut self) {
         self.core = create_core(&self.keys, self.core.cluster(), &mut self.rng);
+        self.load_records();
+        self.is_down = false;
+    }
+
+    fn load_records(&self) {
         for value in self.disk.records.values() {
             self.core
                 .load_record(value)
                 .expect("the core encoded this record");
         }
-        self.is_down = false;
     }
 
     /// Serves `request` in memory. The reply may leave only after the next sync.

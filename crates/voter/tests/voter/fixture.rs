@@ -79,6 +79,7 @@ impl Fixture {
         });
         let silent_ledger = std::net::TcpListener::bind(ANY_PORT).unwrap();
         let data_directory = TempDir::new().unwrap();
+        lnquorum_voter::create_store(data_directory.path()).unwrap();
         let directory = VoterDirectory {
             name: Name::Device(0),
             config: VoterConfig {

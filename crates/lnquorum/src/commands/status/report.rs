@@ -77,8 +77,9 @@ impl StatusReport {
         };
         let ledger_height = select(|answer| answer.status.ledger_height.map(u64::from));
         let step_count = select(|answer| Some(answer.status.step_count));
-        // Fewer than K voters may all have empty disks, and would report that nothing is at stake.
-        let has_k_answers = answers.len() >= usize::from(threshold.k());
+        // Fewer than K voters may all have old disks, and would report that nothing is at stake.
+        let intact_answers = (answers.iter()).filter(|answer| !answer.status.has_lost_state);
+        let has_k_answers = intact_answers.count() >= usize::from(threshold.k());
         let get_name = |index| Name::from_voter_index(threshold, index);
         let voters: Vec<VoterRow> = (0..)
             .zip(&results)
@@ -142,6 +143,7 @@ impl VoterRow {
                 (None, _) => None,
                 (_, None) => Some(VoterState::Down),
                 (_, Some(status)) if status.freeze.is_some() => Some(VoterState::Frozen),
+                (_, Some(status)) if status.has_lost_state => Some(VoterState::Lost),
                 (_, Some(status)) if status.reporters.is_some() => Some(VoterState::Starting),
                 _ => Some(VoterState::Ready),
             });

@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use lnquorum_client::VoterState;
+
 use super::report::{StatusReport, VoterRow};
 
 impl Display for StatusReport {
@@ -97,6 +99,12 @@ impl StatusReport {
             {
                 notes.push(format!(
                     "{name} found {count} damaged history pages; check its disk"
+                ));
+            }
+            if *state == Some(VoterState::Lost) {
+                notes.push(format!(
+                    "{name} has LOST its state, and needs the reports of {} intact voters; if fewer exist, see `lnquorum recover --help`",
+                    self.close_quorum - 1
                 ));
             }
             if state.is_none() {

@@ -1,0 +1,3 @@
+//! Lost disks and damaged files.
+
+mod lost_state;

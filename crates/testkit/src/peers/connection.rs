@@ -9,14 +9,14 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use lnquorum_channel::wire::{Message, MessageDecoder, MessageEncoder, NodeKey, Session};
+use lnquorum_channel::wire::{Message, MessageDecoder, MessageEncoder, NodeKey, Ping, Session};
 use lnquorum_crypto::Point;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_util::codec::{Encoder, FramedRead};
 
 use super::PeersConfig;
@@ -30,6 +30,10 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
 /// A connection that lasts this long resets the backoff.
 const STABLE_CONNECTION_TIME: Duration = Duration::from_secs(2);
+/// A connection that receives nothing for one whole interval gets a `ping`.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// After this many intervals without a message, the connection is closed.
+const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
 
 /// A byte stream to the node.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -113,6 +117,9 @@ struct Socket {
     /// Bounded by the protocol: a channel has one unacknowledged commitment at most.
     unsent_bytes: BytesMut,
     opened_at: Instant,
+    ping_timer: Interval,
+    /// The ticks of `ping_timer` since the last message.
+    silent_tick_count: u32,
 }
 
 impl Connection {
@@ -157,10 +164,8 @@ impl Connection {
 
     /// Queues `message`, or discards it if the connection is not open.
     pub fn queue_message(&mut self, message: Message) {
-        if let State::Open(socket) = &mut self.state
-            && let Err(error) = socket.encoder.encode(message, &mut socket.unsent_bytes)
-        {
-            tracing::error!(%error, "cannot encode a message");
+        if let State::Open(socket) = &mut self.state {
+            socket.queue_message(message);
         }
     }
 
@@ -187,6 +192,7 @@ impl Connection {
             }
             State::Open(socket) => loop {
                 tokio::select! {
+                    biased;
                     result = socket.writer.write_buf(&mut socket.unsent_bytes),
                         if !socket.unsent_bytes.is_empty() =>
                     {
@@ -195,15 +201,36 @@ impl Connection {
                         }
                     }
                     frame = socket.reader.next() => return match frame {
-                        Some(Ok(message)) => ConnectionEvent::Received(Box::new(message)),
+                        Some(Ok(message)) => {
+                            socket.silent_tick_count = 0;
+                            ConnectionEvent::Received(Box::new(message))
+                        }
                         Some(Err(error)) => {
                             tracing::debug!(%error, "the connection to the node failed");
                             ConnectionEvent::Closed
                         }
                         None => ConnectionEvent::Closed,
                     },
+                    _ = socket.ping_timer.tick() => {
+                        socket.silent_tick_count += 1;
+                        if socket.silent_tick_count >= MAX_SILENT_INTERVAL_COUNT {
+                            return ConnectionEvent::Closed;
+                        }
+                        if socket.silent_tick_count == 2 {
+                            let (num_pong_bytes, ignored) = (0, Vec::new());
+                            socket.queue_message(Ping { num_pong_bytes, ignored }.into());
+                        }
+                    }
                 }
             },
+        }
+    }
+}
+
+impl Socket {
+    fn queue_message(&mut self, message: Message) {
+        if let Err(error) = self.encoder.encode(message, &mut self.unsent_bytes) {
+            tracing::error!(%error, "cannot encode a message");
         }
     }
 }
@@ -231,12 +258,16 @@ impl Target {
         let handshake = Session::initiate(&mut stream, &self.peer_key, self.node_id);
         let session = (timeout(HANDSHAKE_TIMEOUT, handshake).await?).map_err(io::Error::other)?;
         let (reader, writer) = tokio::io::split(stream);
+        let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
+        ping_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Box::new(Socket {
             reader: FramedRead::new(reader, session.decoder),
             writer,
             encoder: session.encoder,
             unsent_bytes: BytesMut::new(),
             opened_at: Instant::now(),
+            ping_timer,
+            silent_tick_count: 0,
         }))
     }
 }
@@ -249,4 +280,49 @@ async fn dial_address(address: SocketAddr) -> io::Result<TcpStream> {
     }
     stream.set_nodelay(true)?;
     Ok(stream)
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_ledger::RpcConfig;
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::ledger::LedgerClient;
+    use crate::peers::{PeerOptions, PeerSeed};
+
+    #[tokio::test(start_paused = true)]
+    async fn half_open_connection_gets_a_ping_and_is_closed() {
+        let node_key = PeerSeed::new(2).derive_node_key(0);
+        let (stream_sender, mut streams) = mpsc::unbounded_channel();
+        let config = PeersConfig {
+            dialer: Dialer::new(move |_| {
+                let (peer_end, node_end) = tokio::io::duplex(4096);
+                stream_sender.send(node_end).unwrap();
+                async { Ok(peer_end) }
+            }),
+            node_id: node_key.get_node_id(),
+            // A connection never calls the ledger.
+            ledger: LedgerClient::new(&RpcConfig::new("http://127.0.0.1:1")).unwrap(),
+            peer_count: 1,
+            options: PeerOptions::new(1),
+        };
+        let mut connection = Connection::new(&config, 0);
+        let run_peer = async {
+            assert!(matches!(
+                connection.wait_for_event().await,
+                ConnectionEvent::Opened
+            ));
+            let event = timeout(Duration::from_secs(60), connection.wait_for_event()).await;
+            assert!(matches!(event, Ok(ConnectionEvent::Closed)));
+        };
+        let run_silent_node = async {
+            let mut stream = streams.recv().await.unwrap();
+            let session = Session::respond(&mut stream, &node_key).await.unwrap();
+            let mut reader = FramedRead::new(stream, session.decoder);
+            assert!(matches!(reader.next().await, Some(Ok(Message::Ping(_)))));
+            reader
+        };
+        tokio::join!(run_peer, run_silent_node);
+    }
 }

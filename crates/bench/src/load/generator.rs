@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use super::arrivals::ChannelDistribution;
 use super::history::{INCOMING_ADD, INCOMING_REMOVAL, OUTGOING_ADD, OUTGOING_REMOVAL};
 use super::{ChannelHistory, ChannelPlan, Commit, ForwardRecord, History};
-use crate::workload::{MAX_HTLC_COUNT_PER_DIRECTION, Workload};
+use crate::workload::Workload;
 use lnquorum_testkit::clock::Timestamp;
 use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, Command, Forward, HtlcChange, Payment, Resolution,
@@ -52,6 +52,7 @@ struct ChannelLoad {
 
 #[derive(Clone, Copy)]
 struct Direction {
+    slot_count: u32,
     used_slot_count: u32,
     /// HTLCs that the offerer can still afford.
     affordable_count: i64,
@@ -59,7 +60,7 @@ struct Direction {
 
 impl Direction {
     fn has_capacity(self) -> bool {
-        self.used_slot_count < MAX_HTLC_COUNT_PER_DIRECTION && self.affordable_count > 0
+        self.used_slot_count < self.slot_count && self.affordable_count > 0
     }
 }
 
@@ -70,10 +71,12 @@ impl ChannelLoad {
 }
 
 impl LoadGenerator {
-    /// Creates a generator for `plans`. Each channel needs [`Self::set_channel_id`] before its first forward.
-    pub fn new(workload: &Workload, plans: &[ChannelPlan]) -> Self {
+    /// Creates a generator for `plans`, with `slot_count` HTLCs in each direction of a channel.
+    /// Each channel needs [`Self::set_channel_id`] before its first forward.
+    pub fn new(workload: &Workload, plans: &[ChannelPlan], slot_count: u32) -> Self {
         let build_load = |plan: &ChannelPlan| {
             let direction = Direction {
+                slot_count,
                 used_slot_count: 0,
                 affordable_count: plan.liquidity_htlc_count as i64,
             };
@@ -178,6 +181,12 @@ impl LoadGenerator {
         self.offer_htlc(payment_id);
     }
 
+    /// Starts an untimed forward that the receiving peer fails.
+    pub fn start_probe(&mut self, channels: (u32, u32)) {
+        let payment_id = self.record_forward(None, channels, self.htlc_msat, Resolution::Fail);
+        self.admit_forward(payment_id);
+    }
+
     /// Settles held forwards of `channel` until new forwards find free HTLC slots.
     pub fn free_slots(&mut self, channel: u32) {
         loop {
@@ -193,7 +202,8 @@ impl LoadGenerator {
                 .max(load.outgoing.used_slot_count) as usize
                 + load.waiting_payment_ids.len();
             if demand
-                <= (MAX_HTLC_COUNT_PER_DIRECTION - MIN_FREE_SLOT_COUNT) as usize + releasing_count
+                <= load.incoming.slot_count.saturating_sub(MIN_FREE_SLOT_COUNT) as usize
+                    + releasing_count
             {
                 return;
             }
@@ -426,7 +436,14 @@ mod tests {
         ))
         .unwrap();
         let plans = plan_channels(&workload, 0);
-        (LoadGenerator::new(&workload, &plans), plans)
+        (
+            LoadGenerator::new(
+                &workload,
+                &plans,
+                crate::workload::MAX_HTLC_COUNT_PER_DIRECTION,
+            ),
+            plans,
+        )
     }
 
     fn report_change(generator: &mut LoadGenerator, payment_id: u64, change: HtlcChange) {

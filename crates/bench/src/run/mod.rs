@@ -4,10 +4,12 @@ mod catch_up;
 mod chain;
 mod evidence;
 mod faults;
+mod limits;
 mod load;
 mod node_link;
 mod plot;
 mod preload;
+mod probe;
 mod recovery;
 mod report;
 mod resources;
@@ -117,8 +119,13 @@ pub async fn run_benchmark(
 ) -> Result<Report, BenchError> {
     let (progress, setup_start) = (&options.progress, Instant::now());
     let plans = plan_channels(workload, options.min_node_balance_sat);
-    let (target, peers) =
-        Target::start(workload, &options.target, options.output_directory.clone()).await?;
+    let (target, peers) = Target::start(
+        workload,
+        &plans,
+        &options.target,
+        options.output_directory.clone(),
+    )
+    .await?;
     let cluster = lnquorum_protocol::Cluster::new(target.operator.manifest.clone())
         .map_err(|error| BenchError::Unsupported(error.to_string()))?;
     let witness_count = cluster.voters().len() as u8 - workload.device_count;
@@ -138,7 +145,11 @@ pub async fn run_benchmark(
         chain_requests,
         tasks: JoinSet::new(),
         channels: vec![ChannelState::default(); plans.len()],
-        generator: LoadGenerator::new(workload, &plans),
+        generator: LoadGenerator::new(
+            workload,
+            &plans,
+            target.limits.node.max_accepted_htlcs.get().into(),
+        ),
         indexes: Default::default(),
         early_node_events: Default::default(),
         connected_peers: Default::default(),
@@ -216,6 +227,7 @@ pub async fn run_benchmark(
     );
     settle_channels(&mut session).await?;
     let work = evidence::count_work(&session);
+    probe::probe_peers(&mut session, workload.get_peer_count()).await?;
     let _ = session.chain_requests.send(ChainRequest::Finish);
     session
         .wait_for_zero(Duration::MAX, |_| usize::from(!monitor.is_finished()))
@@ -269,6 +281,10 @@ pub async fn run_benchmark(
     let mut report = Report {
         channel_count: workload.channel_count,
         witness_count,
+        changed_limits: target
+            .limits
+            .list_changes()
+            .map_err(std::io::Error::other)?,
         node_balance_sat,
         open_s,
         setup_s,

@@ -23,6 +23,7 @@ pub struct Report {
     pub passed: bool,
     pub channel_count: u32,
     pub witness_count: u8,
+    pub changed_limits: toml::Table,
     pub node_balance_sat: u64,
     pub open_s: f64,
     pub setup_s: f64,

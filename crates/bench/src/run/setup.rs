@@ -10,7 +10,6 @@ use lnquorum_protocol::spend::Account;
 use super::BenchError;
 use super::load::settle_channels;
 use super::session::{IDLE_TIMEOUT, Session, Watchdog};
-use super::target::FEE_RESERVE_SAT;
 use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::workload::Workload;
 use lnquorum_testkit::clock::Timestamp;
@@ -27,6 +26,7 @@ const MAX_NODE_FUNDED_COUNT: u32 = 4;
 const MAX_ATTEMPT_COUNT: usize = 8;
 const WALLET_OUTPUT_SAT: u64 = 200_000;
 const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
+const RESERVE_OUTPUT_COUNT: usize = 16;
 const CONFIRMATION_DEPTH: u32 = 3;
 const MINING_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -198,21 +198,13 @@ impl Setup<'_> {
 
     async fn fund_reserve(&self) -> Result<(), BenchError> {
         let limits = &self.cluster.manifest().settings.limits;
-        if limits.fee_reserve_sat == 0 {
-            return Ok(());
-        }
-        let held_sat = plan_held_forwards(self.plans).len() as u64 * self.workload.traffic.htlc_sat;
-        if held_sat > limits.fee_reserve_sat / 2 {
-            return Err(BenchError::Setup(format!(
-                "fee_reserve_sat {} is too low for held forwards of {held_sat} sat; set up the cluster with {FEE_RESERVE_SAT}",
-                limits.fee_reserve_sat
-            )));
-        }
         let reserve = TxOut {
-            value: Amount::from_sat(limits.fee_reserve_sat),
+            value: Amount::from_sat(limits.fee_reserve_sat.div_ceil(RESERVE_OUTPUT_COUNT as u64)),
             script_pubkey: self.cluster.get_script(Account::FeeReserve).clone(),
         };
-        self.ledger.fund(&[reserve]).await?;
+        self.ledger
+            .fund(&vec![reserve; RESERVE_OUTPUT_COUNT])
+            .await?;
         Ok(())
     }
 

@@ -7,21 +7,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lnquorum_channel::wire::NodeKey;
-use lnquorum_protocol::Limits;
 use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name};
 use parking_lot::Mutex;
 
 use super::BenchError;
+use super::limits::DeploymentLimits;
 use super::resources::ResourceUsage;
 use super::session::IDLE_TIMEOUT;
 use super::testbed::Testbed;
+use crate::load::ChannelPlan;
 use crate::workload::Workload;
 use lnquorum_testkit::cluster::{ClusterError, ClusterOptions, Process};
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::peers::{Dialer, PeerOptions, Peers, PeersConfig};
-
-/// 300 BTC, which backs the forwards of the largest workload.
-pub const FEE_RESERVE_SAT: u64 = 30_000_000_000;
 
 /// Where a benchmark runs.
 #[derive(Clone, Debug)]
@@ -51,6 +49,7 @@ pub struct Target {
     /// The control address and the directory of the node, and of a local standby.
     pub nodes: Vec<(SocketAddr, PathBuf)>,
     pub ledger: LedgerClient,
+    pub limits: DeploymentLimits,
     pub testbed: TestbedHandle,
 }
 
@@ -62,10 +61,12 @@ impl Target {
     /// Starts or locates the cluster, and starts the peers.
     pub async fn start(
         workload: &Workload,
+        plans: &[ChannelPlan],
         options: &TargetOptions,
         directory: PathBuf,
     ) -> Result<(Self, Peers), BenchError> {
         let mut peer_addresses = Vec::new();
+        let required_limits = DeploymentLimits::for_workload(workload, plans);
         let (node_directory, operator_directory, testbed) = match options.clone() {
             TargetOptions::Local {
                 executable,
@@ -75,18 +76,16 @@ impl Target {
                     threshold: workload.threshold,
                     device_count: workload.device_count,
                     witness_count,
-                    limits: Limits {
-                        fee_reserve_sat: FEE_RESERVE_SAT,
-                        ..Limits::default()
-                    },
+                    limits: required_limits.policy.clone(),
                     // The set-up deposits it, as on a deployed cluster.
                     funds_fee_reserve: false,
-                    ..ClusterOptions::new(executable, &directory)
+                    ..ClusterOptions::for_deployment(executable, &directory)
                 };
-                let workload = workload.clone();
-                let testbed =
-                    tokio::task::spawn_blocking(move || Testbed::launch(&workload, options))
-                        .await??;
+                let (workload, node_limits) = (workload.clone(), required_limits.node);
+                let testbed = tokio::task::spawn_blocking(move || {
+                    Testbed::launch(&workload, options, node_limits)
+                })
+                .await??;
                 (
                     testbed.cluster.get_directory(Process::Node),
                     // Without the node, this key must relay the reports of restarted voters.
@@ -123,6 +122,16 @@ impl Target {
                 node_directory.display()
             ))
         })?;
+        let limits = DeploymentLimits {
+            policy: operator.manifest.settings.limits.clone(),
+            node: node.limits,
+        };
+        if limits.policy.fee_reserve_sat < required_limits.policy.fee_reserve_sat {
+            return Err(BenchError::Unsupported(format!(
+                "the workload needs a cluster with fee_reserve_sat at least {}, got {}",
+                required_limits.policy.fee_reserve_sat, limits.policy.fee_reserve_sat
+            )));
+        }
         let ledger = LedgerClient::new(&config.ledger)?;
         peer_addresses.insert(0, node.peer_listen);
         let peers = match &testbed {
@@ -150,6 +159,7 @@ impl Target {
                 operator,
                 nodes,
                 ledger,
+                limits,
                 testbed,
             },
             peers,

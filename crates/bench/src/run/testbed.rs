@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lnquorum_protocol::VoterIndex;
+use lnquorum_setup::{Name, NodeConfig, NodeLimits};
 
 use super::BenchError;
 use super::faults::{VoterFaults, affects_voter};
@@ -42,8 +43,17 @@ struct VoterHarness {
 
 impl Testbed {
     /// Runs key generation, then starts the cluster and the peers' process.
-    pub fn launch(workload: &Workload, options: ClusterOptions) -> Result<Self, BenchError> {
+    pub fn launch(
+        workload: &Workload,
+        options: ClusterOptions,
+        limits: NodeLimits,
+    ) -> Result<Self, BenchError> {
         let cluster = LocalCluster::create(options)?;
+        let node = NodeConfig {
+            limits,
+            ..cluster.get_node_config()
+        };
+        cluster.edit_coordinator_config(Name::Node, |config| config.node = Some(node))?;
         workload.check_witness_count(cluster.voter_count() - workload.device_count)?;
         let mut testbed = Self {
             cluster,
@@ -164,14 +174,20 @@ impl Testbed {
         Ok(launched_voters)
     }
 
-    /// Kills the node and all voters, and restarts the voters alone. With no coordinator to bring
+    /// Kills the coordinators and all voters, and restarts the voters alone. With no coordinator to bring
     /// them up to date, they can report only what they had written.
     pub fn restart_voters_without_node(&mut self) -> Result<(), ClusterError> {
         let voters: Vec<_> = (0..self.cluster.voter_count())
             .map(Process::Voter)
             .collect();
-        self.kill_process(Process::Node);
-        self.kill_process(Standby::PROCESS);
+        for process in [
+            Process::Node,
+            Standby::PROCESS,
+            Process::Watchtower,
+            Process::SecondWatchtower,
+        ] {
+            self.kill_process(process);
+        }
         voters
             .iter()
             .for_each(|process| self.kill_process(*process));

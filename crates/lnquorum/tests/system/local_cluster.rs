@@ -40,7 +40,7 @@ fn two_clusters_run_side_by_side_until_each_is_stopped() {
         "cluster up --dir first --no-node",
     )));
     let second = parse_pids(&run_successfully(&mut command(up_second)));
-    assert_eq!((first.len(), second.len()), (8, 4));
+    assert_eq!((first.len(), second.len()), (10, 6));
     assert_failure(&mut command(up_second), "a cluster is running in");
 
     run_successfully(&mut command("cluster down --dir second"));
@@ -102,7 +102,7 @@ fn signal_to_the_parent_ends_every_process_even_a_paused_one() {
         kill_process(Pid::from_raw(pids[1]).unwrap(), Signal::STOP).unwrap();
         kill_process(Pid::from_child(&parent), signal).unwrap();
         assert_eq!(parent.wait().unwrap().success(), signal == Signal::INT);
-        assert_eq!(running_count, 5);
+        assert_eq!(running_count, 7);
         wait_until("every process has ended", || !pids.iter().any(is_running));
     }
 }

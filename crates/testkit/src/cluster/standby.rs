@@ -27,16 +27,14 @@ impl Standby {
         create_backup(&cluster.get_directory(Process::Node), &backup_path)?;
         restore_backup(&backup_path, &directory)?;
         let ports = [ReservedPort::reserve()?, ReservedPort::reserve()?];
+        let path = directory.join(CONFIG_FILE);
+        let mut restored: CoordinatorConfig = read_toml(&path)?;
         let config = NodeConfig {
             peer_listen: ports[0].address(),
             control_listen: ports[1].address(),
-            ..cluster.get_node_config()
+            ..restored.node.unwrap_or_default()
         };
-        let path = directory.join(CONFIG_FILE);
-        let restored = CoordinatorConfig {
-            node: Some(config.clone()),
-            ..read_toml(&path)?
-        };
+        restored.node = Some(config.clone());
         write_toml(&path, &restored)?;
         let arguments = ["node".into(), "--dir".into(), directory.clone()];
         cluster.set_command(Self::PROCESS, arguments);

@@ -1,5 +1,6 @@
 //! The roster file: everything that the operator confirms before keys are generated.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::str::FromStr;
 use std::{fmt, io};
@@ -79,6 +80,9 @@ impl RosterFile {
             limits: options.limits,
         };
         roster.validate()?;
+        roster
+            .check_watchtower_hosts()
+            .map_err(SetupError::InvalidRoster)?;
         roster.write(&exchange_directory.join(ROSTER_FILE))?;
         Ok(roster)
     }
@@ -196,6 +200,28 @@ impl RosterFile {
         }
     }
 
+    /// Only a watchtower can claim an HTLC, so a new roster has one that outlasts the loss of any host.
+    fn check_watchtower_hosts(&self) -> Result<(), String> {
+        let list_hosts = |has_role: fn(Name) -> bool| {
+            let participants = self
+                .participants
+                .iter()
+                .filter(|other| has_role(other.name));
+            BTreeSet::from_iter(participants.map(|participant| participant.host_id))
+        };
+        let watchtower_hosts = list_hosts(|name| matches!(name, Name::Watchtower(_)));
+        let host_count = watchtower_hosts
+            .difference(&list_hosts(|name| name == Name::Node))
+            .count();
+        if !self.is_local && host_count < 2 {
+            return Err(format!(
+                "expected watchtowers on 2 hosts other than the node's, got {host_count}; run `setup init` \
+                 with `--name watchtower` and `--name watchtower1`, each on a host of a voter or of its own"
+            ));
+        }
+        Ok(())
+    }
+
     fn check_pair(&self, first: &Participant, second: &Participant) -> Result<(), String> {
         let (first_name, second_name) = (first.name, second.name);
         if first_name >= second_name {
@@ -276,5 +302,43 @@ impl FromStr for Fingerprint {
         hex::decode_to_slice(text.trim().replace(['-', ' '], ""), &mut digest)
             .map_err(|_| format!("expected a fingerprint of 64 hex digits, got {text:?}"))?;
         Ok(Self(digest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_crypto::IdentityKey;
+
+    use super::*;
+
+    #[test]
+    fn new_roster_needs_watchtowers_on_two_hosts_other_than_the_nodes() {
+        let is_accepted = |hosts: &[u8]| {
+            let names = [Name::Node, Name::Watchtower(0), Name::Watchtower(1)];
+            let build_participant = |(name, host): (Name, &u8)| Participant {
+                name,
+                identity: IdentityKey::from_seed(&[*host; 32]).public_identity(),
+                host_id: [*host; 32],
+                address: None,
+            };
+            let roster = RosterFile {
+                chain_hash: [0; 32],
+                threshold: Threshold::new(2, 3).unwrap(),
+                witness_count: 0,
+                is_local: false,
+                restricts_operator: true,
+                participants: names
+                    .into_iter()
+                    .zip(hosts)
+                    .map(build_participant)
+                    .collect(),
+                limits: Limits::default(),
+            };
+            roster.check_watchtower_hosts().is_ok()
+        };
+        assert!(is_accepted(&[1, 2, 3]));
+        for hosts in [&[1][..], &[1, 2], &[1, 1, 2], &[1, 2, 2]] {
+            assert!(!is_accepted(hosts), "{hosts:?}");
+        }
     }
 }

@@ -74,6 +74,7 @@ impl Client {
             link.nonces.clear();
         }
         drop(link);
+        self.update_watchtower_lag();
         self.update_availability();
         self.refill_nonces(voter);
     }

@@ -29,6 +29,8 @@ const MONITOR_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Health {
     /// Whether new steps are accepted.
     pub is_available: bool,
+    /// Whether [`Client::check_watchtowers`] passes.
+    pub has_current_watchtower: bool,
     /// The voters, by index.
     pub voters: Vec<VoterHealth>,
     /// Pairs of voters that disagree on a term point or a vote mask. One of each pair is faulty.
@@ -171,6 +173,7 @@ impl Client {
         let (free_slot_count, slot_pool_error) = self.shared.slot_pool.get_summary();
         Health {
             is_available: self.is_available(),
+            has_current_watchtower: self.check_watchtowers().is_ok(),
             voters,
             disputes,
             free_slot_count,

@@ -98,12 +98,11 @@ impl LocalCluster {
     pub fn start_all(&mut self) -> Result<(), ClusterError> {
         let voters: Vec<_> = (0..self.voter_count).map(Process::Voter).collect();
         let options = &self.options;
-        let coordinators = [
+        let watchtowers = [
             options.starts_watchtower.then_some(Process::Watchtower),
             options
                 .starts_second_watchtower
                 .then_some(Process::SecondWatchtower),
-            options.starts_node.then_some(Process::Node),
         ];
         let is_ledger_new = !self.children.contains_key(&Process::Ledger);
         self.start(Process::Ledger)?;
@@ -111,11 +110,18 @@ impl LocalCluster {
         if is_ledger_new && self.options.funds_fee_reserve {
             self.fund_fee_reserve()?;
         }
-        for stage in [voters, coordinators.into_iter().flatten().collect()] {
+        for stage in [voters, watchtowers.into_iter().flatten().collect()] {
             stage.iter().try_for_each(|&process| self.start(process))?;
             stage
                 .iter()
                 .try_for_each(|&process| self.wait_until_listening(process))?;
+        }
+        if is_ledger_new && self.options.starts_watchtower {
+            self.wait_for_first_pass()?;
+        }
+        if self.options.starts_node {
+            self.start(Process::Node)?;
+            self.wait_until_listening(Process::Node)?;
         }
         Ok(())
     }

@@ -79,14 +79,31 @@ impl LocalCluster {
 
     /// Blocks until [`PassObserver::is_settled`]. The caller may be inside an async runtime.
     pub fn wait_for_watchtower(&self, height: u32) -> Result<(), ClusterError> {
-        let wait_until_settled = || {
+        self.poll_passes(|observer| observer.is_settled(height))
+    }
+
+    /// Blocks until the watchtower has reported a pass, without which a node refuses HTLCs.
+    pub fn wait_for_first_pass(&self) -> Result<(), ClusterError> {
+        self.poll_passes(|observer| match observer.read_last_pass() {
+            None if Instant::now() >= observer.deadline => Err(ClusterError::Timeout(
+                "the first pass of the watchtower".into(),
+            )),
+            pass => Ok(pass.is_some()),
+        })
+    }
+
+    fn poll_passes(
+        &self,
+        is_done: impl Fn(&mut PassObserver) -> Result<bool, ClusterError> + Sync,
+    ) -> Result<(), ClusterError> {
+        let poll_until_done = || {
             let mut observer = self.observe_passes()?;
-            while !observer.is_settled(height)? {
+            while !is_done(&mut observer)? {
                 std::thread::sleep(POLL_INTERVAL);
             }
             Ok(())
         };
-        std::thread::scope(|scope| scope.spawn(wait_until_settled).join())
+        std::thread::scope(|scope| scope.spawn(poll_until_done).join())
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 }

@@ -1,8 +1,10 @@
 //! The status of a cluster, combined from the voters' answers and the node's observations.
 
+use std::collections::BTreeMap;
+
 use lnquorum_client::{Health, VoterHealth, VoterState};
-use lnquorum_protocol::Cluster;
 use lnquorum_protocol::history::HistoryProgress;
+use lnquorum_protocol::{Cluster, WatchtowerPass};
 use lnquorum_setup::Name;
 use serde::Serialize;
 
@@ -36,6 +38,10 @@ pub struct StatusReport {
     /// Why the node's observations are missing.
     pub node_error: Option<String>,
     pub disputes: Vec<(Name, Name)>,
+    /// Whether a watchtower's last pass is recent enough for new HTLCs.
+    pub has_current_watchtower: bool,
+    /// The last pass of each watchtower that has one, by public key.
+    pub watchtowers: BTreeMap<String, WatchtowerPass>,
     pub voters: Vec<VoterRow>,
 }
 
@@ -95,8 +101,27 @@ impl StatusReport {
             })
             .collect();
         let healthy_voter_count = voters.iter().filter(|voter| voter.is_healthy()).count();
+        let statuses = Vec::from_iter(answers.iter().map(|answer| &answer.status));
+        let watchtowers: BTreeMap<_, _> = (statuses
+            .iter()
+            .flat_map(|status| &status.watchtower_passes))
+        .filter_map(|(key, _)| {
+            let pass =
+                WatchtowerPass::select_confirmed(statuses.iter().copied(), key, threshold.k());
+            Some((key.to_string(), pass?))
+        })
+        .collect();
+        let is_current = |pass: &WatchtowerPass| {
+            ledger_height.is_some_and(|height| pass.is_current(height as u32))
+        };
         Self {
             node_id,
+            // The node also hears the voters that dial out.
+            has_current_watchtower: match health.filter(|_| !has_k_answers) {
+                Some(health) => health.has_current_watchtower,
+                None => watchtowers.values().any(is_current),
+            },
+            watchtowers,
             threshold: threshold.k(),
             device_count: threshold.n(),
             witness_count: voters.len() - usize::from(threshold.n()),

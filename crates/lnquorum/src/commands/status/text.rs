@@ -4,6 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use lnquorum_client::VoterState;
 
+use lnquorum_protocol::WATCHTOWER_LAG_BLOCKS;
+
 use super::report::{StatusReport, VoterRow};
 
 impl Display for StatusReport {
@@ -30,6 +32,13 @@ impl Display for StatusReport {
             "Force closes  {}",
             format_margin(self.close_margin, self.close_quorum)
         )?;
+        match self.has_current_watchtower {
+            true => writeln!(output, "Watchtowers   at least one is current")?,
+            false => writeln!(
+                output,
+                "Watchtowers   NONE has a pass in the last {WATCHTOWER_LAG_BLOCKS} blocks, so new HTLCs are refused; start one, or check its log"
+            )?,
+        }
         let (channel_count, htlc_count) = (
             format_optional(self.open_channel_count),
             format_optional(self.pending_htlc_count),

@@ -1,4 +1,4 @@
-//! This release must resume the two snapshots of a 2-of-3 cluster in `fixtures/format-2`.
+//! This release must resume the two snapshots of a 2-of-3 cluster in each fixture from format 2 on.
 
 use std::collections::BTreeMap;
 use std::fs::{Permissions, set_permissions};
@@ -30,23 +30,55 @@ use crate::onchain::ledger_account::*;
 
 /// The destination of the recovery plan.
 pub const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format-2");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 
-fn get_path(name: &str) -> PathBuf {
-    Path::new(FIXTURE_DIRECTORY).join(name)
+macro_rules! define_tests {
+    ($module:ident, $format:literal) => {
+        mod $module {
+            #[test]
+            fn stopped_device_has_certified_states_and_both_kinds_of_history() {
+                super::check_stopped_device($format);
+            }
+
+            #[test]
+            fn killed_device_has_steps_and_secrets_in_its_journal() {
+                super::check_killed_device($format);
+            }
+
+            #[tokio::test]
+            async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force_close()
+            {
+                super::resume_running_cluster($format).await;
+            }
+
+            #[tokio::test]
+            async fn frozen_devices_finish_the_recovery_under_the_stored_plan() {
+                super::resume_recovery($format).await;
+            }
+        }
+    };
 }
 
-fn read_expected() -> Expected {
-    read_json(&get_path(EXPECTED_FILE))
+define_tests!(format_2, 2);
+define_tests!(format_3, 3);
+
+fn get_path(format: u8, name: &str) -> PathBuf {
+    Path::new(FIXTURE_DIRECTORY).join(format!("format-{format}/{name}"))
 }
 
-fn load_cluster() -> Cluster {
-    let path = get_path(RUNNING_DIRECTORY).join("node").join(MANIFEST_FILE);
+fn read_expected(format: u8) -> Expected {
+    read_json(&get_path(format, EXPECTED_FILE))
+}
+
+fn load_cluster(format: u8) -> Cluster {
+    let path = get_path(format, RUNNING_DIRECTORY)
+        .join("node")
+        .join(MANIFEST_FILE);
     Cluster::new(ManifestFile::load(&path).unwrap().to_manifest().unwrap()).unwrap()
 }
 
-fn open_store(name: &str) -> (Store, TempDir) {
-    let (copy, source) = (TempDir::new().unwrap(), get_path(RUNNING_DIRECTORY));
+fn open_store(format: u8, name: &str) -> (Store, TempDir) {
+    let (copy, source) = (TempDir::new().unwrap(), get_path(format, RUNNING_DIRECTORY));
     let source = source.join(name).join(DATA_DIRECTORY).join(STORE_DIRECTORY);
     copy_directory(&source, copy.path()).unwrap();
     (Store::open(copy.path()).unwrap(), copy)
@@ -62,10 +94,9 @@ fn list_records(store: &Store) -> Vec<StoredRecord> {
     records
 }
 
-#[test]
-fn stopped_device_has_certified_states_share_points_and_both_kinds_of_history() {
-    let (expected, cluster) = (read_expected(), load_cluster());
-    let (store, _copy) = open_store("device1");
+fn check_stopped_device(format: u8) {
+    let (expected, cluster) = (read_expected(format), load_cluster(format));
+    let (store, _copy) = open_store(format, "device1");
     let records = list_records(&store);
     let mut states = BTreeMap::new();
     for certified in (records.into_iter()).filter_map(|record| record.into_slot_parts().0) {
@@ -86,26 +117,29 @@ fn stopped_device_has_certified_states_share_points_and_both_kinds_of_history() 
     for expected in [&expected.incoming, &expected.outgoing] {
         assert!(expected.secret_count > SECRETS_PER_PAGE);
         let point = states[&expected.slot].get_point(expected.revoked_count);
-        assert!(matches!(point.unwrap().sharing, Sharing::Shamir(_)));
+        assert_eq!(
+            matches!(point.unwrap().sharing, Sharing::Shamir(_)),
+            format == 2
+        );
     }
 }
 
 #[test]
 fn signers_of_the_payment_have_charged_the_daily_limit() {
-    let payment_hash = read_expected().payment_hash;
+    let format = 2;
+    let payment_hash = read_expected(format).payment_hash;
     let charge_text = format!("{payment_hash:?}, amount_msat: {PAYMENT_MSAT}");
     let has_charge = |name: &&str| {
-        let (store, _copy) = open_store(name);
+        let (store, _copy) = open_store(format, name);
         format!("{:?}", list_records(&store)).contains(&charge_text)
     };
     let devices = ["device0", "device1", "device2"];
     assert!(devices.into_iter().filter(has_charge).count() >= 2);
 }
 
-#[test]
-fn killed_device_has_steps_and_secrets_in_its_journal() {
-    let expected = read_expected();
-    let (store, _copy) = open_store("device0");
+fn check_killed_device(format: u8) {
+    let expected = read_expected(format);
+    let (store, _copy) = open_store(format, "device0");
     let records = list_records(&store);
     assert!((records.iter()).any(|record| matches!(record, StoredRecord::Step(_))));
     for channel in [&expected.incoming, &expected.outgoing, &expected.closing] {
@@ -121,7 +155,8 @@ fn killed_device_has_steps_and_secrets_in_its_journal() {
 /// A step that format 2 left pending has such an endorsement, and every device must vote for it.
 #[test]
 fn every_device_accepts_the_endorsements_in_stored_steps() {
-    let (store, _copy) = open_store("device0");
+    let format = 2;
+    let (store, _copy) = open_store(format, "device0");
     let mut proposals = Vec::new();
     for record in list_records(&store) {
         let StoredRecord::Step(step) = record else {
@@ -136,7 +171,7 @@ fn every_device_accepts_the_endorsements_in_stored_steps() {
     let mut endorsement_count = 0;
     for name in ["device0", "device1", "device2"] {
         let copy = TempDir::new().unwrap();
-        copy_directory(&get_path(RUNNING_DIRECTORY).join(name), copy.path()).unwrap();
+        copy_directory(&get_path(format, RUNNING_DIRECTORY).join(name), copy.path()).unwrap();
         set_permissions(copy.path().join(KEY_FILE), Permissions::from_mode(0o600)).unwrap();
         let keys = VoterDirectory::load(copy.path())
             .unwrap()
@@ -156,9 +191,8 @@ fn every_device_accepts_the_endorsements_in_stored_steps() {
     assert!(endorsement_count > 0);
 }
 
-#[tokio::test]
-async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force_close() {
-    let (expected, directory) = (read_expected(), get_path(RUNNING_DIRECTORY));
+async fn resume_running_cluster(format: u8) {
+    let (expected, directory) = (read_expected(format), get_path(format, RUNNING_DIRECTORY));
     let saved_channels = std::fs::read(directory.join(PEERS_FILE)).unwrap();
     let mut fixture = Fixture::resume(
         configure_cluster,
@@ -235,7 +269,7 @@ async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force
     );
     assert!(incoming.local_number > expected.incoming.revoked_count + 2);
     assert!(outgoing.local_number > expected.outgoing.revoked_count + 2);
-    let scripts = list_account_scripts();
+    let scripts = list_account_scripts(format);
     let gross_sat = sum_gross_balance_sat(&ledger, &scripts, FUNDING_SAT).await;
     assert_eq!(gross_sat, sum_deposits_sat() - FUNDING_SAT + closing_sat);
     let output = run_command(fixture.cluster.directory(), "audit --dir . --json");
@@ -243,13 +277,12 @@ async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force
     assert!(report.release_count > 0 && report.is_clean(), "{report}");
 }
 
-#[tokio::test]
-async fn frozen_devices_finish_the_recovery_under_the_stored_plan() {
-    let (expected, directory) = (read_expected(), TempDir::new().unwrap());
+async fn resume_recovery(format: u8) {
+    let (expected, directory) = (read_expected(format), TempDir::new().unwrap());
     let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
     configure_cluster(&mut options);
     let mut cluster = LocalCluster::create(options).unwrap();
-    restore_snapshot(&mut cluster, &get_path(RECOVERY_DIRECTORY)).await;
+    restore_snapshot(&mut cluster, &get_path(format, RECOVERY_DIRECTORY)).await;
     for device in [0, 1].map(Process::Voter) {
         cluster.start(device).unwrap();
         cluster.wait_until_listening(device).unwrap();
@@ -269,7 +302,7 @@ async fn frozen_devices_finish_the_recovery_under_the_stored_plan() {
     .await;
     assert!(status.success());
 
-    let mut scripts = list_account_scripts();
+    let mut scripts = list_account_scripts(format);
     for script in &scripts {
         assert_eq!(ledger.get_balance(script).await.unwrap().to_sat(), 0);
     }
@@ -293,8 +326,8 @@ async fn assert_fulfilled(fixture: &Fixture, payment_id: u64) {
     assert_eq!(outcome, HtlcChange::Fulfilled, "payment {payment_id}");
 }
 
-fn list_account_scripts() -> Vec<ScriptBuf> {
-    let cluster = load_cluster();
+fn list_account_scripts(format: u8) -> Vec<ScriptBuf> {
+    let cluster = load_cluster(format);
     let accounts = [Account::Wallet, Account::FeeReserve];
     accounts
         .map(|account| cluster.get_script(account).to_owned())

@@ -4,10 +4,9 @@ use std::collections::HashMap;
 
 use lnquorum_channel::Side;
 use lnquorum_client::Origin;
-use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT, Rule, Ticket};
+use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT, Rule, Source, Ticket};
 
 use super::Service;
-use super::slot::require_channel;
 use super::update::UpdateParts;
 use crate::error::{CallError, CallResult};
 use crate::format::format_route;
@@ -143,17 +142,10 @@ impl Service {
         &self,
         request: proto::RequestAllowanceRequest,
     ) -> CallResult<proto::RequestAllowanceResponse> {
-        let (state, htlc_id) = (self.require_state(request.slot)?, request.htlc_id);
-        let live = require_channel(&state)?.find_htlc(Side::Remote, htlc_id);
-        let live = live.ok_or_else(|| {
-            Rule::FeeReserve
-                .build_violation("an incoming HTLC", format_args!("unknown id {htlc_id}"))
-        })?;
-        // The view may lack a recent deposit.
-        if self.client.request_allowance(&state, &live.htlc).is_err() {
-            self.wait_for_ledger().await;
-            self.client.request_allowance(&state, &live.htlc)?;
-        }
+        let proto::RequestAllowanceRequest { slot, htlc_id } = request;
+        // The view may lack a recent deposit, or a block that expires the HTLC or closes its channel.
+        self.wait_for_ledger().await;
+        self.client.accept_payment_part(Source { slot, htlc_id })?;
         Ok(proto::RequestAllowanceResponse {})
     }
 

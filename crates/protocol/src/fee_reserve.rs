@@ -1,15 +1,20 @@
 //! The fee reserve: funds that only a watchtower can spend, and that back the HTLCs in flight.
 //!
-//! With R = `fee_reserve_sat`, a device signs a forward only while the reserve holds R, an allowance
-//! covers the incoming HTLC, and all allowances total at most 1.25 R. A forward needs at most two
-//! anchor spends and one HTLC transaction, and the reserve pays a fifth of its amount for each.
+//! With R the reserve's confirmed balance, up to `fee_reserve_sat`, a device signs a forward only if an
+//! allowance covers the incoming HTLC, and all allowances total at most 1.25 R. A forward needs at most
+//! two anchor spends and one HTLC transaction, and the reserve pays a fifth of its amount for each.
 
-use lnquorum_channel::{Htlc, is_htlc_trimmed};
+use lnquorum_channel::{Htlc, compute_commitment_weight, is_htlc_trimmed};
 
 use crate::spend::Account;
 use crate::transition::require_evidence;
-use crate::{Channel, Limits, Missing, Refusal, Rule, Slot, ValidationContext, Violation};
+use crate::{Channel, IncomingHtlc, Limits, Missing, Refusal, Rule, Slot, ValidationContext};
 
+/// The transactions that the reserve pays for one forward.
+const CLAIM_COUNT: u64 = 3;
+/// An upper bound on the weight for which devices sign the fee of an HTLC transaction, or of an anchor
+/// spend and its commitment's witness.
+const MAX_CLAIM_WEIGHT: u64 = 1_500;
 /// What the reserve pays for one transaction, relative to the HTLCs that it protects.
 const RESERVE_FEE_PERCENT: u64 = 20;
 /// The total of all allowances, relative to the reserve.
@@ -29,65 +34,95 @@ impl Limits {
         self.fee_reserve_sat / 100 * HTLC_RESERVE_PERCENT
     }
 
-    /// Returns the largest total of all allowances.
-    pub fn get_max_allowance_sat(&self) -> u64 {
-        self.fee_reserve_sat.saturating_mul(MAX_ALLOWANCE_PERCENT) / 100
+    /// Describes the incoming `htlc` of `channel`, whose slot is `slot`, if it needs an allowance: no fee
+    /// can claim one that has no output on our commitment. `outgoing` is the channel of its forward,
+    /// and is assumed to be like `channel` if it is `None`.
+    pub fn describe_incoming<'a>(
+        &self,
+        slot: Slot,
+        channel: &'a Channel,
+        htlc: &'a Htlc,
+        outgoing: Option<&Channel>,
+    ) -> Option<IncomingHtlc<'a>> {
+        let weight = compute_largest_weight(channel)
+            + compute_largest_weight(outgoing.unwrap_or(channel))
+            + CLAIM_COUNT * MAX_CLAIM_WEIGHT;
+        let max_fees_msat = weight * u64::from(self.max_bump_feerate_per_kw);
+        let max_msat = (max_fees_msat.div_ceil(CLAIM_COUNT * RESERVE_FEE_PERCENT)) * 100;
+        let dust_limit_sat = channel.parameters().local_config.dust_limit_sat;
+        (!is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)).then_some(IncomingHtlc {
+            slot,
+            channel,
+            htlc,
+            counted_msat: htlc.amount_msat.min(max_msat),
+        })
+    }
+}
+
+/// Returns the weight of a commitment of `channel` with all HTLCs that both parties accept.
+fn compute_largest_weight(channel: &Channel) -> u64 {
+    let parameters = channel.parameters();
+    let configs = [&parameters.local_config, &parameters.remote_config];
+    let htlc_counts = configs.map(|config| usize::from(config.max_accepted_htlcs));
+    compute_commitment_weight(htlc_counts.iter().sum())
+}
+
+impl ValidationContext<'_> {
+    /// Returns the largest total of all allowances, or a lower bound while the balance is unknown.
+    pub fn get_allowance_limit_msat(&self) -> u64 {
+        let reserve_sat =
+            (self.get_reserve_balance_sat()).min(self.settings.limits.fee_reserve_sat);
+        reserve_sat.saturating_mul(MAX_ALLOWANCE_PERCENT * 10)
     }
 
     /// Requires that the fee reserve backs allowances of `total_msat`.
-    pub fn check_allowance_total(&self, total_msat: u64) -> Result<(), Violation> {
-        let (total_sat, max_sat) = (total_msat.div_ceil(1000), self.get_max_allowance_sat());
-        Rule::FeeReserve.require_at_most("sat of allowances", total_sat, max_sat)
+    pub fn check_allowance_total(&self, total_msat: u64) -> Result<(), Refusal> {
+        let max_sat =
+            (self.settings.limits.fee_reserve_sat).saturating_mul(MAX_ALLOWANCE_PERCENT) / 100;
+        Rule::FeeReserve.require_at_most(
+            "sat of allowances",
+            total_msat.div_ceil(1000),
+            max_sat,
+        )?;
+        self.ledger.get_height().ok_or(Missing::Ledger)?;
+        let is_known = self.ledger.is_balance_known();
+        let result = Rule::FeeReserve.require_at_least(
+            "sat in the fee reserve",
+            self.get_reserve_balance_sat(),
+            total_msat.div_ceil(MAX_ALLOWANCE_PERCENT * 10),
+        );
+        // An unknown balance is a lower bound.
+        result.map_err(|violation| match is_known {
+            true => violation.into(),
+            false => Missing::Ledger.into(),
+        })
     }
 
-    /// Tells whether the incoming `htlc` of `channel` needs an allowance. No fee can claim one
-    /// that has no output on our commitment.
-    pub fn needs_allowance(&self, channel: &Channel, htlc: &Htlc) -> bool {
-        let dust_limit_sat = channel.parameters().local_config.dust_limit_sat;
-        self.fee_reserve_sat > 0 && !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
+    fn get_reserve_balance_sat(&self) -> u64 {
+        (self.ledger).get_balance_sat(self.cluster.get_script(Account::FeeReserve))
     }
 }
 
-/// Requires that the fee reserve holds `fee_reserve_sat`.
-pub fn check_reserve_balance(validation_context: &ValidationContext) -> Result<(), Refusal> {
-    validation_context
-        .ledger
-        .get_height()
-        .ok_or(Missing::Ledger)?;
-    let script = validation_context.cluster.get_script(Account::FeeReserve);
-    let is_known = validation_context.ledger.is_balance_known();
-    let result = Rule::FeeReserve.require_at_least(
-        "sat in the fee reserve",
-        validation_context.ledger.get_balance_sat(script),
-        validation_context.settings.limits.fee_reserve_sat,
-    );
-    // An unknown balance is a lower bound.
-    result.map_err(|violation| match is_known {
-        true => violation.into(),
-        false => Missing::Ledger.into(),
-    })
-}
-
-/// The sign check of a forward of the incoming `htlc` of `channel`, whose slot is `slot`.
+/// The sign check of a forward into `outgoing` of the incoming `htlc` of `channel`, whose slot is `slot`.
 pub(crate) fn check_allowance(
     slot: Slot,
     channel: &Channel,
     htlc: &Htlc,
+    outgoing: &Channel,
     validation_context: &ValidationContext,
 ) -> Result<(), Refusal> {
     let limits = &validation_context.settings.limits;
-    if !limits.needs_allowance(channel, htlc) {
+    let Some(incoming) = limits.describe_incoming(slot, channel, htlc, Some(outgoing)) else {
         return Ok(());
-    }
-    check_reserve_balance(validation_context)?;
-    limits.check_allowance_total(htlc.amount_msat)?;
+    };
+    validation_context.check_allowance_total(incoming.counted_msat)?;
     let table = validation_context.get_allowance_table();
-    let is_covered = table.covers_htlc(slot, channel, htlc);
-    require_evidence(Rule::FeeReserve, is_covered, limits.allowance_slot)?;
-    limits.check_allowance_total(table.total_msat)?;
-    let height = validation_context
-        .ledger
-        .get_height()
-        .ok_or(Missing::Ledger)?;
+    require_evidence(
+        Rule::FeeReserve,
+        table.covers_htlc(&incoming),
+        limits.allowance_slot,
+    )?;
+    validation_context.check_allowance_total(table.allowances.get_total_msat())?;
+    let height = (validation_context.ledger.get_height()).ok_or(Missing::Ledger)?;
     Ok(Rule::FeeReserve.require_at_least("height for the allowances", height, table.min_height)?)
 }

@@ -117,8 +117,8 @@ pub struct Limits {
     pub max_claim_fee_percent: u8,
     /// Highest feerate of a transaction whose fee the wallet pays, and of an uncontested sweep.
     pub max_bump_feerate_per_kw: u32,
-    /// What the fee reserve must hold for devices to sign a forward. Forwards and received payments
-    /// of this total can be in flight. With 0, they need no reserve, and can be stolen.
+    /// The most of the fee reserve's balance that backs HTLCs. Forwards and received payments of that
+    /// total can be in flight, so with 0 none that has an output can.
     pub fee_reserve_sat: u64,
     /// The most that the channels which we fund in 24 hours can cost in fees, up to their close.
     pub daily_fee_limit_sat: u64,

@@ -28,7 +28,7 @@ pub fn run_sign_checks(
     for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
         let result = match live.get_backing().map(|(_, backing)| backing) {
             Some(Backing::Forward(source)) => check_offer(channel, live, validation_context)
-                .and_then(|()| check_source(source, live, validation_context)),
+                .and_then(|()| check_source(source, channel, live, validation_context)),
             Some(Backing::Payment) => check_offer(channel, live, validation_context)
                 .and_then(|()| check_payment(live, validation_context)),
             Some(Backing::Allowance) => check_offer(channel, live, validation_context)
@@ -77,6 +77,7 @@ fn check_offer(
 
 fn check_source(
     source: Source,
+    outgoing: &Channel,
     live: &LiveHtlc,
     validation_context: &ValidationContext,
 ) -> Result<(), Refusal> {
@@ -101,7 +102,13 @@ fn check_source(
             .into(),
     )?;
     check_funding(channel, validation_context)?;
-    check_allowance(source.slot, channel, &incoming.htlc, validation_context)
+    check_allowance(
+        source.slot,
+        channel,
+        &incoming.htlc,
+        outgoing,
+        validation_context,
+    )
 }
 
 fn check_payment(live: &LiveHtlc, validation_context: &ValidationContext) -> Result<(), Refusal> {

@@ -40,14 +40,18 @@ pub fn check_size(
     value: &impl BorshSerialize,
     limit_bytes: usize,
 ) -> Result<(), Refusal> {
-    match count_encoded_bytes(value) {
-        size_bytes if size_bytes > limit_bytes => Err(Refusal::TooLarge {
+    check_byte_count(name, count_encoded_bytes(value), limit_bytes)
+}
+
+fn check_byte_count(name: &str, size_bytes: usize, limit_bytes: usize) -> Result<(), Refusal> {
+    if size_bytes > limit_bytes {
+        return Err(Refusal::TooLarge {
             name: name.to_owned(),
             size_bytes: size_bytes as u64,
             limit_bytes: limit_bytes as u64,
-        }),
-        _ => Ok(()),
+        });
     }
+    Ok(())
 }
 
 impl Step {
@@ -61,7 +65,11 @@ impl Step {
 impl Transition {
     /// Checks [`MAX_STATE_BYTES`].
     pub fn check_size(&self) -> Result<(), Refusal> {
-        check_size("state", &self.state, MAX_STATE_BYTES)
+        let size_bytes = match self.state.abridge_table() {
+            Some(abridged) => count_encoded_bytes(&abridged.state) + abridged.entry_bytes,
+            None => count_encoded_bytes(&self.state),
+        };
+        check_byte_count("state", size_bytes, MAX_STATE_BYTES)
     }
 }
 

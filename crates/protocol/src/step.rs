@@ -213,8 +213,8 @@ pub enum Operation {
         /// The payment.
         payment_hash: [u8; 32],
     },
-    /// Changes the allowance table, on [`crate::Limits::allowance_slot`]. The client makes these steps.
-    UpdateAllowances(Box<AllowanceUpdate>),
+    /// [`Self::UpdateAllowances`] in the steps of format 3, which leaves the table at version 1.
+    UpdateLegacyAllowances(Box<AllowanceUpdate>),
     /// Records that the node is about to send `shutdown`, so that any later node repeats it.
     BeginShutdown,
     /// Records that an incoming HTLC without a route never gets one.
@@ -222,6 +222,8 @@ pub enum Operation {
         /// The incoming HTLC.
         htlc_id: u64,
     },
+    /// Changes the allowance table, on [`crate::Limits::allowance_slot`]. The client makes these steps.
+    UpdateAllowances(Box<AllowanceUpdate>),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

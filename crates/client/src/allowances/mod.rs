@@ -1,9 +1,14 @@
-//! Upkeep of the allowance table. See `journal/allowances.md`.
+//! The entries of the allowance table that signatures need. See `journal/allowances.md`.
 //!
 //! An incoming HTLC's allowance is requested with the step that first has the HTLC. The table's step
 //! runs beside the steps and the round trip to the peer that make the HTLC irrevocable.
 
 mod plan;
+mod quotas;
+mod release;
+mod stalled;
+mod tracker;
+mod upkeep;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,23 +16,23 @@ use std::time::Duration;
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    AllowanceTable, AllowanceUpdate, Backing, Channel, Charge, ChargeSubject, LiveHtlc, Operation,
-    PAYMENT_SLOT, Phase, Refusal, Slot, SlotState, Stage, Subject, ValidationContext, Violation,
-    check_reserve_balance,
+    AllowanceTable, Backing, Channel, Charge, ChargeSubject, IncomingHtlc, LiveHtlc, PAYMENT_SLOT,
+    Phase, Refusal, Rule, Slot, SlotState, Subject, ValidationContext, Violation,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::plan::Plan;
+use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::{Client, StepRequest};
 
 /// How long devices may sign for a new charge. It counts for a day after that.
 const CHARGE_VALIDITY_S: u64 = 15 * 60;
 /// A charge with less validity is extended before a signature, which allows for clock skew.
 const MIN_CHARGE_VALIDITY_S: u64 = 10 * 60;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The interval of the searches for unneeded allowances and for stalled HTLCs.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Allowances {
@@ -38,26 +43,25 @@ pub(crate) struct Allowances {
 
 impl Client {
     /// Checks that the fee reserve can pay for the claim of the incoming `htlc` of the channel with
-    /// `state`, and sets that part aside. It does not wait, and a repeated call changes nothing.
-    /// It also applies the limits of the rules `dust_exposure` and `fee_exposure`.
+    /// `state`, within its peer's quota, and sets that part aside. It does not wait, and a repeated
+    /// call changes nothing. It also applies the limits of the rules `dust_exposure` and `fee_exposure`.
     ///
-    /// Call it before releasing the preimage of a received payment, and fail the HTLC on an error.
-    /// A forward needs no call, but one before `RouteHtlc` avoids a commitment that is refused.
+    /// Call it for a received payment once `htlc` is irrevocable and before releasing the preimage,
+    /// and fail the HTLC on an error.
     pub fn request_allowance(&self, state: &SlotState, htlc: &Htlc) -> Result<()> {
-        let channel = state.get_channel()?;
-        self.with_current_validation_context(|validation_context| {
-            channel.check_incoming_exposure(&validation_context.settings.limits, htlc)?;
-            if validation_context
-                .settings
-                .limits
-                .needs_allowance(channel, htlc)
-            {
-                check_reserve_balance(validation_context)?;
-                self.queue_allowance(state.slot, channel, htlc, validation_context)?;
-            }
-            Ok::<_, Refusal>(())
-        })?;
-        Ok(())
+        self.request_htlc_allowance(state, htlc, None)
+    }
+
+    /// [`Self::request_allowance`] for a forward into the channel of `outgoing_slot`. A forward needs
+    /// no call, but one before `RouteHtlc` avoids a commitment that is refused.
+    pub fn request_forward_allowance(
+        &self,
+        state: &SlotState,
+        htlc: &Htlc,
+        outgoing_slot: Slot,
+    ) -> Result<()> {
+        let outgoing = self.require_state(outgoing_slot)?;
+        self.request_htlc_allowance(state, htlc, outgoing.channel.as_ref())
     }
 
     /// Returns the latest certified allowance table.
@@ -70,23 +74,35 @@ impl Client {
     /// Checks that `daily_fee_limit_sat` admits one more channel of `funding_sat` that we fund, at the
     /// largest funding fee. [`Self::sign_spend`] makes the charge.
     pub fn check_daily_fee_limit(&self, funding_sat: u64) -> Result<(), Violation> {
-        self.with_current_validation_context(|validation_context| {
-            let fee_sat = validation_context.settings.limits.max_funding_fee_sat;
-            let later_fees_sat = validation_context
-                .settings
-                .limits
-                .compute_later_fees_sat(funding_sat);
+        self.with_plan(|plan, validation_context| {
+            let limits = &validation_context.settings.limits;
+            let later_fees_sat = limits.compute_later_fees_sat(funding_sat);
+            let amount_sat = limits.max_funding_fee_sat.saturating_add(later_fees_sat);
             let charge = Charge {
                 subject: ChargeSubject::Funding(PAYMENT_SLOT),
-                amount_msat: fee_sat.saturating_add(later_fees_sat).saturating_mul(1000),
+                amount_msat: amount_sat.saturating_mul(1000),
                 valid_until_s: validation_context.now_s,
             };
-            self.shared
-                .allowances
-                .plan
-                .lock()
-                .check_charge(&charge, validation_context)
+            plan.check_charge(&charge, validation_context)
         })
+    }
+
+    /// Waits until the certified table has a charge of `amount_msat` for `subject` that is valid for
+    /// ten more minutes. It fails if the charge exceeds its daily limit. A repeated call counts once.
+    pub async fn obtain_charge(&self, subject: ChargeSubject, amount_msat: u64) -> Result<()> {
+        self.check_proposing()?;
+        let charge = Charge {
+            subject,
+            amount_msat,
+            valid_until_s: self.get_time_s() + CHARGE_VALIDITY_S,
+        };
+        let is_ready =
+            |validation_context: &ValidationContext| has_valid_charge(&charge, validation_context);
+        if !self.with_current_validation_context(is_ready) {
+            self.with_plan(|plan, validation_context| plan.add_charge(charge, validation_context))
+                .map_err(Refusal::from)?;
+        }
+        self.wait_for_table(self.compute_deadline(), is_ready).await
     }
 
     /// Requests allowances for the new incoming HTLCs of `state`, which a step is about to certify.
@@ -98,23 +114,11 @@ impl Client {
         if channel.phase == Phase::Opening {
             self.shared.allowances.update_queued.notify_one();
         }
+        self.with_plan(|plan, validation_context| {
+            plan.observe_state(state, channel, Instant::now(), validation_context)
+        });
         self.with_current_validation_context(|validation_context| {
-            let mut is_ready = true;
-            for live in (channel.htlcs.iter()).filter(|live| live.stage < Stage::Committed) {
-                if live.is_newly_offered() {
-                    is_ready &= has_table_entry(state.slot, live, validation_context);
-                } else if live.htlc.offerer == Side::Remote
-                    && validation_context
-                        .settings
-                        .limits
-                        .needs_allowance(channel, &live.htlc)
-                {
-                    // BOLT 2 cannot decline the HTLC. A refusal is repeated for its forward.
-                    (self.queue_allowance(state.slot, channel, &live.htlc, validation_context))
-                        .ok();
-                }
-            }
-            is_ready
+            has_table_entries(state, validation_context)
         })
     }
 
@@ -127,144 +131,62 @@ impl Client {
         }
     }
 
+    fn request_htlc_allowance(
+        &self,
+        state: &SlotState,
+        htlc: &Htlc,
+        outgoing: Option<&Channel>,
+    ) -> Result<()> {
+        let (channel, latest) = (state.get_channel()?, self.require_state(state.slot)?);
+        let live = latest.get_channel()?.find_htlc(Side::Remote, htlc.id);
+        self.with_plan(|plan, validation_context| {
+            Rule::FeeReserve.require(
+                live.is_none_or(LiveHtlc::may_need_reserve),
+                "an HTLC that can still be routed or settled",
+                format_args!("HTLC {}, which is failed or barred from routes", htlc.id),
+            )?;
+            let limits = &validation_context.settings.limits;
+            channel.check_incoming_exposure(limits, htlc)?;
+            (limits.describe_incoming(state.slot, channel, htlc, outgoing))
+                .map_or(Ok(()), |incoming| {
+                    plan.grant_allowance(&incoming, Instant::now(), validation_context)
+                })
+        })?;
+        Ok(())
+    }
+
     async fn obtain_allowances(&self, slot: Slot) -> Result<()> {
         let state = self.require_state(slot)?;
-        let htlcs = state.get_channel()?.htlcs.iter();
-        let offered: Vec<_> = htlcs.filter(|live| live.is_newly_offered()).collect();
-        for live in &offered {
-            self.with_current_validation_context(|validation_context| {
-                self.queue_table_entry(slot, live, validation_context)
-            })
-            .map_err(|violation| ClientError::SignCheck {
-                htlc_id: live.htlc.id,
-                violation,
-            })?;
+        for live in list_new_offers(&state) {
+            self.queue_table_entry(&state, live)
+                .map_err(|refusal| match refusal {
+                    Refusal::Policy(violation) => ClientError::SignCheck {
+                        htlc_id: live.htlc.id,
+                        violation,
+                    },
+                    other => ClientError::from_unavailable(other),
+                })?;
         }
-        self.wait_for_table(|validation_context| {
-            offered
-                .iter()
-                .all(|live| has_table_entry(slot, live, validation_context))
+        self.wait_for_table(self.compute_deadline(), |validation_context| {
+            has_table_entries(&state, validation_context)
         })
         .await
     }
 
     async fn obtain_funding_charge(&self, request: &SpendRequest) -> Result<()> {
-        let Some(charge) = self.with_current_validation_context(|validation_context| {
-            Charge::from_spend(
-                request,
-                validation_context,
-                validation_context.now_s + CHARGE_VALIDITY_S,
-            )
-        })?
-        else {
-            return Ok(());
-        };
-        self.check_proposing()?;
-        self.with_current_validation_context(|validation_context| {
-            self.queue_charge(charge, validation_context)
-        })
-        .map_err(Refusal::from)?;
-        self.wait_for_table(|validation_context| has_valid_charge(&charge, validation_context))
-            .await
-    }
-
-    /// Certifies the queued updates, one step at a time. It never returns.
-    pub(crate) async fn run_allowance_upkeep(&self) {
-        let allowances = &self.shared.allowances;
-        if !self.restore_allowances() {
-            allowances.update_queued.notified().await;
-        }
-        let mut has_warned = false;
-        loop {
-            match self.certify_queued_update().await {
-                Ok(true) => has_warned = false,
-                Ok(false) => allowances.update_queued.notified().await,
-                Err(error) => {
-                    if !error.is_retryable() && !std::mem::replace(&mut has_warned, true) {
-                        tracing::error!("cannot update the allowance table: {error}");
-                    }
-                    sleep(RETRY_DELAY).await;
-                }
-            }
+        match self.with_current_validation_context(|validation_context| {
+            Charge::from_spend(request, validation_context, validation_context.now_s)
+        })? {
+            Some(charge) => self.obtain_charge(charge.subject, charge.amount_msat).await,
+            None => Ok(()),
         }
     }
 
-    /// Queues the allowances that a crash has lost, or that an earlier release never had. Returns
-    /// whether the cluster has a channel.
-    fn restore_allowances(&self) -> bool {
-        let states = self.list_states();
-        self.with_current_validation_context(|validation_context| {
-            let mut plan = self.shared.allowances.plan.lock();
-            let height = validation_context.ledger.get_height().unwrap_or(0);
-            for state in &states {
-                let Some(channel) = &state.channel else {
-                    continue;
-                };
-                for live in channel.htlcs.iter().chain(&channel.replaced_htlcs) {
-                    if live.htlc.offerer == Side::Remote
-                        && live.get_forward_msat() > 0
-                        && live.htlc.cltv_expiry >= height
-                        && validation_context
-                            .settings
-                            .limits
-                            .needs_allowance(channel, &live.htlc)
-                        && !self.is_close_requested(state.slot)
-                    {
-                        plan.restore_allowance(state.slot, channel, &live.htlc, validation_context);
-                    }
-                }
-            }
-        });
-        states.iter().any(|state| state.channel.is_some())
-    }
-
-    fn is_close_requested(&self, slot: Slot) -> bool {
-        (self.shared.slots.find_entry(slot))
-            .is_some_and(|entry| entry.data.lock().close_request.is_some())
-    }
-
-    /// Returns whether there was an update.
-    async fn certify_queued_update(&self) -> Result<bool> {
-        let allowances = &self.shared.allowances;
-        let slot = self.get_settings().limits.allowance_slot;
-        // A reservation can need all N devices, so it is made with the first channel.
-        if slot == PAYMENT_SLOT && self.get_state(slot).is_none() {
-            self.reserve_payment_slot().await?;
-        }
-        let get_update = |validation_context: &ValidationContext| {
-            allowances.plan.lock().get_update(validation_context)
-        };
-        let Some(update) = self.with_current_validation_context(get_update) else {
-            return Ok(false);
-        };
-        let result = self.submit(StepRequest {
-            slot,
-            operations: vec![Operation::UpdateAllowances(Box::new(update.clone()))],
-            note: Vec::new(),
-            peer_nonce: None,
-        });
-        let result = result.await;
-        let finished = match &result {
-            Ok(_) => update,
-            // The evidence for a release was reorganized away. A later search finds it again.
-            Err(ClientError::Rejected(_)) => AllowanceUpdate {
-                released: update.released,
-                ..AllowanceUpdate::default()
-            },
-            Err(_) => AllowanceUpdate::default(),
-        };
-        self.with_current_validation_context(|validation_context| {
-            allowances
-                .plan
-                .lock()
-                .finish_update(&finished, validation_context)
-        });
-        allowances.update_certified.notify_waiters();
-        result.map(|_| true)
-    }
-
-    async fn wait_for_table(&self, is_ready: impl Fn(&ValidationContext) -> bool) -> Result<()> {
-        let deadline = self.compute_deadline();
+    async fn wait_for_table(
+        &self,
+        deadline: Instant,
+        is_ready: impl Fn(&ValidationContext) -> bool,
+    ) -> Result<()> {
         loop {
             let certified = self.shared.allowances.update_certified.notified();
             if self.with_current_validation_context(&is_ready) {
@@ -276,52 +198,37 @@ impl Client {
         }
     }
 
-    /// Queues what the newly offered HTLC `live` of `slot` needs.
-    fn queue_table_entry(
-        &self,
-        slot: Slot,
-        live: &LiveHtlc,
-        validation_context: &ValidationContext,
-    ) -> Result<(), Violation> {
-        if let Some(charge) =
-            Charge::from_htlc(slot, live, validation_context.now_s + CHARGE_VALIDITY_S)
-        {
-            return self.queue_charge(charge, validation_context);
-        }
-        with_source(live, validation_context, |slot, channel, htlc| {
-            self.queue_allowance(slot, channel, htlc, validation_context)
+    /// Queues what the newly offered HTLC `live` of `state` needs.
+    fn queue_table_entry(&self, state: &SlotState, live: &LiveHtlc) -> Result<(), Refusal> {
+        self.with_plan(|plan, validation_context| {
+            if has_table_entry(state, live, validation_context) {
+                return Ok(());
+            }
+            // Releases alone may be due.
+            self.shared.allowances.update_queued.notify_one();
+            let valid_until_s = validation_context.now_s + CHARGE_VALIDITY_S;
+            if let Some(charge) = Charge::from_htlc(state.slot, live, valid_until_s) {
+                return Ok(plan.add_charge(charge, validation_context)?);
+            }
+            with_source(state, live, validation_context, |incoming| {
+                plan.grant_allowance(incoming, Instant::now(), validation_context)
+            })
+            .unwrap_or(Ok(()))
         })
-        .unwrap_or(Ok(()))
     }
 
-    fn queue_allowance(
-        &self,
-        slot: Slot,
-        channel: &Channel,
-        htlc: &Htlc,
-        validation_context: &ValidationContext,
-    ) -> Result<(), Violation> {
-        let allowances = &self.shared.allowances;
-        if (allowances.plan.lock()).grant_allowance(slot, channel, htlc, validation_context)? {
-            allowances.update_queued.notify_one();
-        }
-        Ok(())
-    }
-
-    fn queue_charge(
-        &self,
-        charge: Charge,
-        validation_context: &ValidationContext,
-    ) -> Result<(), Violation> {
-        if !has_valid_charge(&charge, validation_context) {
-            let allowances = &self.shared.allowances;
-            allowances
-                .plan
-                .lock()
-                .add_charge(charge, validation_context)?;
-            allowances.update_queued.notify_one();
-        }
-        Ok(())
+    /// Calls `modify` with the plan, and starts a step if that has queued an entry.
+    fn with_plan<T>(&self, modify: impl FnOnce(&mut Plan, &ValidationContext) -> T) -> T {
+        self.with_current_validation_context(|validation_context| {
+            let mut plan = self.shared.allowances.plan.lock();
+            let had_entries = plan.has_queued_entries();
+            plan.load_table(validation_context);
+            let output = modify(&mut plan, validation_context);
+            if !had_entries && plan.has_queued_entries() {
+                self.shared.allowances.update_queued.notify_one();
+            }
+            output
+        })
     }
 
     fn with_current_validation_context<T>(&self, check: impl FnOnce(&ValidationContext) -> T) -> T {
@@ -329,41 +236,64 @@ impl Client {
     }
 }
 
-/// Tells whether the certified table has what the newly offered HTLC `live` of `slot` needs.
-fn has_table_entry(slot: Slot, live: &LiveHtlc, validation_context: &ValidationContext) -> bool {
-    if let Some(charge) = Charge::from_htlc(slot, live, validation_context.now_s) {
+/// Tells whether the release of `amount_msat`, being above 1% of the limit, justifies a step of its own.
+fn is_worth_a_step(amount_msat: u64, validation_context: &ValidationContext) -> bool {
+    let limit_msat = validation_context.get_allowance_limit_msat();
+    limit_msat > 0 && amount_msat > limit_msat / 100
+}
+
+/// Tells whether the devices refuse every forward because of the total of `table`.
+fn exceeds_limit(table: &AllowanceTable, validation_context: &ValidationContext) -> bool {
+    let result = validation_context.check_allowance_total(table.allowances.get_total_msat());
+    matches!(result, Err(Refusal::Policy(_)))
+}
+
+fn list_new_offers(state: &SlotState) -> impl Iterator<Item = &LiveHtlc> {
+    let htlcs = state.channel.iter().flat_map(|channel| &channel.htlcs);
+    htlcs.filter(|live| live.is_newly_offered())
+}
+
+fn has_table_entries(state: &SlotState, validation_context: &ValidationContext) -> bool {
+    list_new_offers(state).all(|live| has_table_entry(state, live, validation_context))
+}
+
+/// Tells whether the certified table has what the newly offered HTLC `live` of `state` needs.
+fn has_table_entry(
+    state: &SlotState,
+    live: &LiveHtlc,
+    validation_context: &ValidationContext,
+) -> bool {
+    if let Some(charge) = Charge::from_htlc(state.slot, live, validation_context.now_s) {
         return has_valid_charge(&charge, validation_context);
     }
-    with_source(live, validation_context, |slot, channel, htlc| {
-        validation_context
-            .get_allowance_table()
-            .covers_htlc(slot, channel, htlc)
+    with_source(state, live, validation_context, |incoming| {
+        let table = validation_context.get_allowance_table();
+        table.covers_htlc(incoming) && !exceeds_limit(&table, validation_context)
     })
     .unwrap_or(true)
 }
 
 fn has_valid_charge(charge: &Charge, validation_context: &ValidationContext) -> bool {
-    (validation_context.get_allowance_table().charges.iter()).any(|known| {
-        known.is_same_spend(charge)
-            && known.valid_until_s >= validation_context.now_s + MIN_CHARGE_VALIDITY_S
+    let table = validation_context.get_allowance_table();
+    (table.charges.find_charge(charge)).is_some_and(|known| {
+        known.valid_until_s >= validation_context.now_s + MIN_CHARGE_VALIDITY_S
     })
 }
 
-/// Calls `check` with the incoming HTLC that `live` forwards, if that needs an allowance.
+/// Calls `check` with the incoming HTLC that `live` of `state` forwards, if that needs an allowance.
 fn with_source<T>(
+    state: &SlotState,
     live: &LiveHtlc,
     validation_context: &ValidationContext,
-    check: impl FnOnce(Slot, &Channel, &Htlc) -> T,
+    check: impl FnOnce(&IncomingHtlc) -> T,
 ) -> Option<T> {
     let (_, Backing::Forward(source)) = live.get_backing()? else {
         return None;
     };
-    let state = validation_context.get_state(source.slot).ok()?;
-    let channel = state.channel.as_ref()?;
+    let source_state = validation_context.get_state(source.slot).ok()?;
+    let channel = source_state.channel.as_ref()?;
     let htlc = &channel.find_htlc(Side::Remote, source.htlc_id)?.htlc;
-    (validation_context
-        .settings
-        .limits
-        .needs_allowance(channel, htlc))
-    .then(|| check(source.slot, channel, htlc))
+    let limits = &validation_context.settings.limits;
+    (limits.describe_incoming(source.slot, channel, htlc, state.channel.as_ref()))
+        .map(|incoming| check(&incoming))
 }

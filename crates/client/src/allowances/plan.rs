@@ -1,16 +1,27 @@
 //! The allowance table as it will be once the queued update is certified. The client is the only
 //! proposer, so it can accept or refuse an HTLC from this plan, without waiting for a step.
 
-use lnquorum_channel::Htlc;
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    Allowance, AllowanceTable, AllowanceUpdate, Channel, Charge, ChargeSubject,
-    MAX_ALLOWANCE_COUNT, MAX_CHARGE_COUNT, Rule, Slot, ValidationContext, Violation,
+    Allowance, AllowanceTable, AllowanceUpdate, Channel, Charge, ChargeSubject, IncomingHtlc,
+    MAX_ALLOWANCE_COUNT, MAX_CHARGE_COUNT, Refusal, Rule, Slot, SlotState, Source,
+    ValidationContext, Violation,
 };
+use tokio::time::Instant;
+
+use super::quotas::{PeerId, Quotas};
+use super::release::ReleaseCandidate;
+use super::stalled::StallCandidate;
+use super::tracker::HtlcTracker;
+use super::{exceeds_limit, is_worth_a_step};
 
 /// The most ids of a window, which is an allowance that also covers HTLCs not yet offered.
 const MAX_WINDOW_HTLC_COUNT: u64 = 1024;
-/// The most windows. Each step of the table hashes all of them.
-const MAX_WINDOW_COUNT: usize = 4096;
 /// The amount of a channel's first window, relative to the HTLC that starts it.
 const WINDOW_AMOUNT_FACTOR: u64 = 4;
 /// Each window that a channel already has doubles the next one's amount, this many times at most.
@@ -19,79 +30,139 @@ const MAX_WINDOW_DOUBLING_COUNT: usize = 6;
 const WINDOW_EXPIRY_BLOCKS: u32 = 144;
 /// The most entries of each kind in one step, which keeps it below `MAX_STEP_BYTES`.
 const MAX_UPDATE_ENTRY_COUNT: usize = 4096;
-/// The least growth of the table between two searches for allowances to release.
-const MIN_RELEASE_INTERVAL: usize = 16;
-/// How long after its expiry an allowance is dropped, so that a device on another block still signs.
-const EXPIRY_MARGIN_BLOCKS: u32 = 6;
 /// How long after it lapses a charge is dropped, so that a device with a slow clock still signs.
 const LAPSE_MARGIN_S: u64 = 60;
+/// An HTLC that ends later than this after its arrival lowers its peer's score.
+const MAX_PROMPT_DURATION: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub(super) struct Plan {
-    /// The slot of `table`; `None` before the first use.
-    slot: Option<Slot>,
-    table: AllowanceTable,
-    /// What `table` has and the certified table may lack.
-    update: AllowanceUpdate,
-    window_count: usize,
-    window_msat: u64,
-    /// The size of `table` at which finished allowances are next released.
-    release_length: usize,
+    /// The certified table that `submitted` applies to, and its slot; `None` before the first use.
+    base: Option<(Slot, Arc<AllowanceTable>)>,
+    /// The update whose step is in progress, or is to be retried.
+    submitted: Option<AllowanceUpdate>,
+    /// What follows `submitted`.
+    pub queued: AllowanceUpdate,
+    /// The result of both updates.
+    pub table: AllowanceTable,
+    pub quotas: Quotas,
+    tracker: HtlcTracker,
+    pub release_candidates: VecDeque<ReleaseCandidate>,
+    pub stall_candidates: VecDeque<StallCandidate>,
+    /// The slot at which the next search for unneeded allowances starts.
+    pub search_slot: Slot,
 }
 
 impl Plan {
-    /// Queues an allowance for the incoming `htlc` of `channel`, unless one covers it. Returns
-    /// whether it did.
-    pub fn grant_allowance(
+    /// Queues allowances for the new incoming HTLCs of `state`, which a step is about to certify,
+    /// and notes those that have ended.
+    pub fn observe_state(
+        &mut self,
+        state: &SlotState,
+        channel: &Channel,
+        now: Instant,
+        validation_context: &ValidationContext,
+    ) {
+        let (slot, limits) = (state.slot, &validation_context.settings.limits);
+        let (arrived, ended) = self.tracker.compare_state(slot, channel, now);
+        for htlc in ended {
+            if htlc.duration > MAX_PROMPT_DURATION {
+                self.quotas.record_late_htlc(channel.setup.peer_id);
+            } else if htlc.is_fulfilled {
+                self.quotas.record_prompt_htlcs(channel.setup.peer_id, 1);
+            }
+            self.release_candidates.push_back(ReleaseCandidate {
+                source: Source {
+                    slot,
+                    htlc_id: htlc.id,
+                },
+                sequence: state.sequence,
+                queued_at: now,
+            });
+        }
+        for live in arrived
+            .into_iter()
+            .filter(|live| !channel.is_irrevocable(live))
+        {
+            // BOLT 2 cannot decline the HTLC. A refusal is repeated for its forward.
+            if let Some(incoming) = limits.describe_incoming(slot, channel, &live.htlc, None)
+                && self
+                    .grant_allowance(&incoming, now, validation_context)
+                    .is_ok()
+            {
+                (self.stall_candidates).push_back(StallCandidate::new(slot, live.htlc.id, now));
+            }
+        }
+    }
+
+    /// Takes over a channel from before the start. Its forwards and settled payments get
+    /// allowances whatever the limits, unless it `is_closing`.
+    pub fn restore_channel(
         &mut self,
         slot: Slot,
         channel: &Channel,
-        htlc: &Htlc,
+        is_closing: bool,
+        now: Instant,
         validation_context: &ValidationContext,
-    ) -> Result<bool, Violation> {
-        self.load_table(validation_context);
-        if self.table.covers_htlc(slot, channel, htlc) {
-            return Ok(false);
-        }
+    ) {
+        // A state does not tell how or when its earlier HTLCs ended, so they all count as prompt.
+        let incoming = (channel.htlcs.iter()).filter(|live| live.htlc.offerer == Side::Remote);
+        let ended_count = channel.next_remote_htlc_id - incoming.count() as u64;
+        (self.quotas).record_prompt_htlcs(channel.setup.peer_id, ended_count);
+
         let limits = &validation_context.settings.limits;
-        limits.check_allowance_total(htlc.amount_msat)?;
+        let height = validation_context.ledger.get_height().unwrap_or(0);
+        for live in self.tracker.compare_state(slot, channel, now).0 {
+            if live.get_forward_msat() == 0 {
+                (self.stall_candidates).push_back(StallCandidate::new(slot, live.htlc.id, now));
+            } else if let Some(incoming) = limits.describe_incoming(slot, channel, &live.htlc, None)
+                && !is_closing
+                && live.htlc.cltv_expiry >= height.max(self.table.min_height)
+                && !self.table.covers_htlc(&incoming)
+                && self.table.allowances.count_entries() < MAX_ALLOWANCE_COUNT
+            {
+                self.insert_allowance(incoming.build_allowance(), channel.setup.peer_id);
+            }
+        }
+    }
+
+    /// Queues an allowance for `incoming`, unless one covers it.
+    pub fn grant_allowance(
+        &mut self,
+        incoming: &IncomingHtlc,
+        now: Instant,
+        validation_context: &ValidationContext,
+    ) -> Result<(), Refusal> {
+        validation_context.check_allowance_total(incoming.counted_msat)?;
+        let needed = (!self.table.covers_htlc(incoming)).then(|| incoming.build_allowance());
         // An allowance that the ledger cannot release stays until its expiry.
-        if let Some(height) = validation_context.ledger.get_height() {
+        if let Some((allowance, height)) = needed.zip(validation_context.ledger.get_height()) {
+            let limits = &validation_context.settings.limits;
             Rule::FeeReserve.require_within(
                 "blocks until the incoming expiry",
-                i64::from(htlc.cltv_expiry) - i64::from(height),
+                i64::from(allowance.cltv_expiry) - i64::from(height),
                 0..=2 * i64::from(limits.max_expiry_distance_blocks),
             )?;
         }
-        let exact = Allowance::from_htlc(slot, htlc);
-        // The ledger comes last: a voter that has just started needs time to find old spends.
-        for accepts_ledger_evidence in [false, true] {
-            if self.check_capacity(&exact, validation_context).is_err() {
-                self.release_allowances(validation_context, accepts_ledger_evidence);
-            }
+        let peer_id = incoming.channel.setup.peer_id;
+        (self.quotas).set_limit(validation_context.get_allowance_limit_msat());
+        let check =
+            |plan: &Self| plan.check_capacity(needed.as_ref(), &peer_id, validation_context);
+        check(self)
+            .or_else(|_| {
+                self.release_ended(Duration::ZERO, now, validation_context);
+                check(self)
+            })
+            // The ledger comes last: a voter that has just started needs time to find old spends.
+            .or_else(|_| {
+                self.release_resolved(validation_context);
+                check(self)
+            })?;
+        if let Some(allowance) = needed {
+            let window = self.build_window(incoming, validation_context);
+            self.insert_allowance(window.unwrap_or(allowance), peer_id);
         }
-        self.check_capacity(&exact, validation_context)?;
-        self.insert_allowance(
-            self.build_window(&exact, validation_context)
-                .unwrap_or(exact),
-        );
-        Ok(true)
-    }
-
-    /// Queues the allowance of an HTLC that is already in flight, whatever the limit.
-    pub fn restore_allowance(
-        &mut self,
-        slot: Slot,
-        channel: &Channel,
-        htlc: &Htlc,
-        validation_context: &ValidationContext,
-    ) {
-        self.load_table(validation_context);
-        if !self.table.covers_htlc(slot, channel, htlc)
-            && self.table.allowances.len() < MAX_ALLOWANCE_COUNT
-        {
-            self.insert_allowance(Allowance::from_htlc(slot, htlc));
-        }
+        Ok(())
     }
 
     /// Queues `charge` if [`Self::check_charge`] accepts it.
@@ -101,8 +172,8 @@ impl Plan {
         validation_context: &ValidationContext,
     ) -> Result<(), Violation> {
         self.check_charge(&charge, validation_context)?;
-        self.update.charged.push(charge);
-        self.table.apply_update(&self.update);
+        self.queued.charged.push(charge);
+        self.table.charges.add_charge(charge);
         Ok(())
     }
 
@@ -112,180 +183,159 @@ impl Plan {
         charge: &Charge,
         validation_context: &ValidationContext,
     ) -> Result<(), Violation> {
-        self.load_table(validation_context);
-        let lapse_times_s = (self.table.charges.iter())
-            .map(Charge::get_lapse_time_s)
-            .filter(|&time_s| time_s <= validation_context.now_s.saturating_sub(LAPSE_MARGIN_S));
-        if let Some(time_s) = lapse_times_s.max() {
-            self.update.min_time_s = time_s;
-            self.table.apply_update(&self.update);
+        let charges = &mut self.table.charges;
+        let time_s = validation_context.now_s.saturating_sub(LAPSE_MARGIN_S);
+        if let Some(lapse_time_s) = charges.remove_lapsed(time_s) {
+            self.queued.min_time_s = self.queued.min_time_s.max(lapse_time_s);
         }
-        let charges = &self.table.charges;
-        let other_count = (charges.iter()).filter(|known| !known.is_same_spend(charge));
-        (charge.get_rule()).require_at_most(
-            "charges",
-            other_count.count() + 1,
-            MAX_CHARGE_COUNT,
-        )?;
+        let count = charges.count_charges() + usize::from(charges.find_charge(charge).is_none());
+        (charge.get_rule()).require_at_most("charges", count, MAX_CHARGE_COUNT)?;
         let total_msat = match charge.subject {
             ChargeSubject::Payment { .. } => charge.amount_msat,
-            ChargeSubject::Funding(_) | ChargeSubject::FundingBump(_) => {
-                charge.sum_with_earlier_msat(charges, |_| 0)
-            }
+            _ => charge.sum_with_earlier_msat(charges, |_| 0),
         };
         charge.check_total(total_msat, &validation_context.settings.limits)
     }
 
-    /// Returns the next update to certify, if there is one.
-    pub fn get_update(
+    /// Tells whether a signature may be waiting for the queued update.
+    pub fn has_queued_entries(&self) -> bool {
+        !self.queued.granted.is_empty() || !self.queued.charged.is_empty()
+    }
+
+    /// Returns the next update to certify, if one is due. It is repeated until it is finished.
+    pub fn start_update(
         &mut self,
         validation_context: &ValidationContext,
     ) -> Option<AllowanceUpdate> {
+        let certified = validation_context.get_allowance_table();
+        self.base.take_if(|(_, base)| *base != certified);
         self.load_table(validation_context);
-        if self.update == AllowanceUpdate::default() {
-            return None;
+        let released_msat = (certified.allowances.get_total_msat())
+            .saturating_sub(self.table.allowances.get_total_msat());
+        let is_due = self.has_queued_entries()
+            || is_worth_a_step(released_msat, validation_context)
+            || (released_msat > 0 && exceeds_limit(&certified, validation_context));
+        if is_due && self.submitted.is_none() {
+            self.submitted = Some(self.take_queued_update());
         }
-        if self.table.allowances.len() >= self.release_length {
-            self.release_allowances(validation_context, false);
+        self.submitted.clone()
+    }
+
+    /// Notes that the started update is certified.
+    pub fn finish_update(&mut self, validation_context: &ValidationContext) {
+        if let Some((_, base)) = &mut self.base {
+            (*base, self.submitted) = (validation_context.get_allowance_table(), None);
         }
-        let (update, count) = (&self.update, MAX_UPDATE_ENTRY_COUNT);
+    }
+
+    /// Makes the next use rebuild the plan, and find the evidence for each release again.
+    pub fn invalidate(&mut self) {
+        self.base = None;
+    }
+
+    /// Rebuilds the plan on the certified table, if it has none or that of another slot.
+    pub fn load_table(&mut self, validation_context: &ValidationContext) {
+        let slot = validation_context.settings.limits.allowance_slot;
+        if (self.base.as_ref()).is_some_and(|(base_slot, _)| *base_slot == slot) {
+            return;
+        }
+        let certified = validation_context.get_allowance_table();
+        self.table = AllowanceTable::clone(&certified);
+        self.quotas.clear_allowances();
+        for allowance in certified.allowances.iter() {
+            (self.quotas).add_allowance(find_peer(allowance, validation_context), allowance);
+        }
+        self.base = Some((slot, certified));
+        let queued = mem::take(&mut self.queued);
+        for update in self.submitted.take().into_iter().chain([queued]) {
+            for allowance in update.granted {
+                self.insert_allowance(allowance, find_peer(&allowance, validation_context));
+            }
+            (update.charged.iter()).for_each(|charge| self.table.charges.add_charge(*charge));
+            self.queued.charged.extend(update.charged);
+            self.queued.min_time_s = self.queued.min_time_s.max(update.min_time_s);
+        }
+        self.release_finished(MAX_ALLOWANCE_COUNT, validation_context);
+    }
+
+    fn take_queued_update(&mut self) -> AllowanceUpdate {
+        let (queued, count) = (&mut self.queued, MAX_UPDATE_ENTRY_COUNT);
+        let released = (queued.released.extract_if(.., |_| true).take(count)).collect();
         // A grant may need the room of any queued release.
-        let grant_count = if update.released.len() > count {
-            0
-        } else {
-            count
-        };
-        Some(AllowanceUpdate {
-            granted: update.granted.iter().take(grant_count).copied().collect(),
-            released: update.released.iter().take(count).copied().collect(),
-            charged: update.charged.iter().take(count).copied().collect(),
-            min_height: update.min_height,
-            min_time_s: update.min_time_s,
-        })
-    }
-
-    /// Takes `finished` out of the queue, and rebuilds the plan on the certified table.
-    pub fn finish_update(
-        &mut self,
-        finished: &AllowanceUpdate,
-        validation_context: &ValidationContext,
-    ) {
-        let update = &mut self.update;
-        update
-            .granted
-            .retain(|entry| !finished.granted.contains(entry));
-        update
-            .released
-            .retain(|entry| !finished.released.contains(entry));
-        update
-            .charged
-            .retain(|entry| !finished.charged.contains(entry));
-        if update.min_height == finished.min_height {
-            update.min_height = 0;
-        }
-        if update.min_time_s == finished.min_time_s {
-            update.min_time_s = 0;
-        }
-        self.slot = None;
-        self.load_table(validation_context);
-    }
-
-    fn load_table(&mut self, validation_context: &ValidationContext) {
-        let slot = Some(validation_context.settings.limits.allowance_slot);
-        if self.slot != slot {
-            self.slot = slot;
-            self.table = AllowanceTable::clone(&validation_context.get_allowance_table());
-            self.apply_queued_update();
+        let grant_count = if queued.released.is_empty() { count } else { 0 };
+        AllowanceUpdate {
+            released,
+            granted: (queued.granted.extract_if(.., |_| true).take(grant_count)).collect(),
+            charged: (queued.charged.extract_if(.., |_| true).take(count)).collect(),
+            min_height: mem::take(&mut queued.min_height),
+            min_time_s: mem::take(&mut queued.min_time_s),
         }
     }
 
-    fn apply_queued_update(&mut self) {
-        self.table.apply_update(&self.update);
-        let windows = (self.table.allowances.iter()).filter(|allowance| allowance.htlc_count > 1);
-        (self.window_count, self.window_msat) = windows
-            .fold((0, 0u64), |(count, total), window| {
-                (count + 1, total.saturating_add(window.amount_msat))
-            });
-    }
-
-    fn insert_allowance(&mut self, allowance: Allowance) {
-        self.update.released.remove(&allowance);
-        self.update.granted.insert(allowance);
-        self.table.allowances.insert(allowance);
-        self.table.total_msat = self.table.total_msat.saturating_add(allowance.amount_msat);
-        if allowance.htlc_count > 1 {
-            self.window_count += 1;
-            self.window_msat += allowance.amount_msat;
-        }
-    }
-
-    fn check_capacity(
-        &self,
-        allowance: &Allowance,
-        validation_context: &ValidationContext,
-    ) -> Result<(), Violation> {
-        let allowance_count = self.table.allowances.len() + 1;
-        Rule::FeeReserve.require_at_most("allowances", allowance_count, MAX_ALLOWANCE_COUNT)?;
-        let total_msat = self.table.total_msat.saturating_add(allowance.amount_msat);
-        validation_context
-            .settings
-            .limits
-            .check_allowance_total(total_msat)
-    }
-
-    /// Widens `exact` to as many further ids as its channel has used, so that a busy channel rarely
-    /// needs a step. Windows take only the part of the limit above `fee_reserve_sat`.
-    fn build_window(
-        &self,
-        exact: &Allowance,
-        validation_context: &ValidationContext,
-    ) -> Option<Allowance> {
-        let window_count = (self.table.list_allowances(exact.slot))
-            .filter(|allowance| allowance.htlc_count > 1)
-            .take(MAX_WINDOW_DOUBLING_COUNT)
-            .count();
-        let window = Allowance {
-            htlc_count: exact.first_htlc_id.min(MAX_WINDOW_HTLC_COUNT) as u16,
-            amount_msat: (exact.amount_msat).checked_mul(WINDOW_AMOUNT_FACTOR << window_count)?,
-            cltv_expiry: exact.cltv_expiry.checked_add(WINDOW_EXPIRY_BLOCKS)?,
-            ..*exact
-        };
-        let limits = &validation_context.settings.limits;
-        let max_sat = limits
-            .get_max_allowance_sat()
-            .saturating_sub(limits.fee_reserve_sat);
-        let total_sat = self
-            .window_msat
-            .checked_add(window.amount_msat)?
-            .div_ceil(1000);
-        let is_available = window.htlc_count > 1
-            && self.window_count < MAX_WINDOW_COUNT
-            && total_sat <= max_sat
-            && self.check_capacity(&window, validation_context).is_ok();
-        is_available.then_some(window)
-    }
-
-    /// Queues the removal of every allowance that has expired or is no longer needed.
-    fn release_allowances(
-        &mut self,
-        validation_context: &ValidationContext,
-        accepts_ledger_evidence: bool,
-    ) {
-        let height = validation_context.ledger.get_height().unwrap_or(0);
-        for allowance in &self.table.allowances {
-            if allowance.cltv_expiry < height.saturating_sub(EXPIRY_MARGIN_BLOCKS) {
-                self.update.min_height = self.update.min_height.max(allowance.cltv_expiry + 1);
-            } else if let Ok(state) = validation_context.get_state(allowance.slot)
-                && let Some(channel) = &state.channel
-                && (allowance.is_finished(channel)
-                    || (accepts_ledger_evidence
-                        && allowance.is_resolved(channel, validation_context)))
-            {
-                self.update.released.insert(*allowance);
+    fn insert_allowance(&mut self, allowance: Allowance, peer_id: PeerId) {
+        if self.table.allowances.insert(allowance) {
+            self.quotas.add_allowance(peer_id, &allowance);
+            if !self.queued.released.remove(&allowance) {
+                self.queued.granted.insert(allowance);
             }
         }
-        self.apply_queued_update();
-        let length = self.table.allowances.len();
-        self.release_length = length + (length / 4).max(MIN_RELEASE_INTERVAL);
     }
+
+    /// Requires that the fee reserve backs the planned allowances, and `added` for `peer_id`.
+    fn check_capacity(
+        &self,
+        added: Option<&Allowance>,
+        peer_id: &PeerId,
+        validation_context: &ValidationContext,
+    ) -> Result<(), Refusal> {
+        self.check_total(
+            added.map_or(0, |added| added.amount_msat),
+            validation_context,
+        )?;
+        if let Some(added) = added {
+            let count = self.table.allowances.count_entries() + 1;
+            Rule::FeeReserve.require_at_most("allowances", count, MAX_ALLOWANCE_COUNT)?;
+            self.quotas.check_allowance(peer_id, added)?;
+        }
+        Ok(())
+    }
+
+    fn check_total(
+        &self,
+        added_msat: u64,
+        validation_context: &ValidationContext,
+    ) -> Result<(), Refusal> {
+        let total_msat = self.table.allowances.get_total_msat();
+        validation_context.check_allowance_total(total_msat.saturating_add(added_msat))
+    }
+
+    /// Returns an allowance for `incoming` and for as many further ids as its channel has used, so
+    /// that a busy channel rarely needs a step.
+    fn build_window(
+        &self,
+        incoming: &IncomingHtlc,
+        validation_context: &ValidationContext,
+    ) -> Option<Allowance> {
+        let window_count = (self.table.get_allowances(incoming.slot).iter())
+            .filter(|allowance| allowance.is_window())
+            .take(MAX_WINDOW_DOUBLING_COUNT)
+            .count();
+        let htlc = incoming.htlc;
+        let window = Allowance {
+            htlc_count: htlc.id.min(MAX_WINDOW_HTLC_COUNT) as u16,
+            amount_msat: (htlc.amount_msat).checked_mul(WINDOW_AMOUNT_FACTOR << window_count)?,
+            cltv_expiry: htlc.cltv_expiry.checked_add(WINDOW_EXPIRY_BLOCKS)?,
+            ..incoming.build_allowance()
+        };
+        let is_available = window.is_window()
+            && (self.quotas).admits_window(&incoming.channel.setup.peer_id, &window)
+            && (self.check_total(window.amount_msat, validation_context)).is_ok();
+        is_available.then_some(window)
+    }
+}
+
+/// Returns the peer of the channel of `allowance`. Only a faulty node grants one without a channel.
+pub(super) fn find_peer(allowance: &Allowance, validation_context: &ValidationContext) -> PeerId {
+    let state = validation_context.get_state(allowance.slot).ok();
+    (state.and_then(|state| Some(state.channel.as_ref()?.setup.peer_id))).unwrap_or([0; 33])
 }

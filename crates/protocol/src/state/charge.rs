@@ -7,7 +7,10 @@ use lnquorum_channel::{borsh_adapter, compute_funder_cost_sat};
 
 use crate::spend::{Purpose, SpendRequest};
 use crate::transition::require_evidence;
-use crate::{Backing, Limits, LiveHtlc, Refusal, Rule, Slot, Ticket, ValidationContext, Violation};
+use crate::{
+    Backing, ChargeList, Limits, LiveHtlc, Refusal, Rule, Slot, Ticket, ValidationContext,
+    Violation,
+};
 
 /// The period of a daily limit.
 pub const DAY_S: u64 = 24 * 60 * 60;
@@ -16,7 +19,7 @@ pub const DAY_S: u64 = 24 * 60 * 60;
 const FORCE_CLOSE_WEIGHT: u64 = 2_400;
 
 /// An amount that counts against a daily limit until a day after it could last be signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Charge {
     /// What spends the amount.
     pub subject: ChargeSubject,
@@ -27,7 +30,7 @@ pub struct Charge {
 }
 
 /// Something that can spend its amount once, however often it is signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum ChargeSubject {
     /// An offered HTLC with [`Backing::Allowance`].
     Payment {
@@ -140,11 +143,10 @@ impl Charge {
     /// is so checked against all others.
     pub fn sum_with_earlier_msat(
         &self,
-        charges: &[Self],
+        charges: &ChargeList,
         get_credit_msat: impl Fn(&Self) -> u64,
     ) -> u64 {
-        (charges.iter())
-            .take_while(|earlier| !earlier.is_same_spend(self))
+        (charges.list_earlier(self))
             .filter(|earlier| earlier.get_rule() == self.get_rule())
             .map(|earlier| earlier.amount_msat.saturating_sub(get_credit_msat(earlier)))
             .fold(self.amount_msat, u64::saturating_add)
@@ -163,7 +165,7 @@ impl Charge {
             &validation_context.settings.limits,
         );
         self.check_total(self.amount_msat, limits)?;
-        let listed = table.charges.iter().find(|known| known.is_same_spend(self));
+        let listed = table.charges.find_charge(self);
         require_evidence(self.get_rule(), listed.is_some(), limits.allowance_slot)?;
         let valid_until_s = listed.map_or(0, |listed| listed.valid_until_s);
         self.get_rule().require(

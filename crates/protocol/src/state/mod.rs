@@ -1,10 +1,13 @@
 //! The state that a certificate commits to.
 
 mod allowance;
+mod allowance_table;
 mod channel;
 mod charge;
+mod charge_list;
 mod encoding;
 mod htlc;
+mod merkle_set;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -13,11 +16,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, Point, SlotKeys, hash_tagged};
 
 pub use allowance::*;
+pub use allowance_table::*;
 pub use channel::*;
 pub use charge::*;
+pub use charge_list::ChargeList;
 pub use htlc::*;
+pub use merkle_set::*;
 
-use crate::{Certificate, Cluster, CommitmentPoint, InvalidRequest, Payment, Refusal};
+use crate::{Certificate, Cluster, CommitmentPoint, InvalidRequest, Payment, Refusal, legacy};
 
 /// A key slot, which is a channel's identity inside the cluster.
 pub type Slot = u32;
@@ -65,15 +71,20 @@ pub struct PaymentTable {
     pub allowances: Option<Arc<AllowanceTable>>,
 }
 
-/// Takes the place of the number of entries if the allowance table precedes them. A state without
-/// that table so keeps the encoding that its certificate signs.
-const ALLOWANCE_BOOK_MARKER: u32 = u32::MAX;
+/// Takes the place of the number of entries if a version and the allowance table precede them. A
+/// state without that table so keeps the encoding that its certificate signs.
+const ALLOWANCE_TABLE_TAG: u32 = u32::from_le_bytes(*b"allw");
+const ALLOWANCE_TABLE_VERSION: u8 = 2;
 
 impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
-        if let Some(table) = &self.allowances {
-            (ALLOWANCE_BOOK_MARKER, table).serialize(writer)?;
+        match &self.allowances {
+            Some(table) if table.is_legacy => legacy::allowance_table::write_table(table, writer)?,
+            Some(table) => {
+                (ALLOWANCE_TABLE_TAG, ALLOWANCE_TABLE_VERSION, table).serialize(writer)?
+            }
+            None => {}
         }
         self.entries.serialize(writer)
     }
@@ -81,19 +92,28 @@ impl BorshSerialize for PaymentTable {
 
 impl BorshDeserialize for PaymentTable {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (expiry_floor_s, length) = <(u64, u32)>::deserialize_reader(reader)?;
-        let (allowances, length) = match length {
-            ALLOWANCE_BOOK_MARKER => {
-                let (table, length) = BorshDeserialize::deserialize_reader(reader)?;
-                (Some(table), length)
+        let (expiry_floor_s, mut length) = <(u64, u32)>::deserialize_reader(reader)?;
+        let table = match length {
+            legacy::allowance_table::TABLE_MARKER => {
+                Some(legacy::allowance_table::read_table(reader)?)
             }
-            length => (None, length),
+            ALLOWANCE_TABLE_TAG => match u8::deserialize_reader(reader)? {
+                ALLOWANCE_TABLE_VERSION => Some(AllowanceTable::deserialize_reader(reader)?),
+                version => {
+                    let message = format!("unknown version {version} of the allowance table");
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                }
+            },
+            _ => None,
         };
+        if table.is_some() {
+            length = u32::deserialize_reader(reader)?;
+        }
         let entries = (0..length).map(|_| PaymentEntry::deserialize_reader(reader));
         Ok(Self {
             expiry_floor_s,
             entries: entries.collect::<io::Result<_>>()?,
-            allowances,
+            allowances: table.map(Arc::new),
         })
     }
 }
@@ -112,7 +132,10 @@ pub struct PaymentEntry {
 impl SlotState {
     /// Returns the digest that a step's header names.
     pub fn compute_digest(&self) -> Digest {
-        hash_tagged("lnquorum/slot-state/v1", self)
+        match self.abridge_table() {
+            Some(abridged) => hash_tagged("lnquorum/slot-state/v2", &abridged),
+            None => hash_tagged("lnquorum/slot-state/v1", self),
+        }
     }
 
     /// Returns our point `number` with its sharing, if the state still or already has it.

@@ -5,19 +5,44 @@ use std::sync::Arc;
 use super::links::require_evidence;
 use super::{Draft, LinkCheck};
 use crate::{
-    Allowance, AllowanceUpdate, MAX_CHARGE_COUNT, Refusal, Rule, ValidationContext, Violation,
+    Allowance, AllowanceTable, AllowanceUpdate, MAX_CHARGE_COUNT, Refusal, Rule, ValidationContext,
+    Violation, legacy,
 };
 
 impl Draft<'_> {
     pub(super) fn update_allowances(&mut self, update: &AllowanceUpdate) -> Result<(), Violation> {
+        self.replace_allowance_table(update, |table, update| {
+            let mut table = table.cloned().unwrap_or_default();
+            legacy::allowance_table::upgrade_table(&mut table);
+            table.apply_update(update);
+            Ok(table)
+        })
+    }
+
+    pub(super) fn update_legacy_allowances(
+        &mut self,
+        update: &AllowanceUpdate,
+    ) -> Result<(), Violation> {
+        self.replace_allowance_table(update, legacy::allowance_table::update_table)
+    }
+
+    fn replace_allowance_table(
+        &mut self,
+        update: &AllowanceUpdate,
+        build_table: fn(
+            Option<&AllowanceTable>,
+            &AllowanceUpdate,
+        ) -> Result<AllowanceTable, Violation>,
+    ) -> Result<(), Violation> {
         let slot = self.limits.allowance_slot;
         Rule::FeeReserve.require_equal("allowance_slot", self.state.slot, slot)?;
         Rule::DailyLimit.require_at_most("new charges", update.charged.len(), MAX_CHARGE_COUNT)?;
-        let table = Arc::make_mut(self.state.payments.allowances.get_or_insert_default());
-        table.apply_update(update);
+        let table = build_table(self.state.payments.allowances.as_deref(), update)?;
+        table.check_size()?;
+        self.state.payments.allowances = Some(Arc::new(table));
         let releases = update.released.iter().copied().map(LinkCheck::Allowance);
         self.effects.link_checks.extend(releases);
-        table.check_size()
+        Ok(())
     }
 }
 

@@ -220,6 +220,7 @@ impl Draft<'_> {
                 route,
             } => self.unroute_payment(payment_hash, *route)?,
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
+            Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
         }
         Ok(())

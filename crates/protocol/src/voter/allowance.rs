@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::records::RecordKey;
 use super::{Context, Voter};
 use crate::{
-    Charge, ChargeSubject, DAY_S, Link, LiveHtlc, Refusal, Slot, Ticket, Transition,
+    Charge, ChargeList, ChargeSubject, DAY_S, Link, LiveHtlc, Refusal, Slot, Ticket, Transition,
     ValidationContext, check_funding,
 };
 
@@ -30,22 +30,32 @@ struct PaymentRecord {
 }
 
 impl PaymentRecord {
+    fn build_charge(&self) -> Charge {
+        Charge {
+            subject: ChargeSubject::Payment {
+                slot: self.slot,
+                ticket: self.ticket,
+                payment_hash: self.payment_hash,
+            },
+            amount_msat: self.amount_msat,
+            valid_until_s: self.signed_at_s,
+        }
+    }
+
     fn is_for(&self, charge: &Charge) -> bool {
-        let subject = ChargeSubject::Payment {
-            slot: self.slot,
-            ticket: self.ticket,
-            payment_hash: self.payment_hash,
-        };
-        (subject, self.amount_msat) == (charge.subject, charge.amount_msat)
+        self.build_charge().is_same_spend(charge)
+    }
+
+    fn is_listed(&self, charges: &ChargeList) -> bool {
+        charges.find_charge(&self.build_charge()).is_some()
     }
 }
 
 impl Allowance {
     /// Drops the records that no longer count, and adds one for each of `charges` on `payment_hash`.
-    fn track_charges(&mut self, charges: &[Charge], payment_hash: &[u8; 32], now_s: u64) {
+    fn track_charges(&mut self, charges: &ChargeList, payment_hash: &[u8; 32], now_s: u64) {
         self.payments.retain(|record| {
-            now_s < record.signed_at_s.saturating_add(DAY_S)
-                || charges.iter().any(|charge| record.is_for(charge))
+            now_s < record.signed_at_s.saturating_add(DAY_S) || record.is_listed(charges)
         });
         for charge in charges {
             if let ChargeSubject::Payment {
@@ -104,7 +114,7 @@ impl Voter {
         let unlisted_msat = (payments.iter())
             .filter(|record| validation_context.now_s < record.signed_at_s.saturating_add(DAY_S))
             .filter(|record| record.credit_msat < record.amount_msat)
-            .filter(|record| !table.charges.iter().any(|listed| record.is_for(listed)))
+            .filter(|record| !record.is_listed(&table.charges))
             .map(|record| record.amount_msat - record.credit_msat)
             .fold(0, u64::saturating_add);
         charge.check_in_table(validation_context, unlisted_msat, |earlier| {

@@ -3,7 +3,7 @@
 use lnquorum_channel::Side;
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, Backing, Charge, Operation, SlotState, ValidationContext,
+    AllowanceUpdate, Backing, Charge, Operation, SlotState, ValidationContext,
 };
 
 use super::{Coordinator, ScriptError};
@@ -38,10 +38,15 @@ impl Coordinator {
                     && let Ok(incoming) = validation_context.get_state(source.slot)
                     && let Some(channel) = &incoming.channel
                     && let Some(live) = channel.find_htlc(Side::Remote, source.htlc_id)
-                    && limits.needs_allowance(channel, &live.htlc)
-                    && !table.covers_htlc(source.slot, channel, &live.htlc)
+                    && let Some(incoming) = limits.describe_incoming(
+                        source.slot,
+                        channel,
+                        &live.htlc,
+                        state.channel.as_ref(),
+                    )
+                    && !table.covers_htlc(&incoming)
                 {
-                    (update.granted).insert(Allowance::from_htlc(source.slot, &live.htlc));
+                    update.granted.insert(incoming.build_allowance());
                     update
                         .released
                         .extend(table.allowances.iter().filter(|allowance| {

@@ -7,8 +7,8 @@ use bitcoin::OutPoint;
 use lnquorum_channel::Side;
 use lnquorum_protocol::spend::{Purpose, WalletInput, build_funding_transaction};
 use lnquorum_protocol::{
-    Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, PAYMENT_SLOT, Request, Route,
-    Slot, Update, VoterIndex,
+    Act, Allowance, AllowanceUpdate, Backing, Evidence, Limits, Operation, PAYMENT_SLOT, Request,
+    Route, Slot, Update, VoterIndex,
 };
 use lnquorum_testkit::script::{ChannelOptions, ScriptedChannel, build_add, build_preimage};
 
@@ -61,16 +61,19 @@ fn start_with_full_reserve() -> Testbed {
     testbed
 }
 
+fn grant_allowance(testbed: &mut Testbed, allowance: Allowance) {
+    let update = AllowanceUpdate {
+        granted: [allowance].into(),
+        ..AllowanceUpdate::default()
+    };
+    testbed.node.update_allowances(update).unwrap();
+}
+
 fn build_release(testbed: &Testbed) -> AllowanceUpdate {
     let state = testbed.node.get_state(PAYMENT_SLOT).unwrap();
+    let table = state.payments.allowances.as_ref().unwrap();
     AllowanceUpdate {
-        released: state
-            .payments
-            .allowances
-            .as_ref()
-            .unwrap()
-            .allowances
-            .clone(),
+        released: table.allowances.iter().copied().collect(),
         ..AllowanceUpdate::default()
     }
 }
@@ -127,6 +130,64 @@ fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
 }
 
 #[test]
+fn allowances_follow_a_balance_below_the_limit() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| limits.fee_reserve_sat = 2 * RESERVE_SAT);
+    testbed.open_channels(2).unwrap();
+    let other = Allowance {
+        slot: 2,
+        first_htlc_id: 0,
+        htlc_count: 1,
+        amount_msat: RESERVE_SAT * 1250 - AMOUNT_MSAT,
+        cltv_expiry: INCOMING_EXPIRY,
+    };
+    grant_allowance(testbed, other);
+    forward_payment(testbed, 0).unwrap();
+    assert_refused(
+        forward_payment(testbed, 1),
+        "rule fee_reserve: expected sat in the fee reserve at least 9800000, got 9000000",
+    );
+}
+
+#[test]
+fn limit_of_zero_backs_nothing() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| limits.fee_reserve_sat = 0);
+    testbed.open_channels(2).unwrap();
+    assert_refused(
+        forward_payment(testbed, 0),
+        "rule fee_reserve: expected sat of allowances at most 0, got 1000000",
+    );
+}
+
+/// Two commitments of 966 HTLCs and three claims have at most 338,740 weight units. The reserve pays
+/// 60% of an allowance.
+#[test]
+fn htlc_counts_no_more_than_its_claims_can_cost() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| {
+        (limits.fee_reserve_sat, limits.max_bump_feerate_per_kw) = (AMOUNT_SAT, 1000)
+    });
+    testbed.open_channels(2).unwrap();
+    forward_payment(testbed, 0).unwrap();
+    forward_payment(testbed, 1).unwrap();
+    assert_refused(forward_payment(testbed, 2), "at most 1250000, got 1693701");
+}
+
+#[test]
+fn allowance_of_an_unrouted_htlc_is_released_only_after_a_bar() {
+    let testbed = &mut start_with_full_reserve();
+    (testbed.receive_update(2, Update::Fail { htlc_id: 0 })).unwrap();
+    let (htlc_id, evidence) = (0, Evidence::Certified);
+    (testbed.submit(1, Operation::UnrouteHtlc { htlc_id, evidence })).unwrap();
+    let result = testbed.node.update_allowances(build_release(testbed));
+    assert_refused(result, "rule fee_reserve: expected evidence");
+    testbed.submit(1, Operation::BarRoutes { htlc_id }).unwrap();
+    (testbed.node.update_allowances(build_release(testbed))).unwrap();
+    forward_payment(testbed, 1).unwrap();
+}
+
+#[test]
 fn forward_and_payment_need_an_entry_in_the_table() {
     let testbed = &mut start_with_full_reserve();
     amend_limits(testbed, |limits| {
@@ -150,11 +211,7 @@ fn allowance_for_several_ids_covers_only_its_amount_at_a_time() {
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: INCOMING_EXPIRY,
     };
-    let update = AllowanceUpdate {
-        granted: [window].into(),
-        ..AllowanceUpdate::default()
-    };
-    testbed.node.update_allowances(update).unwrap();
+    grant_allowance(testbed, window);
     forward_payment(testbed, 0).unwrap();
     testbed.receive_update(2, build_fulfill(0)).unwrap();
     testbed.send_update(1, build_fulfill(0)).unwrap();

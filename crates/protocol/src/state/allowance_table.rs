@@ -1,0 +1,190 @@
+//! The allowance table, which makes limits hold for the cluster as a whole.
+//!
+//! A device signs an HTLC or a funding transaction only if a certified state of the table has an
+//! entry for it. Entries are added in one slot's sequence, so that state also has every earlier
+//! entry that still counts, whichever devices signed those. The limits are sign checks on that
+//! state. Votes only bound the table's size and require evidence for a release.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::Digest;
+
+use crate::{
+    Allowance, Charge, ChargeList, IncomingHtlc, MerkleSet, Rule, Slot, SlotState,
+    ValidationContext, Violation,
+};
+
+/// The most allowances in the table.
+pub const MAX_ALLOWANCE_COUNT: usize = 98_304;
+
+/// The most charges in the table.
+pub const MAX_CHARGE_COUNT: usize = 8_192;
+
+/// The bytes of the table's entries that a store may write for each step, on average.
+const CHECKPOINT_BYTES_PER_STEP: usize = 1024;
+
+/// What counts against the fee reserve and the daily limits.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AllowanceTable {
+    /// The allowances that are neither released nor expired.
+    pub allowances: MerkleSet<Allowance>,
+    /// Allowances with an earlier `cltv_expiry` are dropped, so no device uses them below this height.
+    pub min_height: u32,
+    /// The charges that have not lapsed.
+    pub charges: ChargeList,
+    /// Charges that lapse by this Unix time are dropped, so no device uses them before it.
+    pub min_time_s: u64,
+    /// Whether the table has the encoding and the digest of format 3.
+    #[borsh(skip)]
+    pub(crate) is_legacy: bool,
+}
+
+/// A change to the [`AllowanceTable`]. Applying it again changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AllowanceUpdate {
+    /// Allowances to add.
+    pub granted: BTreeSet<Allowance>,
+    /// Allowances to remove, after the additions. Each must be finished or resolved.
+    pub released: BTreeSet<Allowance>,
+    /// Charges to add, or whose validity to extend.
+    pub charged: Vec<Charge>,
+    /// Raises [`AllowanceTable::min_height`].
+    pub min_height: u32,
+    /// Raises [`AllowanceTable::min_time_s`].
+    pub min_time_s: u64,
+}
+
+/// A state whose table's entries are replaced with values that are cached.
+#[derive(BorshSerialize)]
+pub(crate) struct AbridgedState {
+    pub state: SlotState,
+    entry_digests: [Digest; 2],
+    #[borsh(skip)]
+    pub entry_bytes: usize,
+}
+
+impl AllowanceTable {
+    /// Returns the allowances of `slot`, by ascending first id.
+    pub fn get_allowances(&self, slot: Slot) -> &[Allowance] {
+        let leaf = self.allowances.get_leaf(slot);
+        let start = leaf.partition_point(|allowance| allowance.slot < slot);
+        &leaf[start..leaf.partition_point(|allowance| allowance.slot <= slot)]
+    }
+
+    /// Tells whether an allowance covers `incoming`.
+    pub fn covers_htlc(&self, incoming: &IncomingHtlc) -> bool {
+        (self.get_allowances(incoming.slot).iter().rev())
+            .any(|allowance| allowance.covers_htlc(incoming))
+    }
+
+    /// Applies `update`, without checking the evidence for its releases.
+    pub fn apply_update(&mut self, update: &AllowanceUpdate) {
+        for allowance in &update.granted {
+            self.allowances.insert(*allowance);
+        }
+        for allowance in &update.released {
+            self.allowances.remove(allowance);
+        }
+        self.min_height = self.min_height.max(update.min_height);
+        self.allowances.remove_expired(self.min_height.into());
+
+        for charge in &update.charged {
+            self.charges.add_charge(*charge);
+        }
+        self.min_time_s = self.min_time_s.max(update.min_time_s);
+        self.charges.remove_lapsed(self.min_time_s);
+    }
+
+    /// Bounds the size of the state that holds the table.
+    pub fn check_size(&self) -> Result<(), Violation> {
+        let allowance_count = self.allowances.count_entries();
+        Rule::FeeReserve.require_at_most("allowances", allowance_count, MAX_ALLOWANCE_COUNT)?;
+        Rule::DailyLimit.require_at_most("charges", self.charges.count_charges(), MAX_CHARGE_COUNT)
+    }
+
+    /// Returns the length of the encodings of all allowances and charges.
+    pub fn count_entry_bytes(&self) -> usize {
+        self.allowances.count_entry_bytes() + self.charges.entries.count_entry_bytes()
+    }
+}
+
+impl SlotState {
+    /// Returns the least number of steps between two writes of this state to a store. It is above 1
+    /// only for a large allowance table, so that a step's writes do not grow with the table.
+    pub fn get_checkpoint_interval(&self) -> u64 {
+        let table = self.payments.allowances.as_deref();
+        let size_bytes = table.map_or(0, AllowanceTable::count_entry_bytes);
+        (size_bytes / CHECKPOINT_BYTES_PER_STEP).next_power_of_two() as u64
+    }
+
+    /// Returns `None` unless the state has a table of the current version.
+    pub(crate) fn abridge_table(&self) -> Option<AbridgedState> {
+        let table = (self.payments.allowances.as_ref()).filter(|table| !table.is_legacy)?;
+        let (mut state, mut emptied) = (self.clone(), AllowanceTable::clone(table));
+        (emptied.allowances, emptied.charges.entries) = Default::default();
+        state.payments.allowances = Some(Arc::new(emptied));
+        Some(AbridgedState {
+            state,
+            entry_digests: [
+                table.allowances.get_digest(),
+                table.charges.entries.get_digest(),
+            ],
+            entry_bytes: table.count_entry_bytes(),
+        })
+    }
+}
+
+impl ValidationContext<'_> {
+    /// Returns the latest known certified table, which is empty before the first update.
+    pub fn get_allowance_table(&self) -> Arc<AllowanceTable> {
+        (self
+            .states
+            .get_certified(self.settings.limits.allowance_slot))
+        .and_then(|certified| certified.state.payments.allowances.clone())
+        .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ChargeSubject, MAX_STATE_BYTES, PaymentTable};
+
+    #[test]
+    fn full_table_round_trips_and_leaves_room_in_a_state() {
+        let build_allowance = |slot| Allowance {
+            slot,
+            first_htlc_id: 0,
+            htlc_count: 1,
+            amount_msat: 1_000_000,
+            cltv_expiry: 500,
+        };
+        let build_charge = |slot| Charge {
+            subject: ChargeSubject::Payment {
+                slot,
+                ticket: 0,
+                payment_hash: [1; 32],
+            },
+            amount_msat: 1,
+            valid_until_s: 2,
+        };
+        let table = AllowanceTable {
+            allowances: (0..MAX_ALLOWANCE_COUNT as Slot)
+                .map(build_allowance)
+                .collect(),
+            charges: (0..MAX_CHARGE_COUNT as Slot).map(build_charge).collect(),
+            ..AllowanceTable::default()
+        };
+        table.check_size().unwrap();
+        let payments = PaymentTable {
+            allowances: Some(Arc::new(table)),
+            ..PaymentTable::default()
+        };
+        let bytes = borsh::to_vec(&payments).unwrap();
+        assert_eq!(borsh::from_slice::<PaymentTable>(&bytes).unwrap(), payments);
+        assert!(bytes.len() <= MAX_STATE_BYTES / 4 * 3, "{}", bytes.len());
+        assert_eq!(borsh::to_vec(&PaymentTable::default()).unwrap(), [0; 12]);
+    }
+}

@@ -1,13 +1,16 @@
 //! Fee estimates, which a server may lack: it has seen too few blocks, or its estimator is disabled.
 
+use std::time::Duration;
+
 use bitcoin::{Amount, FeeRate, amount::serde::as_btc};
+use lnquorum_protocol::ledger::FALLBACK_FEERATE;
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::state::Shared;
 use crate::{RpcClient, RpcError};
 
-/// Stands in for a missing estimate. The mempool's minimum says nothing about what is mined.
-const FALLBACK_FEERATE: FeeRate = FeeRate::from_sat_per_vb_u32(20);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the server knows about fees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,5 +81,15 @@ impl RpcClient {
     /// Returns [`FeeEstimate::get_feerate`] for `block_count` blocks.
     pub async fn estimate_feerate(&self, block_count: u32) -> Result<FeeRate, RpcError> {
         Ok(self.get_fee_estimate(block_count).await?.get_feerate())
+    }
+}
+
+/// Keeps a follower's estimate for the next block current until the future is dropped.
+pub(crate) async fn run(shared: &Shared) {
+    loop {
+        if let Ok(estimate) = shared.rpc.get_fee_estimate(1).await {
+            shared.state.write().fee_estimate = estimate;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

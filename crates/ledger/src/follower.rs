@@ -6,13 +6,14 @@ use std::{
     time::Duration,
 };
 
-use bitcoin::{Amount, OutPoint, Script, ScriptBuf, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, ScriptBuf, TxOut};
 use lnquorum_protocol::{Cluster, spend::Account};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ConfirmedOutput, ConfirmedSpend, LedgerView, RpcClient, SearchStage, SyncError, SyncProgress,
+    fees,
     index::is_mature,
     lookup, progress, rescan, snapshot,
     state::{Search, Shared, State},
@@ -89,6 +90,7 @@ impl Follower {
                 tokio::join!(
                     synchronizer::run(&shared),
                     lookup::run(&shared),
+                    fees::run(&shared),
                     rescan::run(&shared),
                     wallet_scan::run(&shared),
                     snapshot::run(&shared),
@@ -219,6 +221,10 @@ impl LedgerView for Follower {
     fn get_tip_time_s(&self) -> Option<u64> {
         let state = self.shared.state.read();
         self.shared.is_fresh(&state).then_some(state.tip_time_s)
+    }
+
+    fn get_feerate(&self) -> FeeRate {
+        self.shared.state.read().fee_estimate.get_feerate()
     }
 
     fn is_history_known(&self, outpoint: &OutPoint) -> bool {

@@ -9,7 +9,7 @@ use bitcoin::{BlockHash, OutPoint};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 
-use crate::{FollowerConfig, RpcClient, SyncError, index::Index, rescan::Rescans};
+use crate::{FeeEstimate, FollowerConfig, RpcClient, SyncError, index::Index, rescan::Rescans};
 
 pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -43,6 +43,8 @@ pub(crate) struct State {
     pub wallet_scan_height: Option<u32>,
     /// The watched outpoints whose history the index may lack.
     pub searches: BTreeMap<OutPoint, Search>,
+    /// The server's last estimate for the next block.
+    pub fee_estimate: FeeEstimate,
     /// The server's lowest block.
     pub prune_height: u32,
     /// When the index last matched the server's tip, by [`RpcClient::get_time`].

@@ -1,14 +1,12 @@
 //! What on-chain resolution needs from the voters.
 
-use std::sync::Arc;
-
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_client::SignedClose;
 use lnquorum_ledger::RpcError;
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Refusal, Slot, VoterIndex};
+use lnquorum_protocol::{Cluster, Limits, Refusal, Slot, VoterIndex};
 
 use crate::ChannelRecord;
 
@@ -23,6 +21,12 @@ pub enum OnChainError {
     InsufficientFunds {
         /// The amount needed, including the fee and the change.
         required_sat: u64,
+    },
+    /// This watchtower has spent its limit on fees that no HTLC's share of the reserve covers.
+    #[error("the fees of the last 144 blocks have reached daily_fee_limit_sat {limit_sat}")]
+    DailyFeeLimit {
+        /// The limit.
+        limit_sat: u64,
     },
     /// The ledger is unreachable or rejected a transaction.
     #[error(transparent)]
@@ -61,13 +65,6 @@ pub trait Backend: Send + Sync {
 
     /// Certifies a close with our newest commitment, and has K devices sign it.
     async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError>;
-
-    /// Returns the close certificate of our commitment `number`, which has confirmed.
-    async fn certify_close(
-        &self,
-        slot: Slot,
-        number: u64,
-    ) -> Result<Arc<CloseCertificate>, OnChainError>;
 
     /// Reads one slot's record from a close quorum.
     async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError>;

@@ -1,13 +1,11 @@
 //! The resolver's backend on a running cluster.
 
-use std::sync::Arc;
-
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_client::{Client, ClientError, SignedClose, SlotRecord};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{CloseCertificate, Cluster, Limits, Request, Response, Slot, VoterIndex};
+use lnquorum_protocol::{Cluster, Limits, Request, Response, Slot, VoterIndex};
 
 use crate::{Backend, ChannelRecord, OnChainError};
 
@@ -49,14 +47,6 @@ impl Backend for Client {
 
     async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError> {
         Ok(Client::force_close(self, slot).await?)
-    }
-
-    async fn certify_close(
-        &self,
-        slot: Slot,
-        number: u64,
-    ) -> Result<Arc<CloseCertificate>, OnChainError> {
-        Ok(Client::certify_close(self, slot, number).await?)
     }
 
     async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError> {

@@ -87,6 +87,7 @@ pub(super) struct Lease {
     pub inputs: Vec<WalletInput>,
     /// Limits [`Self::select_inputs`].
     pub share: Share,
+    pub max_input_count: usize,
     unconfirmed: BTreeMap<OutPoint, Change>,
 }
 
@@ -130,6 +131,7 @@ impl Coins {
             coins: self.clone(),
             inputs,
             share: Share::All,
+            max_input_count: MAX_SELECTED_COUNT,
             unconfirmed: BTreeMap::new(),
         }
     }
@@ -334,7 +336,7 @@ impl Lease {
         {
             let required_sat = compute_required_sat(self.inputs.len() + 1);
             let missing_sat = required_sat.saturating_sub(self.sum_values_sat());
-            let candidate = (self.inputs.len() < MAX_SELECTED_COUNT).then(|| {
+            let candidate = (self.inputs.len() < self.max_input_count).then(|| {
                 self.coins
                     .take_candidate(missing_sat, unconfirmed, self.share)
             });

@@ -1,117 +1,83 @@
 //! Getting a commitment confirmed, ours or the peer's, with a spend of our anchor.
 
 use bitcoin::{OutPoint, Transaction, Txid};
+use lnquorum_channel::Claim;
 use lnquorum_channel::borsh_adapter::Consensus;
-use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
-use lnquorum_client::SignedClose;
-use lnquorum_ledger::error_code;
-use lnquorum_protocol::spend::{ChannelClaims, ClaimInput, CommitmentKey};
+use lnquorum_crypto::Point;
+use lnquorum_protocol::spend::{ChannelClaims, ClaimInput, CommitmentKey, WALLET_INPUT_WEIGHT};
 
 use crate::OnChainError;
-use crate::broadcast::{Broadcaster, FeePayment};
-use crate::fees::compute_fee_sat;
-use crate::mempool::{find_spender, find_transaction};
+use crate::broadcast::Broadcaster;
+use crate::fee_payment::FeePayment;
+use crate::fees::{compute_fee_sat, compute_package_feerate};
+use crate::mempool::find_spender;
+use crate::stake::Stake;
+
+/// A close whose commitment is in no block.
+#[derive(Clone, Copy)]
+pub(super) struct PendingClose {
+    /// The mempool's spend of the funding output.
+    pub spender: Option<Txid>,
+    pub deadline: Option<u32>,
+    pub stake: Stake,
+}
 
 impl Broadcaster<'_> {
-    /// Brings our commitment into the mempool, with an anchor spend if its own fee is too low.
-    /// `spender` is the mempool's spend of the funding output.
-    pub async fn broadcast_commitment(
+    /// Returns the claim of our anchor, if `transaction` is a commitment that has one. `local_point`
+    /// is its point if it is ours.
+    pub fn find_anchor(
         &self,
-        signed: &SignedClose,
-        spender: Option<Txid>,
-        deadline: Option<u32>,
-    ) -> Result<(), OnChainError> {
-        let context = &self.record.state.get_channel()?.setup.context;
-        let commitment = context.build_commitment(&signed.certificate.commitment.content)?;
-        let mut kinds = commitment.output_kinds.iter();
-        let Some(vout) = kinds.position(|kind| *kind == OutputKind::Anchor(Side::Local)) else {
-            // We have no balance and no HTLC at stake.
-            return Ok(self.rpc.send_transaction(&signed.transaction).await?);
+        transaction: &Transaction,
+        local_point: Option<Point>,
+    ) -> Option<ChannelClaims> {
+        let context = &self.record.state.channel.as_ref()?.setup.context;
+        // The peer can give the anchor's script to an output of a mutual close.
+        context.extract_commitment_number(transaction)?;
+        let claim = match local_point {
+            Some(_) => Claim::LocalCommitmentAnchor,
+            None => Claim::RemoteCommitmentAnchor,
         };
-        let claims = self.build_anchor_claims(
-            CommitmentKey::Close(signed.certificate.clone()),
-            OutPoint::new(commitment.txid, vout as u32),
-            Claim::LocalCommitmentAnchor,
-        );
-        self.spend_anchor(&signed.transaction, claims, spender, deadline)
-            .await
-    }
-
-    /// Raises the feerate of the mempool's `txid` if it is a commitment of the peer, of any version,
-    /// with an anchor of ours. A child costs less than a replacement, which would have to pay for
-    /// the peer's descendants. Returns false if only a replacement is left, as on a mempool without
-    /// the carve-out.
-    pub async fn bump_remote_commitment(
-        &self,
-        txid: Txid,
-        deadline: Option<u32>,
-    ) -> Result<bool, OnChainError> {
-        let Some(commitment) = find_transaction(self.rpc, txid).await else {
-            return Ok(false);
-        };
-        let context = &self.record.state.get_channel()?.setup.context;
-        let script = context.build_counterparty_anchor_script(Side::Remote);
-        let mut outputs = commitment.output.iter();
-        let Some(vout) = outputs.position(|output| output.script_pubkey == script) else {
-            return Ok(false);
-        };
-        let claims = self.build_anchor_claims(
-            CommitmentKey::RemoteCommitment(Consensus(commitment.clone())),
-            OutPoint::new(txid, vout as u32),
-            Claim::RemoteCommitmentAnchor,
-        );
-        // The peer can give that script to an output of a mutual close or of our commitment.
-        if claims
-            .compute_terms(&self.record.state, self.limits)
-            .is_err()
-        {
-            return Ok(false);
-        }
-        match self
-            .spend_anchor(&commitment, claims, Some(txid), deadline)
-            .await
-        {
-            Err(OnChainError::Ledger(error)) if error.get_code() == Some(error_code::REJECTED) => {
-                Ok(false)
-            }
-            result => result.map(|()| true),
-        }
-    }
-
-    fn build_anchor_claims(
-        &self,
-        key: CommitmentKey,
-        outpoint: OutPoint,
-        claim: Claim,
-    ) -> ChannelClaims {
-        ChannelClaims {
+        let script = claim.resolve(context, local_point).ok()?.script_pubkey;
+        let mut outputs = (0..).zip(&transaction.output);
+        let (vout, output) = outputs.find(|(_, output)| output.script_pubkey == script)?;
+        Some(ChannelClaims {
             slot: self.record.state.slot,
-            key,
+            key: CommitmentKey::Commitment {
+                transaction: Consensus(transaction.clone()),
+                local_point,
+            },
             inputs: vec![ClaimInput {
-                outpoint,
-                value_sat: ANCHOR_SAT,
+                outpoint: OutPoint::new(transaction.compute_txid(), vout),
+                value_sat: output.value.to_sat(),
                 claim,
             }],
-        }
+        })
     }
 
-    async fn spend_anchor(
+    /// Asks the ledger, because the view may lack the block that took a commitment out of the mempool.
+    async fn is_confirmed(&self, anchor: OutPoint) -> bool {
+        let outputs = self.rpc.get_unspent_outputs(&[anchor]).await;
+        outputs.is_ok_and(|outputs| outputs.iter().any(Option::is_some))
+    }
+
+    /// Brings `commitment` into the mempool, with a spend of `anchor` if its own fee is too low and
+    /// the stake is worth the difference.
+    pub async fn confirm_commitment(
         &self,
         commitment: &Transaction,
-        claims: ChannelClaims,
-        spender: Option<Txid>,
-        deadline: Option<u32>,
+        anchor: ChannelClaims,
+        close: PendingClose,
     ) -> Result<(), OnChainError> {
-        let anchor = claims.inputs[0].outpoint;
-        let is_in_mempool = spender == Some(anchor.txid);
+        let outpoint = anchor.inputs[0].outpoint;
+        let is_in_mempool = close.spender == Some(outpoint.txid);
         let child = match is_in_mempool {
-            true => find_spender(self.rpc, anchor).await,
+            true => find_spender(self.rpc, outpoint).await,
             false => None,
         };
         // A bid is for the funding output, because the peer can switch to another commitment.
         let contested = vec![commitment.input[0].previous_output];
         let Some(mut target) = self
-            .compute_fee_target(child, spender, &contested, deadline)
+            .compute_fee_target(child, close.spender, &contested, close.deadline)
             .await
         else {
             return Ok(());
@@ -119,22 +85,35 @@ impl Broadcaster<'_> {
         if is_in_mempool && child.is_none() {
             target = target.without_eviction();
         }
-        if spender.is_none() {
-            let terms = claims.compute_terms(&self.record.state, self.limits)?;
-            let result = self.rpc.send_transaction(commitment).await;
+        let mut terms = anchor.compute_terms(&self.record.state, self.limits)?;
+        let stake_cap_sat = self.limits.compute_max_claim_fee_sat(close.stake.total_sat);
+        terms.max_fee_sat = terms.max_fee_sat.min(stake_cap_sat);
+        let mut result = Ok(());
+        if close.spender.is_none() {
+            result = self.rpc.send_transaction(commitment).await;
             let feerate = target.compute_feerate(&terms, 0);
             if terms.parent_fee_sat >= compute_fee_sat(feerate, terms.parent_weight) {
                 return Ok(result?);
             }
         }
+        // Before a deadline any rise is worth a try. Without one, only the estimate is.
+        let max_feerate = compute_package_feerate(&terms, WALLET_INPUT_WEIGHT, terms.max_fee_sat);
+        let is_worth_fee = match close.deadline {
+            Some(_) => compute_fee_sat(max_feerate, terms.parent_weight) > terms.parent_fee_sat,
+            None => max_feerate >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT),
+        };
+        if !is_worth_fee || !is_in_mempool && self.is_confirmed(outpoint).await {
+            return Ok(result?);
+        }
         self.pay_fee(FeePayment {
-            claims,
+            claims: anchor,
+            terms,
             contested,
             target,
-            deadline,
+            deadline: close.deadline,
             replaced: child,
             parent: Some(commitment),
-            forward_sat: self.forward_sat,
+            forward_sat: close.stake.forward_sat,
         })
         .await
     }

@@ -118,6 +118,14 @@ impl FeeTarget {
         }
     }
 
+    /// Returns the target with an estimate of at least `feerate`.
+    pub fn with_min_feerate(self, feerate: FeeRate) -> Self {
+        Self {
+            estimate: self.estimate.max(feerate),
+            ..self
+        }
+    }
+
     /// Returns the feerate of a claim with `wallet_weight` of wallet inputs, before the cap.
     pub fn compute_feerate(&self, terms: &ClaimCosts, wallet_weight: u64) -> FeeRate {
         let max_feerate = compute_package_feerate(terms, wallet_weight, terms.max_fee_sat);

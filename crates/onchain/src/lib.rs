@@ -6,21 +6,23 @@
 
 mod backend;
 mod broadcast;
+mod budget;
 mod client_backend;
 mod closing;
 mod coins;
 mod commitment;
 mod deadlines;
 mod escalation;
+mod fee_payment;
 mod fees;
 mod funding;
 mod mempool;
 mod outputs;
 mod query;
 mod record;
-mod reserve;
 mod resolver;
 mod scheduler;
+mod stake;
 mod wallet;
 pub mod watchtower;
 mod withdrawal;
@@ -42,6 +44,17 @@ pub use self::withdrawal::WithdrawalError;
 
 const EVENT_QUEUE_CAPACITY: usize = 4096;
 
+/// The kind of process that runs a resolver, which decides what it pays for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Broadcasts commitments, and claims with one input that pay their own fee.
+    Node,
+    /// Also broadcasts anchor spends and HTLC transactions.
+    Watchtower,
+    /// Also spends the wallet on closes without a deadline, and has no daily limit.
+    Recovery,
+}
+
 /// When a resolver closes a channel for an HTLC.
 #[derive(Clone, Copy, Debug)]
 pub struct OnChainConfig {
@@ -53,8 +66,8 @@ pub struct OnChainConfig {
     /// Whether the caller passes each state as it is certified, so that deadlines can be checked at
     /// every block. Otherwise only [`OnChain::update_records`] checks them.
     pub has_current_states: bool,
-    /// Whether requests are signed with the node's key, which may not spend the reserves.
-    pub has_node_key: bool,
+    /// The kind of process.
+    pub role: Role,
 }
 
 impl OnChainConfig {
@@ -64,7 +77,7 @@ impl OnChainConfig {
             timeout_grace_blocks: 2,
             fulfill_margin_percent: 50,
             has_current_states: true,
-            has_node_key: true,
+            role: Role::Node,
         }
     }
 
@@ -74,7 +87,15 @@ impl OnChainConfig {
             timeout_grace_blocks: 4,
             fulfill_margin_percent: 40,
             has_current_states: false,
-            has_node_key: false,
+            role: Role::Watchtower,
+        }
+    }
+
+    /// Returns the margins of a watchtower, for a recovery.
+    pub fn for_recovery() -> Self {
+        Self {
+            role: Role::Recovery,
+            ..Self::for_watchtower()
         }
     }
 }

@@ -135,18 +135,6 @@ impl ChannelRecord {
         }))
     }
 
-    /// Returns the total of what the fee reserve protects by a timely close: received payments, the
-    /// forwards that the incoming HTLCs back, and the offered ones, also in pending steps.
-    pub(super) fn sum_forwards_sat(&self, preimages: &BTreeMap<[u8; 32], [u8; 32]>) -> u64 {
-        let incoming = (self.list_live_htlcs()).filter(|live| live.get_backing().is_none());
-        let offered = (self.list_offered_htlcs())
-            .filter(|offered| matches!(offered.backing, Backing::Forward(_)));
-        (incoming.map(|live| get_protected_msat(live, preimages)))
-            .chain(offered.map(|offered| offered.amount_msat))
-            .fold(0, u64::saturating_add)
-            / 1000
-    }
-
     /// Returns the preimage of `payment_hash` if the state, a pending step or a ballot has it.
     pub(super) fn find_preimage(&self, payment_hash: &[u8; 32]) -> Option<[u8; 32]> {
         let channel = self.state.channel.as_ref()?;

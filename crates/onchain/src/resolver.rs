@@ -6,20 +6,23 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 use futures::future::{Either, join_all, select};
+use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
-use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, RpcClient, SearchStage};
+use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, SearchStage, error_code};
 use lnquorum_protocol::spend::CommitmentKey;
-use lnquorum_protocol::{Backing, Channel, CloseCertificate, Evidence, Limits, Slot, Ticket};
+use lnquorum_protocol::{Backing, Channel, Evidence, Limits, Slot, Ticket};
 
 use crate::broadcast::Broadcaster;
 use crate::closing::{Closing, ClosingKind};
+use crate::commitment::PendingClose;
 use crate::deadlines::compute_commitment_deadline;
-use crate::mempool::{PreimageScan, find_spender};
+use crate::mempool::{PreimageScan, find_spender, find_transaction};
 use crate::outputs::{ClaimClass, Claimable, Outputs, Survey};
 use crate::scheduler::Scheduler;
+use crate::stake::{ClaimableHtlcs, ReserveDemand};
 use crate::{
-    ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus,
+    ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus, Role,
 };
 
 /// BOLT 5's depth at which an output is irrevocably resolved.
@@ -30,19 +33,10 @@ const FINAL_DEPTH: u32 = 100;
 pub(super) struct Memo {
     pub status: Option<ResolutionStatus>,
     signed_commitment: Option<SignedClose>,
-    certificate: Option<Arc<CloseCertificate>>,
+    claimable_htlcs: ClaimableHtlcs,
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
-}
-
-impl Memo {
-    /// Returns the txid of our signed commitment, if the mempool has or accepts it.
-    pub async fn resend_commitment(&self, rpc: &RpcClient) -> Option<Txid> {
-        let transaction = &self.signed_commitment.as_ref()?.transaction;
-        rpc.send_transaction(transaction).await.ok()?;
-        Some(transaction.compute_txid())
-    }
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -136,6 +130,7 @@ impl<'a> Pass<'a> {
             fee_estimator,
             ..
         } = self.scheduler;
+        let role = self.scheduler.config.role;
         Broadcaster {
             backend: backend.as_ref(),
             rpc: follower.get_rpc(),
@@ -144,8 +139,13 @@ impl<'a> Pass<'a> {
             record,
             limits,
             height,
-            forward_sat: record.sum_forwards_sat(&self.scheduler.collect_preimages(self.slot)),
-            has_node_key: self.scheduler.config.has_node_key,
+            role,
+            demand: match role {
+                Role::Node => ReserveDemand::default(),
+                Role::Watchtower | Role::Recovery => wallet.fee_budget.get_demand(height, || {
+                    ReserveDemand::measure(&self.scheduler.list_states(), height, limits)
+                }),
+            },
         }
     }
 
@@ -155,35 +155,97 @@ impl<'a> Pass<'a> {
         broadcaster: &Broadcaster<'_>,
         funding_outpoint: OutPoint,
     ) -> Result<Txid, OnChainError> {
-        let deadline =
-            (self.deadline).map(|height| compute_commitment_deadline(height, broadcaster.limits));
-        let spender = find_spender(broadcaster.rpc, funding_outpoint).await;
-        let own_txid =
-            (self.memo.signed_commitment.as_ref()).map(|signed| signed.transaction.compute_txid());
+        let (rpc, spends_anchors) = (broadcaster.rpc, broadcaster.role != Role::Node);
+        let spender = find_spender(rpc, funding_outpoint).await;
+        let close = self.assess_close(broadcaster, spender).await;
         if let Some(txid) = spender
             && (broadcaster
-                .compute_fee_target(spender, None, &[], deadline)
+                .compute_fee_target(spender, None, &[], close.deadline)
                 .await
                 .is_none()
-                || spender != own_txid
-                    && self.may_be_funded(broadcaster.record.state.get_channel()?)
-                    && broadcaster.bump_remote_commitment(txid, deadline).await?)
+                || spends_anchors && self.bump_commitment(broadcaster, txid, close).await?)
         {
             return Ok(txid);
         }
+        // The close request is also what tells a watchtower of the node's close.
         let signed = match &self.memo.signed_commitment {
             Some(signed) => signed,
             None => {
                 let signed = self.scheduler.backend.force_close(self.slot).await?;
                 tracing::info!(slot = self.slot, txid = %signed.transaction.compute_txid(), reason = ?self.reason, "force closing");
-                self.memo.certificate = Some(signed.certificate.clone());
                 self.memo.signed_commitment.insert(signed)
             }
         };
-        broadcaster
-            .broadcast_commitment(signed, spender, deadline)
-            .await?;
-        Ok(signed.transaction.compute_txid())
+        let point = signed.certificate.commitment.content.per_commitment_point;
+        let anchor = broadcaster.find_anchor(&signed.transaction, Some(point));
+        match (anchor.filter(|_| spends_anchors), spender) {
+            (Some(anchor), _) => {
+                (broadcaster.confirm_commitment(&signed.transaction, anchor, close)).await?
+            }
+            (None, Some(txid)) => return Ok(txid),
+            (None, None) => rpc.send_transaction(&signed.transaction).await?,
+        }
+        let spender = find_spender(rpc, funding_outpoint).await;
+        Ok(spender.unwrap_or_else(|| signed.transaction.compute_txid()))
+    }
+
+    async fn assess_close(
+        &mut self,
+        broadcaster: &Broadcaster<'_>,
+        spender: Option<Txid>,
+    ) -> PendingClose {
+        let (record, limits) = (broadcaster.record, broadcaster.limits);
+        let deadline = (self.deadline).map(|height| compute_commitment_deadline(height, limits));
+        let estimate = broadcaster.estimate_feerate(deadline).await;
+        let preimages = self.scheduler.collect_preimages(self.slot);
+        // A recovery often starts late, and the peer may not have timed the HTLC out.
+        let height = match broadcaster.role {
+            Role::Recovery => 0,
+            Role::Node | Role::Watchtower => broadcaster.height,
+        };
+        (self.memo.claimable_htlcs).record_preimages(record, &preimages, height);
+        let stake = self.memo.claimable_htlcs.compute_stake(
+            record,
+            &preimages,
+            &[],
+            limits.compute_min_claimable_sat(estimate.get_lower_bound()),
+        );
+        PendingClose {
+            spender,
+            deadline: deadline.filter(|_| stake.has_htlc),
+            stake,
+        }
+    }
+
+    /// Raises the feerate of the mempool's `txid` if it is a commitment with an anchor of ours: of
+    /// either party and in any version. A child costs less than a replacement, which would have to
+    /// pay for the peer's descendants. Returns false if only our newest commitment is left.
+    async fn bump_commitment(
+        &self,
+        broadcaster: &Broadcaster<'_>,
+        txid: Txid,
+        close: PendingClose,
+    ) -> Result<bool, OnChainError> {
+        let signed = self.memo.signed_commitment.as_ref();
+        if signed.is_some_and(|signed| signed.transaction.compute_txid() == txid)
+            || !self.may_be_funded(broadcaster.record.state.get_channel()?)
+        {
+            return Ok(false);
+        }
+        let Some(commitment) = find_transaction(broadcaster.rpc, txid).await.map(Arc::new) else {
+            return Ok(false);
+        };
+        let local = Closing::identify_local(broadcaster.record, &commitment)?;
+        let local_point = local.and_then(|closing| closing.get_point());
+        let Some(anchor) = broadcaster.find_anchor(&commitment, local_point) else {
+            return Ok(false);
+        };
+        match (broadcaster.confirm_commitment(&commitment, anchor, close)).await {
+            Err(OnChainError::Ledger(error)) if error.get_code() == Some(error_code::REJECTED) => {
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
     }
 
     /// Tells whether the funding outpoint has the channel's script and amount, or its look-up failed.
@@ -531,7 +593,7 @@ impl<'a> Pass<'a> {
 
     /// Broadcasts every batch, even if some fail. Returns the total that is not worth its fee.
     async fn claim_outputs(
-        &mut self,
+        &self,
         broadcaster: &Broadcaster<'_>,
         closing: &Closing,
         claimable: Vec<Claimable>,
@@ -543,47 +605,17 @@ impl<'a> Pass<'a> {
                 .get_point()
                 .map_or(CommitmentKey::Unknown, CommitmentKey::Point),
         };
-        let needs_certificate = |class| matches!(class, ClaimClass::SecondLevel(_));
-        let close_key = match &closing.kind {
-            ClosingKind::Local(local)
-                if batches.iter().any(|batch| needs_certificate(batch.class)) =>
-            {
-                self.fetch_certificate(local.content.number)
-                    .await
-                    .map(CommitmentKey::Close)
-            }
-            _ => Ok(CommitmentKey::Unknown),
-        };
         let claims = batches.into_iter().map(|batch| {
-            let key = if needs_certificate(batch.class) {
-                close_key.clone()
-            } else {
-                Ok(sweep_key.clone())
+            let key = match batch.class {
+                ClaimClass::SecondLevel(_) => CommitmentKey::Commitment {
+                    transaction: Consensus(closing.transaction.as_ref().clone()),
+                    local_point: closing.get_point(),
+                },
+                _ => sweep_key.clone(),
             };
-            async { broadcaster.claim_batch(batch, key?).await }
+            broadcaster.claim_batch(batch, key)
         });
         join_all(Vec::from_iter(claims)).await.into_iter().sum()
-    }
-
-    async fn fetch_certificate(
-        &mut self,
-        number: u64,
-    ) -> Result<Arc<CloseCertificate>, OnChainError> {
-        let certificate = match self
-            .memo
-            .certificate
-            .take()
-            .filter(|certificate| certificate.commitment.content.number == number)
-        {
-            Some(certificate) => certificate,
-            None => {
-                self.scheduler
-                    .backend
-                    .certify_close(self.slot, number)
-                    .await?
-            }
-        };
-        Ok(self.memo.certificate.insert(certificate).clone())
     }
 
     async fn send_event(&mut self, key: EventKey, event: OnChainEvent) {

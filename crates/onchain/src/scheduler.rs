@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::{Side, compute_payment_hash};
-use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage, error_code};
-use lnquorum_protocol::{Limits, RemoteSecret, Slot};
+use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
+use lnquorum_protocol::{Limits, RemoteSecret, Slot, SlotState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -276,6 +276,16 @@ impl Scheduler {
         Some(self.table.lock().entries.get(&slot)?.record.clone())
     }
 
+    pub fn list_states(&self) -> Vec<Arc<SlotState>> {
+        let table = self.table.lock();
+        Vec::from_iter(
+            table
+                .entries
+                .values()
+                .map(|entry| entry.record.state.clone()),
+        )
+    }
+
     /// Returns the known preimages of the incoming HTLCs of `slot`, by payment hash.
     pub fn collect_preimages(&self, slot: Slot) -> BTreeMap<[u8; 32], [u8; 32]> {
         self.table.lock().collect_preimages(slot)
@@ -480,15 +490,7 @@ impl Scheduler {
                 }
                 .run()
                 .await;
-                let mut reply = result.clone().map(|progress| progress.spending_txid);
-                // While mempool reads fail, our earlier anchor spend can get a later one rejected.
-                if let Err(OnChainError::Ledger(error)) = &reply
-                    && error.get_code() == Some(error_code::REJECTED)
-                    && !waiters.is_empty()
-                    && let Some(txid) = memo.resend_commitment(scheduler.follower.get_rpc()).await
-                {
-                    reply = Ok(txid);
-                }
+                let reply = result.clone().map(|progress| progress.spending_txid);
                 for waiter in waiters {
                     // The caller may have stopped waiting.
                     let _ = waiter.send(reply.clone());

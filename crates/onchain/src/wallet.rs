@@ -13,9 +13,9 @@ use lnquorum_protocol::spend::{
 };
 use parking_lot::Mutex;
 
+use crate::budget::FeeBudget;
 use crate::coins::{Coins, Lease, Unconfirmed};
 use crate::fees::compute_fee_sat;
-use crate::reserve::FeeReserve;
 use crate::{Backend, OnChainError};
 
 /// The smallest taproot output that the mempool accepts.
@@ -43,7 +43,8 @@ pub struct Wallet {
     pub(super) backend: Arc<dyn Backend>,
     pub(super) follower: Follower,
     coins: Arc<Coins>,
-    pub(super) reserve: FeeReserve,
+    reserve_coins: Arc<Coins>,
+    pub(super) fee_budget: FeeBudget,
     pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
 }
 
@@ -58,7 +59,8 @@ impl Wallet {
         Self {
             backend,
             coins,
-            reserve: FeeReserve::new(reserve_coins, follower.clone()),
+            fee_budget: FeeBudget::new(reserve_coins.clone(), follower.clone()),
+            reserve_coins,
             follower,
             funding_leases: Mutex::default(),
         }
@@ -78,7 +80,7 @@ impl Wallet {
     pub(super) fn get_coins(&self, account: Account) -> &Arc<Coins> {
         match account {
             Account::Wallet => &self.coins,
-            Account::FeeReserve => &self.reserve.coins,
+            Account::FeeReserve => &self.reserve_coins,
         }
     }
 

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Script, Transaction, TxOut};
+use bitcoin::{FeeRate, OutPoint, Script, Transaction, TxOut};
+
+/// Stands in for a missing estimate. The mempool's minimum says nothing about what is mined.
+pub const FALLBACK_FEERATE: FeeRate = FeeRate::from_sat_per_vb_u32(20);
 
 /// An output of a confirmed transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +51,11 @@ pub trait LedgerView: Send + Sync {
     /// then `None` from [`Self::get_spend`] does not mean that it is unspent.
     fn is_history_known(&self, _outpoint: &OutPoint) -> bool {
         true
+    }
+
+    /// Returns the estimated feerate for the next block.
+    fn get_feerate(&self) -> FeeRate {
+        FALLBACK_FEERATE
     }
 
     /// Returns false while [`Self::get_balance_sat`] is only a lower bound.

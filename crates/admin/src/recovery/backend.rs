@@ -58,25 +58,6 @@ impl Backend for RecoveryBackend {
         Ok(self.client.sign_close(certificate).await?)
     }
 
-    async fn certify_close(
-        &self,
-        slot: Slot,
-        number: u64,
-    ) -> Result<Arc<CloseCertificate>, OnChainError> {
-        let has_number =
-            |certificate: &Arc<CloseCertificate>| certificate.commitment.content.number == number;
-        if let Some(certificate) = self.build_certificate(slot).filter(has_number) {
-            return Ok(certificate);
-        }
-        let record = self
-            .client
-            .read_record_from(slot, self.get_device_count())
-            .await?;
-        record.close_certificates.into_iter().find(has_number).ok_or_else(|| {
-            OnChainError::Refused(format!("commitment {number} of slot {slot} has confirmed, but no approved plan names it; make a new plan"))
-        })
-    }
-
     async fn read_record(&self, slot: Slot) -> Result<ChannelRecord, OnChainError> {
         let record = self
             .client

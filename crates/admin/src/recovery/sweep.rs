@@ -89,7 +89,7 @@ impl Recovery {
         let (onchain, _) = OnChain::start(
             Arc::new(backend),
             self.follower.clone(),
-            OnChainConfig::for_watchtower(),
+            OnChainConfig::for_recovery(),
         );
         // All records come first, because one channel's record has the preimages for another.
         onchain.update_records(

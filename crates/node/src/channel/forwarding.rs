@@ -88,6 +88,7 @@ impl ChannelTask {
             return Err("the incoming HTLC does not cover the amount or the expiry gap");
         }
         check_offer_expiry(&self.node, cltv_expiry)?;
+        self.check_unclaimable_forwards(amount_msat)?;
         let outgoing = self
             .node
             .registry
@@ -101,6 +102,22 @@ impl ChannelTask {
             amount_msat,
             cltv_expiry,
         })
+    }
+
+    /// Bounds this channel's forwards that are not worth claiming at the current feerate, with a new
+    /// one of `amount_msat`. A close loses them like dust.
+    fn check_unclaimable_forwards(&self, amount_msat: u64) -> Result<(), &'static str> {
+        let limits = &self.node.client.get_settings().limits;
+        let min_claimable_sat = limits.compute_min_claimable_sat(self.node.follower.get_feerate());
+        let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < min_claimable_sat;
+        let routes = self.routes.values().filter_map(|entry| entry.route);
+        let amounts = routes.map(|route| route.amount_msat).filter(is_unclaimable);
+        if is_unclaimable(&amount_msat)
+            && (amount_msat + amounts.sum::<u64>()).div_ceil(1000) > limits.max_dust_exposure_sat
+        {
+            return Err("the forwards that are not worth claiming exceed max_dust_exposure_sat");
+        }
+        Ok(())
     }
 
     pub(super) fn receive_outcome(&mut self, htlc_id: u64, outcome: Outcome) {

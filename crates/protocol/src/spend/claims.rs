@@ -1,7 +1,5 @@
 //! Sweeps, penalties, anchor spends and HTLC transactions.
 
-use std::sync::Arc;
-
 use bitcoin::{OutPoint, Sequence, Transaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{
@@ -12,8 +10,8 @@ use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
 use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 use crate::{
-    Channel, CloseCertificate, InvalidRequest, Limits, LiveHtlc, Refusal, RemoteSecret, Rule, Slot,
-    SlotState, ValidationContext,
+    Channel, InvalidRequest, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState,
+    ValidationContext,
 };
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
@@ -39,11 +37,14 @@ pub enum CommitmentKey {
     Point(Point),
     /// The peer's per-commitment secret, which penalties need.
     Secret(RemoteSecret),
-    /// Our closed commitment, which its anchor and its HTLC transactions need. The wallet pays
-    /// their fees.
-    Close(Arc<CloseCertificate>),
-    /// A commitment of the peer, which our anchor on it needs. The wallet pays that fee too.
-    RemoteCommitment(Consensus<Transaction>),
+    /// The commitment itself, which anchor spends and HTLC transactions need. It needs no proof: the
+    /// signatures are valid only for outputs of a transaction that spends the funding output.
+    Commitment {
+        /// The commitment, of either party.
+        transaction: Consensus<Transaction>,
+        /// Its per-commitment point, if it is ours.
+        local_point: Option<Point>,
+    },
 }
 
 /// One claimed output.
@@ -78,30 +79,6 @@ impl ChannelClaims {
     /// Returns the weights and the fee cap of these claims on the channel with `state`.
     pub fn compute_terms(&self, state: &SlotState, limits: &Limits) -> Result<ClaimCosts, Refusal> {
         Ok(self.draft_inputs(state, limits)?.1)
-    }
-
-    /// Returns the fee cap that applies to the node's key in addition. A hostile node and peer could
-    /// otherwise burn the wallet on an anchor spend for HTLCs that return to the peer. A watchtower
-    /// counts those, because it may know a preimage that the state lacks. With a miner, the node could
-    /// also take half of a penalty, so only a watchtower exceeds `max_bump_feerate_per_kw`.
-    pub fn compute_node_max_fee_sat(
-        &self,
-        state: &SlotState,
-        limits: &Limits,
-    ) -> Result<u64, Refusal> {
-        if !self.inputs.iter().any(|input| is_anchor(&input.claim)) {
-            // The terms of these already have the feerate cap.
-            if matches!(self.key, CommitmentKey::Close(_))
-                || self.inputs.iter().all(|input| is_uncontested(&input.claim))
-            {
-                return Ok(u64::MAX);
-            }
-            let weight = self.compute_terms(state, limits)?.weight;
-            return Ok(compute_max_fee_sat(limits, u64::MAX, Some(weight)));
-        }
-        let is_ours = |live: &LiveHtlc| live.get_route().is_some() || live.is_fulfilled();
-        let stake_sat = compute_anchor_stake_sat(state.get_channel()?, is_ours);
-        Ok(compute_max_fee_sat(limits, stake_sat, None))
     }
 
     fn draft_inputs(
@@ -143,12 +120,16 @@ impl ChannelClaims {
             max_fee_sat: 0,
         };
         let mut wallet_paid_weight = None;
-        if let Some(commitment) = self.key.build_commitment(state)? {
-            self.check_outpoints(&commitment)?;
+        if let CommitmentKey::Commitment {
+            transaction: commitment,
+            ..
+        } = &self.key
+        {
+            self.check_commitment(channel, commitment)?;
             if self.inputs.iter().any(|input| is_anchor(&input.claim)) {
                 let values = commitment.output.iter().map(|output| output.value.to_sat());
-                stake_sat = compute_anchor_stake_sat(channel, |_| true);
-                // The node chooses the witness, so its size must not raise the cap.
+                stake_sat = compute_max_stake_sat(channel);
+                // The requester chooses the witness, so its size must not raise the cap.
                 terms.parent_weight = 4 * commitment.base_size() as u64 + FUNDING_WITNESS_WEIGHT;
                 terms.parent_fee_sat =
                     values.fold(context.parameters().funding_sat, u64::saturating_sub);
@@ -160,10 +141,15 @@ impl ChannelClaims {
         Ok((draft, terms))
     }
 
-    /// Requires that every input is an output of `commitment`. Otherwise a hostile node could
-    /// create outputs with the claimed scripts, and have the wallet pay fees for each.
-    fn check_outpoints(&self, commitment: &Transaction) -> Result<(), Refusal> {
+    /// Requires that `commitment` spends the funding output, and has every input as an output. One such
+    /// transaction confirms, so nobody can create more outputs whose claims an account pays for.
+    fn check_commitment(&self, channel: &Channel, commitment: &Transaction) -> Result<(), Refusal> {
         let txid = commitment.compute_txid();
+        Rule::ClaimDestination.require(
+            (channel.setup.context.extract_commitment_number(commitment)).is_some(),
+            "a commitment of this channel",
+            format_args!("transaction {txid}"),
+        )?;
         for input in &self.inputs {
             Rule::ClaimDestination.require_equal("input txid", input.outpoint.txid, txid)?;
         }
@@ -175,51 +161,23 @@ impl CommitmentKey {
     /// Returns the per-commitment point, if the key determines one.
     pub fn compute_point(&self) -> Result<Option<Point>, Refusal> {
         Ok(match self {
-            Self::Unknown | Self::RemoteCommitment(_) => None,
+            Self::Unknown => None,
             Self::Point(point) => Some(*point),
             Self::Secret(secret) => Some(Point::from_secret(&secret.0).map_err(Refusal::from)?),
-            Self::Close(certificate) => Some(certificate.commitment.content.per_commitment_point),
+            Self::Commitment { local_point, .. } => *local_point,
         })
+    }
+
+    /// Tells whether claims with this key have no funds of their own for a fee.
+    pub(super) fn needs_fee_inputs(&self) -> bool {
+        matches!(self, Self::Commitment { .. })
     }
 
     /// Tells whether `claim` may have this key.
     fn is_suitable(&self, claim: &Claim) -> bool {
-        match claim {
-            Claim::LocalCommitmentAnchor
-            | Claim::HtlcSuccess { .. }
-            | Claim::HtlcTimeout { .. } => {
-                matches!(self, Self::Close(_))
-            }
-            Claim::RemoteCommitmentAnchor => matches!(self, Self::RemoteCommitment(_)),
-            _ => !matches!(self, Self::Close(_) | Self::RemoteCommitment(_)),
-        }
-    }
-
-    /// Returns the commitment, if the wallet pays for the claims of its outputs.
-    fn build_commitment(&self, state: &SlotState) -> Result<Option<Transaction>, Refusal> {
-        let context = &state.get_channel()?.setup.context;
-        let build_local = |content| context.build_commitment(content).map_err(Refusal::from);
-        Ok(match self {
-            Self::Close(certificate) => {
-                Some(build_local(&certificate.commitment.content)?.transaction)
-            }
-            // One spend of the funding output confirms, and only one that we signed, so the wallet
-            // pays for one anchor of each channel whichever transaction the node names.
-            Self::RemoteCommitment(Consensus(transaction)) => {
-                let number = context.extract_commitment_number(transaction);
-                let local = number.and_then(|number| state.get_local_commitment(number));
-                let local =
-                    (local.as_ref().map(|local| build_local(&local.content))).transpose()?;
-                let txid = transaction.compute_txid();
-                Rule::ClaimDestination.require(
-                    number.is_some() && local.is_none_or(|local| local.txid != txid),
-                    "a commitment of the peer on this channel",
-                    format_args!("transaction {txid}"),
-                )?;
-                Some(transaction.clone())
-            }
-            _ => None,
-        })
+        let is_htlc_transaction =
+            matches!(claim, Claim::HtlcSuccess { .. } | Claim::HtlcTimeout { .. });
+        self.needs_fee_inputs() == (is_anchor(claim) || is_htlc_transaction)
     }
 
     fn build_signing_key(&self, keys: &SlotKeys, plan: &SpendPlan) -> Result<SigningKey, Refusal> {
@@ -259,11 +217,11 @@ fn is_anchor(claim: &Claim) -> bool {
     )
 }
 
-/// Returns what a commitment's confirmation protects: our balance with the offered HTLCs, and the
-/// incoming HTLCs that `is_counted` selects.
-fn compute_anchor_stake_sat(channel: &Channel, is_counted: impl Fn(&LiveHtlc) -> bool) -> u64 {
+/// Returns the most that a commitment's confirmation can protect: our balance and all HTLCs. Only
+/// the watchtower knows which preimages it has.
+fn compute_max_stake_sat(channel: &Channel) -> u64 {
     let incoming = (channel.htlcs.iter().chain(&channel.replaced_htlcs))
-        .filter(|live| live.htlc.offerer == Side::Remote && is_counted(live));
+        .filter(|live| live.htlc.offerer == Side::Remote);
     let amounts = incoming.map(|live| live.htlc.amount_msat);
     amounts.fold(channel.local_balance_msat, u64::saturating_add) / 1000
 }
@@ -271,10 +229,8 @@ fn compute_anchor_stake_sat(channel: &Channel, is_counted: impl Fn(&LiveHtlc) ->
 /// Returns the fee cap for `stake_sat`, and with `weight` also applies the feerate cap. A fee that
 /// the wallet pays needs it, because a hostile peer can inflate the stake with HTLCs that return to it.
 pub(super) fn compute_max_fee_sat(limits: &Limits, stake_sat: u64, weight: Option<u64>) -> u64 {
-    let stake_cap_sat = stake_sat.saturating_mul(limits.max_claim_fee_percent.into()) / 100;
-    let compute_feerate_cap_sat =
-        |weight: u64| weight.saturating_mul(limits.max_bump_feerate_per_kw.into()) / 1000;
-    stake_cap_sat.min(weight.map_or(u64::MAX, compute_feerate_cap_sat))
+    let feerate_cap_sat = weight.map_or(u64::MAX, |weight| limits.compute_max_bump_fee_sat(weight));
+    feerate_cap_sat.min(limits.compute_max_claim_fee_sat(stake_sat))
 }
 
 pub(super) fn draft_claims(
@@ -283,21 +239,9 @@ pub(super) fn draft_claims(
     validation_context: &ValidationContext,
 ) -> Result<Draft, Refusal> {
     Rule::ClaimDestination.require_at_least("claimed output count", claims.inputs.len(), 1)?;
-    match &claims.key {
-        CommitmentKey::Close(certificate) => {
-            certificate.verify(validation_context)?;
-            Rule::ClaimDestination.require_equal(
-                "slot of the close certificate",
-                certificate.commitment.slot,
-                claims.slot,
-            )?;
-        }
-        CommitmentKey::RemoteCommitment(_) => {}
-        _ => Rule::ClaimFee.require_equal(
-            "wallet input count of a sweep",
-            request.wallet_inputs.len(),
-            0,
-        )?,
+    if !claims.key.needs_fee_inputs() {
+        let input_count = request.wallet_inputs.len();
+        Rule::ClaimFee.require_equal("wallet input count of a sweep", input_count, 0)?;
     }
     let (mut draft, terms) = claims.draft_inputs(
         &*validation_context.get_state(claims.slot)?,

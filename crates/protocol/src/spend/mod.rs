@@ -5,6 +5,7 @@
 //! signature commits to the value and script of every input, so a false one yields an invalid
 //! transaction.
 
+mod caps;
 mod claims;
 mod draft;
 mod wallet;
@@ -17,15 +18,10 @@ pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 pub use self::wallet::build_funding_transaction;
-use crate::{
-    Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation, check_funding,
-};
+use crate::{Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation};
 
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
-/// The most inputs of a claim of the node. A larger one could pay a fee that no watchtower may
-/// replace, at a feerate that no block takes.
-pub const MAX_NODE_CLAIM_INPUT_COUNT: usize = 16;
 
 /// A transaction that a coordinator asks the devices to sign.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -111,44 +107,24 @@ impl SpendRequest {
         )
     }
 
-    /// Applies the rules for the node's key. A claim does not spend the fee reserve, and one whose
-    /// fee the wallet pays leaves half of the anchor reserve as change: the node could otherwise
-    /// keep the watchtower from confirming any HTLC transaction. Its fee and its size have lower caps.
+    /// Applies the rules for the node's key: a claim has one input, and pays its own fee at no more
+    /// than twice this device's estimate. So the node can neither spend an account on fees, nor
+    /// build a version of a claim that a watchtower cannot replace or that a double spend withdraws.
     pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
-        let input_count = self.count_jobs();
-        Rule::ClaimFee.require_at_most("input count", input_count, MAX_NODE_CLAIM_INPUT_COUNT)?;
-        let (state, limits) = (
-            validation_context.get_state(claims.slot)?,
-            &validation_context.settings.limits,
-        );
-        let check_fee = || {
-            let max_fee_sat = claims.compute_node_max_fee_sat(&state, limits)?;
-            Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
-        };
-        if self.wallet_inputs.is_empty() {
-            return check_fee();
-        }
-        Rule::FeeReserve.require(
-            self.account == Account::Wallet,
-            "a watchtower's key for a fee from the reserve",
+        Rule::ClaimFee.require(
+            !claims.key.needs_fee_inputs(),
+            "a watchtower's key for an anchor spend or an HTLC transaction",
             "the node's key",
         )?;
-        let values = self.wallet_inputs.iter().map(|input| input.value_sat);
-        Rule::ClaimFee.require_at_least(
-            "wallet change_sat",
-            values
-                .fold(0, u64::saturating_add)
-                .saturating_sub(self.fee_sat),
-            limits.get_watchtower_reserve_sat(),
-        )?;
-        // Without our funding output, the node can sign a parent of any weight and claim any balance.
-        if matches!(claims.key, CommitmentKey::RemoteCommitment(_)) {
-            check_funding(state.get_channel()?, validation_context)?;
-        }
-        check_fee()
+        Rule::ClaimFee.require_at_most("input count", self.count_jobs(), 1)?;
+        let limits = &validation_context.settings.limits;
+        let terms = claims.compute_terms(&*validation_context.get_state(claims.slot)?, limits)?;
+        let feerate = validation_context.ledger.get_feerate();
+        let max_fee_sat = limits.compute_node_max_fee_sat(feerate, terms.weight);
+        Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
     }
 
     /// Returns the number of signatures, which is the number of inputs.

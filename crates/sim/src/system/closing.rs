@@ -30,7 +30,6 @@ const SPIKE_RANGE_SAT_PER_VB: std::ops::RangeInclusive<u64> = 5..=45;
 /// Who defends our funds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Defender {
-    Node,
     NodeAndWatchtower,
     Watchtower,
     /// K frozen devices and the recovery tool.
@@ -44,19 +43,14 @@ impl System {
         simulation.is_close_allowed.set(true);
         use Defender::*;
         let defender = simulation.choose(&[
-            Node,
-            Node,
+            NodeAndWatchtower,
+            NodeAndWatchtower,
             NodeAndWatchtower,
             Watchtower,
             Watchtower,
             Recovery,
             Recovery,
         ]);
-        // The node cannot spend the fee reserve, so with an empty wallet it needs a watchtower.
-        let defender = match defender {
-            Node if !self.account.borrow().has_wallet_funds => NodeAndWatchtower,
-            _ => defender,
-        };
         simulation.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
         let abandoned = match simulation.draw_bool(0.25) {
             true => self.abandon_invoice().await,
@@ -65,7 +59,7 @@ impl System {
         if simulation.draw_bool(0.5) {
             self.start_last_updates().await;
         }
-        let has_node = matches!(defender, Node | NodeAndWatchtower);
+        let has_node = defender == NodeAndWatchtower;
         if !has_node {
             self.nodes.crash_all_nodes();
         }
@@ -313,7 +307,7 @@ impl System {
                     simulation.count_event("faults/watchtower crashes");
                     self.nodes.restart_watchtower().await?;
                 }
-                3 if matches!(defender, Defender::NodeAndWatchtower | Defender::Node) => {
+                3 if defender == Defender::NodeAndWatchtower => {
                     let host = self.nodes.get_host(simulation.draw_range(0..PEER_COUNT));
                     simulation.count_event("faults/node crashes");
                     self.nodes.crash_node(host, false);

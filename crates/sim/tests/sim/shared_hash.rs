@@ -1,6 +1,7 @@
 //! Fail-backs of forwards that have identical outputs on our commitment.
 
 use bitcoin::{Amount, OutPoint, TxOut};
+use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{Claim, compute_payment_hash};
 use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
@@ -38,7 +39,11 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
     }
     let (commitment, certificate) = node.force_close(2).unwrap();
     let txid = commitment.compute_txid();
-    ledger.mine_transactions(&[commitment]).unwrap();
+    ledger
+        .mine_transactions(std::slice::from_ref(&commitment))
+        .unwrap();
+    let mut watchtower = cluster.connect(cluster.keys.watchtower.clone());
+    watchtower.fetch_state(2).unwrap();
     let deposit = TxOut {
         value: Amount::from_sat(AMOUNT_SAT),
         script_pubkey: node.cluster.wallet_script().clone(),
@@ -62,7 +67,10 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
             account: Account::Wallet,
             purpose: Purpose::Claims(Box::new(ChannelClaims {
                 slot: 2,
-                key: CommitmentKey::Close(certificate.clone()),
+                key: CommitmentKey::Commitment {
+                    transaction: Consensus(commitment.clone()),
+                    local_point: Some(per_commitment_point),
+                },
                 inputs: vec![input],
             })),
             wallet_inputs: vec![WalletInput {
@@ -71,7 +79,7 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
             }],
             fee_sat: 500,
         };
-        let timeout = node.sign_spend(request, ledger, 0).unwrap();
+        let timeout = watchtower.sign_spend(request, ledger, 0).unwrap();
         ledger.mine_transactions(&[timeout]).unwrap();
         ledger.mine(3);
         let is_removed = [0, 1, 2].map(|htlc_id| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::{BlockHash, OutPoint, Script};
+use bitcoin::{BlockHash, FeeRate, OutPoint, Script};
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 
 use super::{Ledger, TransactionReport};
@@ -35,6 +35,10 @@ impl LedgerView for Ledger {
 
     fn get_tip_time_s(&self) -> Option<u64> {
         Some(self.state.read().chain.get_tip().block.header.time.into())
+    }
+
+    fn get_feerate(&self) -> FeeRate {
+        self.state.read().get_mining_feerate()
     }
 
     fn is_history_known(&self, _: &OutPoint) -> bool {

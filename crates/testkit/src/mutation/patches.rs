@@ -173,7 +173,54 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // We never spend our anchor on the peer's commitment.
     (
         "crates/onchain/src/commitment.rs",
-        "let script = context.build_counterparty_anchor_script(Side::Remote);",
-        r#"if lnquorum_protocol::is_mutated("no_remote_anchor") { return Ok(false); } let script = context.build_counterparty_anchor_script(Side::Remote);"#,
+        "None => Claim::RemoteCommitmentAnchor,",
+        r#"None if lnquorum_protocol::is_mutated("no_remote_anchor") => return None, None => Claim::RemoteCommitmentAnchor,"#,
+    ),
+    // The node gets signatures for anchor spends and HTLC transactions, at any feerate within the caps.
+    (
+        "crates/protocol/src/spend/mod.rs",
+        "!claims.key.needs_fee_inputs(),",
+        r#"!claims.key.needs_fee_inputs() || crate::is_mutated("node_pays_fees") && self.account == Account::Wallet,"#,
+    ),
+    (
+        "crates/protocol/src/spend/mod.rs",
+        "let feerate = validation_context.ledger.get_feerate();",
+        r#"if crate::is_mutated("node_pays_fees") { return Ok(()); } let feerate = validation_context.ledger.get_feerate();"#,
+    ),
+    // A claim of the node has up to 16 inputs.
+    (
+        "crates/protocol/src/spend/mod.rs",
+        "self.count_jobs(), 1)",
+        r#"self.count_jobs(), if crate::is_mutated("node_claim_inputs") { 16 } else { 1 + self.wallet_inputs.len() * usize::from(crate::is_mutated("node_pays_fees")) })"#,
+    ),
+    // Every HTLC counts toward an anchor's stake, also one that returns to the peer.
+    (
+        "crates/onchain/src/stake.rs",
+        "Side::Remote if self.htlc_ids.contains(&live.htlc.id) => {",
+        r#"Side::Remote if !self.htlc_ids.contains(&live.htlc.id) && lnquorum_protocol::is_mutated("anchor_stake_of_all_htlcs") => balance_msat += live.htlc.amount_msat,
+                Side::Remote if self.htlc_ids.contains(&live.htlc.id) => {"#,
+    ),
+    // Of our commitments, only the newest gets an anchor spend.
+    (
+        "crates/onchain/src/resolver.rs",
+        "let local_point = local.and_then(|closing| closing.get_point());",
+        r#"let local_point = local.and_then(|closing| closing.get_point()).filter(|_| !lnquorum_protocol::is_mutated("no_older_anchor"));"#,
+    ),
+    // The wallet pays a fee first, with any number of inputs.
+    (
+        "crates/onchain/src/fee_payment.rs",
+        "let is_replaceable = |input_count: &usize| {",
+        r#"if lnquorum_protocol::is_mutated("unbounded_fee_inputs") { return 128; } let is_replaceable = |input_count: &usize| {"#,
+    ),
+    (
+        "crates/onchain/src/fee_payment.rs",
+        "        attempts\n",
+        r#"attempts.sort_by_key(|attempt| attempt.source != FeeSource::Wallet && lnquorum_protocol::is_mutated("unbounded_fee_inputs")); attempts"#,
+    ),
+    // The node accepts any number of forwards that are not worth claiming.
+    (
+        "crates/node/src/channel/forwarding.rs",
+        "if is_unclaimable(&amount_msat)",
+        r#"if is_unclaimable(&amount_msat) && !lnquorum_protocol::is_mutated("no_small_forward_limit")"#,
     ),
 ];

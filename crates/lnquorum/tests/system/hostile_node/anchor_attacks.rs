@@ -1,132 +1,268 @@
-//! Attacks on the wallet through our anchor on a commitment of the peer.
+//! Attacks on the wallet and the fee reserve through our anchors.
 
-use bitcoin::{Amount, OutPoint, Transaction, TxOut, absolute::LockTime};
+use bitcoin::{OutPoint, Transaction, TxOut, absolute::LockTime, transaction::Version};
 use lnquorum_channel::borsh_adapter::Consensus;
-use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, Side};
-use lnquorum_protocol::Rule;
-use lnquorum_protocol::spend::{ClaimInput, CommitmentKey, WalletInput};
+use lnquorum_channel::{ANCHOR_SAT, Claim};
+use lnquorum_crypto::Point;
+use lnquorum_protocol::spend::{Account, ClaimInput, CommitmentKey, Purpose, SpendRequest};
+use lnquorum_protocol::{Operation, Request, Route, Rule, Slot, Update};
+use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelOptions, ScriptError, ScriptedChannel};
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::script::{
+    ChannelOptions, Coordinator, ScriptError, build_add, build_preimage,
+};
 
+use super::AttackResult;
+use super::mempool::{build_keyless_input, build_keyless_output};
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
 
-/// Returns the peer's newest commitment on slot 1, and our anchor on it.
-fn get_remote_commitment(testbed: &Testbed) -> (Transaction, OutPoint) {
-    let signed = testbed.channels[&1].peer.commitments.last().unwrap();
-    let mut kinds = signed.commitment.output_kinds.iter();
-    let vout = kinds.position(|kind| *kind == OutputKind::Anchor(Side::Local));
-    let anchor = OutPoint::new(signed.commitment.txid, vout.unwrap() as u32);
-    (signed.transaction.clone(), anchor)
+const INITIAL_BALANCES_SAT: [u64; 2] = [2 * DEPOSIT_SAT, RESERVE_SAT];
+
+/// Our anchor on a commitment.
+#[derive(Clone)]
+pub struct Anchor {
+    slot: Slot,
+    commitment: Transaction,
+    local_point: Option<Point>,
+    claim: Claim,
+    outpoint: OutPoint,
 }
 
-fn sign_anchor_spend(
-    testbed: &mut Testbed,
-    commitment: &Transaction,
-    outpoint: OutPoint,
-    fee_sat: u64,
-) -> Result<Transaction, ScriptError> {
-    let input = ClaimInput {
-        outpoint,
-        value_sat: ANCHOR_SAT,
-        claim: Claim::RemoteCommitmentAnchor,
-    };
-    let key = CommitmentKey::RemoteCommitment(Consensus(commitment.clone()));
-    testbed.sign_spend(build_claim(1, key, input), &[testbed.deposits[0]], fee_sat)
+impl Anchor {
+    fn find(testbed: &Testbed, slot: Slot, commitment: Transaction, point: Option<Point>) -> Self {
+        let state = testbed.node.get_state(slot).unwrap();
+        let claim = point.map_or(Claim::RemoteCommitmentAnchor, |_| {
+            Claim::LocalCommitmentAnchor
+        });
+        let plan = (claim.resolve(&state.get_channel().unwrap().setup.context, point)).unwrap();
+        let mut outputs = commitment.output.iter();
+        let vout = outputs.position(|output| output.script_pubkey == plan.script_pubkey);
+        Self {
+            slot,
+            outpoint: OutPoint::new(commitment.compute_txid(), vout.unwrap() as u32),
+            commitment,
+            local_point: point,
+            claim,
+        }
+    }
+
+    /// Has our commitment of `slot` signed for the node.
+    pub fn from_close(testbed: &mut Testbed, slot: Slot) -> Self {
+        let (commitment, certificate) = testbed.node.force_close(slot).unwrap();
+        let point = certificate.commitment.content.per_commitment_point;
+        Self::find(testbed, slot, commitment, Some(point))
+    }
+
+    pub fn build_claim(&self) -> Purpose {
+        let key = CommitmentKey::Commitment {
+            transaction: Consensus(self.commitment.clone()),
+            local_point: self.local_point,
+        };
+        let input = ClaimInput {
+            outpoint: self.outpoint,
+            value_sat: ANCHOR_SAT,
+            claim: self.claim.clone(),
+        };
+        build_claim(self.slot, key, input)
+    }
+
+    fn get_output(&self) -> TxOut {
+        self.commitment.output[self.outpoint.vout as usize].clone()
+    }
+
+    fn sign_as_watchtower(
+        &self,
+        testbed: &Testbed,
+        fee_sat: u64,
+    ) -> Result<Transaction, ScriptError> {
+        let directory = testbed.cluster.load_coordinator(Name::Watchtower(0));
+        let mut watchtower = Coordinator::connect(&directory.unwrap()).unwrap();
+        watchtower.targets = HONEST_VOTERS.into();
+        watchtower.fetch_state(self.slot)?;
+        let request = SpendRequest {
+            purpose: self.build_claim(),
+            wallet_inputs: vec![testbed.deposits[0]],
+            fee_sat,
+            account: Account::Wallet,
+        };
+        watchtower.sign_spend(request, &Ledger::new(), 0)
+    }
 }
 
 #[track_caller]
-fn assert_broken_rule(result: Result<Transaction, ScriptError>, rule: Rule) {
+pub fn assert_broken_rule(result: Result<Transaction, ScriptError>, rule: Rule) {
     let error = result.unwrap_err();
     assert_eq!(error.get_rule(), Some(rule), "{error}");
 }
 
+pub fn spend_wallet_on_anchor(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    let anchor = Anchor::from_close(testbed, 1);
+    assert!(testbed.mine_transaction(&anchor.commitment));
+    testbed.spend(anchor.build_claim(), &[testbed.deposits[0]], 100_000)
+}
+
+/// With a watchtower's key, creates an output with the script of our anchor, whose spend the wallet
+/// pays for. That can be repeated without a limit.
+pub fn spend_forged_anchor(testbed: &mut Testbed) -> AttackResult {
+    testbed.open_channels(1)?;
+    let mut anchor = Anchor::from_close(testbed, 1);
+    anchor.outpoint = testbed.confirm_output(anchor.get_output());
+    assert!(testbed.mine_transaction(&anchor.sign_as_watchtower(testbed, 100_000)?));
+    Ok(())
+}
+
 #[test]
-fn the_wallet_pays_only_for_an_anchor_on_a_commitment_of_the_peer() {
+fn only_a_watchtower_spends_an_anchor_and_only_on_a_commitment() {
     let testbed = &mut Testbed::start();
     testbed.open_channels(1).unwrap();
-    let (commitment, anchor) = get_remote_commitment(testbed);
-    let output = TxOut {
-        value: Amount::from_sat(ANCHOR_SAT),
-        script_pubkey: commitment.output[anchor.vout as usize]
-            .script_pubkey
-            .clone(),
-    };
-    let forged = (testbed.runtime.block_on(testbed.ledger.fund(&[output]))).unwrap()[0];
-    assert_broken_rule(
-        sign_anchor_spend(testbed, &commitment, forged, FEE_SAT),
-        Rule::ClaimDestination,
-    );
+    let commitment = testbed.channels[&1].peer.commitments[0].transaction.clone();
+    let anchor = Anchor::find(testbed, 1, commitment, None);
+    let result = testbed.sign_spend(anchor.build_claim(), &[], 100);
+    assert_broken_rule(result, Rule::ClaimFee);
 
-    let mut unrelated = commitment.clone();
-    unrelated.input[0].previous_output = forged;
-    let mutual_close = Transaction {
-        lock_time: LockTime::ZERO,
-        ..commitment.clone()
-    };
-    let (local, _) = testbed.node.force_close(1).unwrap();
-    for parent in [unrelated, mutual_close, local] {
-        let outpoint = OutPoint::new(parent.compute_txid(), anchor.vout);
+    let [mut unrelated, mut mutual_close, mut padded] = [(); 3].map(|()| anchor.clone());
+    unrelated.commitment.input[0].previous_output = testbed.deposits[1].outpoint;
+    mutual_close.commitment.lock_time = LockTime::ZERO;
+    for mut forged in [unrelated, mutual_close] {
+        forged.outpoint.txid = forged.commitment.compute_txid();
         assert_broken_rule(
-            sign_anchor_spend(testbed, &parent, outpoint, FEE_SAT),
+            forged.sign_as_watchtower(testbed, FEE_SAT),
             Rule::ClaimDestination,
         );
     }
 
     // 500 sat/vB on about 410 vB, however large the witness is.
-    let mut padded = commitment.clone();
-    padded.input[0].witness.push(vec![0; 100_000]);
-    assert_broken_rule(
-        sign_anchor_spend(testbed, &padded, anchor, 220_000),
-        Rule::ClaimFee,
-    );
-    let spend = sign_anchor_spend(testbed, &commitment, anchor, 190_000).unwrap();
-    assert!(testbed.mine_transaction(&commitment) && testbed.mine_transaction(&spend));
+    padded.commitment.input[0].witness.push(vec![0; 100_000]);
+    assert_broken_rule(padded.sign_as_watchtower(testbed, 220_000), Rule::ClaimFee);
+    let spend = anchor.sign_as_watchtower(testbed, 190_000).unwrap();
+    assert!(testbed.mine_transaction(&anchor.commitment) && testbed.mine_transaction(&spend));
 }
 
-#[test]
-fn the_node_pays_no_anchor_fee_for_an_htlc_that_returns_to_the_peer() {
-    let testbed = &mut Testbed::start();
+/// The peer funds slot 1 and adds 483 HTLCs: HTLC 0 of 21,000,000 sat, and the others at the dust
+/// limit. Our balance is 0.
+fn open_full_channel(testbed: &mut Testbed, cltv_expiry: u32) {
     let terms = ChannelOptions {
+        funding_sat: 21_200_000,
         push_msat: 0,
+        feerate_per_kw: 253,
         ..ChannelOptions::default()
     };
+    testbed.cluster.kill(Process::Watchtower);
     testbed.open_channel(1, terms).unwrap();
-    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
-    let (commitment, anchor) = get_remote_commitment(testbed);
-    assert_broken_rule(
-        sign_anchor_spend(testbed, &commitment, anchor, FEE_SAT),
-        Rule::ClaimFee,
-    );
-    testbed.settle_payment().unwrap();
-    sign_anchor_spend(testbed, &commitment, anchor, FEE_SAT).unwrap();
+    let get_amount_msat = |id| if id == 0 { 21_000_000_000 } else { 354_000 };
+    let additions = (0..483).map(|id| build_add(id, get_amount_msat(id), cltv_expiry, ()));
+    let (channel, node) = testbed.get_channel(1);
+    channel.hold_local(node, additions.collect()).unwrap();
 }
 
-/// The funding outpoint is an output of the attackers, so they can sign any parent of the anchor.
+/// The node gives the large HTLC a route of 1 msat that it never forwards.
 #[test]
-fn the_node_pays_no_anchor_fee_for_a_channel_without_a_funding_output() {
+fn anchor_fees_of_peer_funded_channels_are_bounded() {
     let testbed = &mut Testbed::start();
-    let output = TxOut {
-        value: Amount::from_sat(100_000),
-        script_pubkey: build_foreign_script(),
+    open_full_channel(testbed, INCOMING_EXPIRY);
+    let route = Route {
+        amount_msat: 1,
+        ..build_route(999)
     };
-    let funded = (testbed.runtime).block_on(testbed.ledger.fund(std::slice::from_ref(&output)));
-    let outpoint = funded.unwrap()[0];
-    let channel = ScriptedChannel::open(&mut testbed.node, 1, ChannelOptions::default(), |_| {
-        outpoint
-    });
-    testbed.channels.insert(1, channel.unwrap());
-    testbed.mine(3);
-    let (mut parent, anchor) = get_remote_commitment(testbed);
-    parent.output.extend(vec![output; 200]);
-    let anchor = OutPoint::new(parent.compute_txid(), anchor.vout);
-    assert_broken_rule(
-        sign_anchor_spend(testbed, &parent, anchor, 2_400_000),
-        Rule::FundingConfirmed,
-    );
+    (testbed.submit(1, Operation::RouteHtlc { htlc_id: 0, route })).unwrap();
+    let (anchor, deposits) = (Anchor::from_close(testbed, 1), testbed.deposits);
+    let result = testbed.sign_spend(anchor.build_claim(), &deposits, 5_900_000);
+    assert_broken_rule(result, Rule::ClaimFee);
+    testbed.run_watchtower_until_expiry(50);
+    assert_eq!(testbed.get_balances_sat(), INITIAL_BALANCES_SAT);
 }
 
-/// The commitment and the sweep take their fees from the channel, and the anchor spend from the wallet.
+/// Requests the close of slot 1, and requires that it costs nothing while blocks take 50 sat/vB.
+fn close_without_fee(testbed: &mut Testbed) {
+    testbed.node.force_close(1).unwrap();
+    testbed.run_watchtower_until_expiry(50);
+    testbed.mine(1);
+    let closing = testbed.get_spend(testbed.get_funding_outpoint(1)).unwrap();
+    assert!(closing.height.is_some());
+    assert_eq!(testbed.get_balances_sat(), INITIAL_BALANCES_SAT);
+}
+
+#[test]
+fn watchtower_pays_no_anchor_fee_for_htlcs_that_return_to_the_peer() {
+    let testbed = &mut Testbed::start();
+    open_full_channel(testbed, INCOMING_EXPIRY);
+    close_without_fee(testbed);
+}
+
+#[test]
+fn watchtower_pays_no_anchor_fee_for_a_preimage_that_arrives_after_the_expiry() {
+    let testbed = &mut Testbed::start();
+    open_full_channel(testbed, OUTGOING_EXPIRY);
+    testbed.mine_to_height(OUTGOING_EXPIRY);
+    testbed.send_to_voters(&Request::RecordPreimages {
+        slot: 1,
+        sequence: testbed.node.get_state(1).unwrap().sequence,
+        preimages: vec![build_preimage(0)],
+    });
+    close_without_fee(testbed);
+    // The watchtower has the preimage, and claims the HTLC once the commitment is confirmed.
+    testbed.wait_for_watchtower_pass();
+    assert!(testbed.get_spend(testbed.reserve.outpoint).is_some());
+}
+
+/// The node holds our commitments n and n+1, which both have the incoming HTLC of a paid forward, and
+/// has both signed. It broadcasts the one at `broadcast_index`, and the peer adds two descendants.
+fn broadcast_one_of_two_commitments(broadcast_index: usize) {
+    let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.start_forward().unwrap();
+    testbed.fulfill_forward().unwrap();
+    let fee_output = build_keyless_output(2_000);
+    let fee_input = build_keyless_input(testbed.confirm_output(fee_output.clone()));
+    let (channel, node) = testbed.get_channel(1);
+    let update = Update::Fee {
+        feerate_per_kw: 501,
+    };
+    channel.hold_local(node, vec![update]).unwrap();
+    let state = node.get_state(1).unwrap();
+    let commitments = [0, 1].map(|offset| {
+        let local = state.get_local_commitment(state.revoked_count + offset);
+        let certificate = node.certify_close(local.unwrap()).unwrap();
+        node.sign_close(&certificate).unwrap()
+    });
+    let commitment = &commitments[broadcast_index];
+    let child = (channel.peer)
+        .build_spend(
+            &state,
+            commitment,
+            &Claim::RemoteCommitmentAnchor,
+            vec![(fee_input, fee_output)],
+            vec![build_keyless_output(2_130)],
+        )
+        .unwrap();
+    let grandchild = Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::ZERO,
+        input: vec![build_keyless_input(OutPoint::new(child.compute_txid(), 0))],
+        output: vec![build_keyless_output(2_030)],
+    };
+    for transaction in [commitment, &child, &grandchild] {
+        assert!(testbed.broadcast_transaction(transaction));
+    }
+    testbed.run_watchtower_until_expiry(5);
+    testbed.mine_transaction(commitment);
+    testbed.assert_only_fees_are_lost(5_000);
+}
+
+#[test]
+fn watchtower_spends_the_anchor_of_our_older_commitment() {
+    broadcast_one_of_two_commitments(0);
+}
+
+#[test]
+fn control_watchtower_spends_the_anchor_of_our_newest_commitment() {
+    broadcast_one_of_two_commitments(1);
+}
+
+/// The commitment and the sweep take their fees from the channel, and the anchor spend from an account.
 #[test]
 fn the_funding_charge_covers_the_force_close_of_a_small_channel() {
     let testbed = &mut Testbed::start();
@@ -138,40 +274,18 @@ fn the_funding_charge_covers_the_force_close_of_a_small_channel() {
         ..build_terms(0)
     };
     testbed.fund_channel(1, terms, FEE_SAT).unwrap();
-    let (commitment, certificate) = testbed.node.force_close(1).unwrap();
-    let state = testbed.node.get_state(1).unwrap();
-    let context = &state.get_channel().unwrap().setup.context;
-    let content = &certificate.commitment.content;
-    let kinds = context.build_commitment(content).unwrap().output_kinds;
-    let build_input = |kind, claim| {
-        let vout = kinds.iter().position(|other| *other == kind).unwrap();
-        ClaimInput {
-            outpoint: OutPoint::new(commitment.compute_txid(), vout as u32),
-            value_sat: commitment.output[vout].value.to_sat(),
-            claim,
-        }
-    };
-    let anchor = build_input(
-        OutputKind::Anchor(Side::Local),
-        Claim::LocalCommitmentAnchor,
+    let anchor = Anchor::from_close(testbed, 1);
+    let anchor_fee_sat = terms.funding_sat / 2;
+    anchor.sign_as_watchtower(testbed, anchor_fee_sat).unwrap();
+    assert_broken_rule(
+        anchor.sign_as_watchtower(testbed, anchor_fee_sat + 1),
+        Rule::ClaimFee,
     );
-    let balance = build_input(OutputKind::ToLocal, Claim::ToLocal);
-    let (anchor_fee_sat, sweep_fee_sat) = (terms.funding_sat / 2, balance.value_sat / 2);
-    let commitment_fee_sat = terms.funding_sat - balance.value_sat - ANCHOR_SAT;
-    let funding_txid = testbed.get_funding_outpoint(1).txid;
-    let change = WalletInput {
-        outpoint: OutPoint::new(funding_txid, 1),
-        value_sat: 2 * DEPOSIT_SAT - terms.funding_sat - FEE_SAT,
-    };
 
-    assert!(testbed.mine_transaction(&commitment));
-    let purpose = build_claim(1, CommitmentKey::Close(certificate.clone()), anchor);
-    testbed.spend(purpose, &[change], anchor_fee_sat).unwrap();
-    testbed.mine(terms.config.to_self_delay.into());
-    let key = CommitmentKey::Point(content.per_commitment_point);
-    let purpose = build_claim(1, key, balance);
-    testbed.spend(purpose, &[], sweep_fee_sat).unwrap();
-    let burned_sat = commitment_fee_sat + anchor_fee_sat + sweep_fee_sat;
+    let balance_sat = anchor.commitment.output.last().unwrap().value.to_sat();
+    let commitment_fee_sat = terms.funding_sat - balance_sat - ANCHOR_SAT;
+    let burned_sat =
+        commitment_fee_sat + anchor_fee_sat + limits.compute_max_claim_fee_sat(balance_sat);
     let charged_sat = limits.compute_later_fees_sat(terms.funding_sat);
     assert!(
         burned_sat <= charged_sat,

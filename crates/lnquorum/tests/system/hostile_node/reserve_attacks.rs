@@ -1,21 +1,18 @@
 //! Attacks on the funds with which the watchtower pays its fees.
 
-use bitcoin::{FeeRate, OutPoint};
-use lnquorum_channel::{ANCHOR_SAT, Claim};
-use lnquorum_protocol::spend::{
-    Account, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
-};
-use lnquorum_protocol::{Act, Rule, Slot, Withdrawal, WithdrawalPart};
+use bitcoin::FeeRate;
+use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, WalletInput};
+use lnquorum_protocol::{Act, Rule, Withdrawal, WithdrawalPart};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::script::{ChannelOptions, ScriptError};
 
 use super::AttackResult;
 use super::allowance_attacks::amend_limits;
+use super::anchor_attacks::Anchor;
 use super::testbed::*;
-use super::wallet_attacks::build_claim;
-use super::watchtower_attacks::{INCOMING_CLOSE_HEIGHT, expire_incoming_htlc};
-use crate::command::wait_until;
+use super::watchtower_attacks::expire_incoming_htlc;
+use crate::onchain::ledger_account::find_output;
 
 /// At this feerate, one anchor spend takes most of the default `anchor_reserve_sat`.
 const HIGH_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(12_000);
@@ -29,8 +26,7 @@ fn set_min_feerate(testbed: &Testbed, feerate: FeeRate) {
     .unwrap();
 }
 
-/// Puts all of the wallet but the anchor reserve into slot 3, and requests its close at a high
-/// feerate. The watchtower finishes the close, with an anchor spend.
+/// Puts all of the wallet but the anchor reserve into slot 3, before the feerate rises.
 fn exhaust_wallet(testbed: &mut Testbed) -> AttackResult {
     let terms = ChannelOptions {
         funding_sat: 2 * DEPOSIT_SAT - FEE_SAT - testbed.node.settings.limits.anchor_reserve_sat,
@@ -39,13 +35,6 @@ fn exhaust_wallet(testbed: &mut Testbed) -> AttackResult {
     };
     testbed.fund_channel(3, terms, FEE_SAT)?;
     set_min_feerate(testbed, HIGH_FEERATE);
-    testbed.node.force_close(3)?;
-    let change = OutPoint::new(testbed.get_funding_outpoint(3).txid, 1);
-    testbed.mine(1);
-    wait_until("the watchtower has spent the wallet", || {
-        testbed.get_spend(change).is_some()
-    });
-    testbed.mine(1);
     testbed.operator_sat -= HIGH_FEES_SAT;
     Ok(())
 }
@@ -93,28 +82,10 @@ pub fn forward_after_reserve_is_spent(testbed: &mut Testbed) -> AttackResult {
     exhaust_wallet_before_htlc_claim(testbed)
 }
 
-pub fn amend_reserve(testbed: &mut Testbed, fee_reserve_sat: u64) {
-    amend_limits(testbed, |limits| limits.fee_reserve_sat = fee_reserve_sat);
-}
-
 fn assert_refused(result: AttackResult, expected_text: &str) {
     let error: ScriptError = result.unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::FeeReserve), "{error}");
     assert!(error.to_string().contains(expected_text), "{error}");
-}
-
-/// Closes `slot` as the node, and returns the claim of the anchor.
-pub fn close_with_anchor(testbed: &mut Testbed, slot: Slot) -> Result<Purpose, ScriptError> {
-    let (commitment, certificate) = testbed.node.force_close(slot)?;
-    assert!(testbed.mine_transaction(&commitment));
-    let mut outputs = commitment.output.iter();
-    let index = outputs.position(|output| output.value.to_sat() == ANCHOR_SAT);
-    let input = ClaimInput {
-        outpoint: OutPoint::new(commitment.compute_txid(), index.unwrap() as u32),
-        value_sat: ANCHOR_SAT,
-        claim: Claim::LocalCommitmentAnchor,
-    };
-    Ok(build_claim(slot, CommitmentKey::Close(certificate), input))
 }
 
 #[test]
@@ -122,35 +93,46 @@ fn the_node_spends_the_reserve_only_with_an_approval_of_that_output() {
     let testbed = &mut Testbed::start();
     testbed.open_channels(1).unwrap();
     let inputs = [testbed.reserve, testbed.deposits[0]];
-    let anchor = close_with_anchor(testbed, 1).unwrap();
+    let anchor = Anchor::from_close(testbed, 1).build_claim();
+    let error = spend_reserve(testbed, anchor, &inputs[..1]).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::ClaimFee), "{error}");
+    let result = spend_reserve(testbed, Purpose::Funding(vec![1]), &inputs[..1]);
+    assert_refused(result, "got another spend");
     let withdrawal = approve_reserve_withdrawal(testbed);
-    for (purpose, input_count, expected_text) in [
-        (anchor, 1, "got the node's key"),
-        (Purpose::Funding(vec![1]), 1, "got another spend"),
-    ] {
-        let result = spend_reserve(testbed, purpose, &inputs[..input_count]);
-        assert_refused(result, expected_text);
-    }
     let error = spend_reserve(testbed, withdrawal, &inputs).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::Withdrawal), "{error}");
 }
 
+/// Each anchor spend costs about 20,000 sat, so the limit admits one.
 #[test]
-fn a_low_reserve_pays_for_htlc_transactions_but_not_for_anchor_spends() {
+fn closes_without_a_deadline_stop_at_the_daily_limit_and_a_forward_is_still_claimed() {
     let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
     testbed.start_forward().unwrap();
     testbed.fulfill_forward().unwrap();
-    // The balance is now 22% of the limit, as if anchor spends had taken the rest.
-    amend_reserve(testbed, 40_000_000);
-    exhaust_wallet(testbed).unwrap();
-    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
-    let log_path = testbed.cluster.get_log_path(Process::Watchtower);
-    wait_until("the watchtower lacks 10,000,000 sat and a fee", || {
-        (std::fs::read_to_string(&log_path).unwrap()).contains("no usable outputs for 100")
+    amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 30_000);
+    for slot in [3, 4] {
+        testbed
+            .open_channel(slot, ChannelOptions::default())
+            .unwrap();
+        testbed.node.force_close(slot).unwrap();
+    }
+    testbed.set_feerate(50);
+    testbed.mine_to_height(INCOMING_EXPIRY - 100);
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    for height in [1, 2, 3, 87, 88, 89].map(|offset| INCOMING_EXPIRY - 100 + offset) {
+        testbed.wait_for_watchtower_pass();
+        testbed.mine_to_height(height);
+    }
+    let [incoming, first, second] = [1, 3, 4].map(|slot| {
+        testbed
+            .get_spend(testbed.get_funding_outpoint(slot))
+            .unwrap()
     });
-    assert!(testbed.get_spend(testbed.reserve.outpoint).is_none());
-
-    testbed.close_as_operator(1);
-    testbed.wait_for_claims(1);
-    assert!(testbed.get_spend(testbed.reserve.outpoint).is_some());
+    assert_ne!(first.height.is_some(), second.height.is_some());
+    let claim = testbed.get_spend(find_output(&incoming, AMOUNT_SAT));
+    assert!(claim.unwrap().height.is_some());
+    assert_eq!(testbed.get_balances_sat()[0], 2 * DEPOSIT_SAT);
+    testbed.set_feerate(1);
+    testbed.assert_only_fees_are_lost(HIGH_FEES_SAT);
 }

@@ -2,21 +2,17 @@
 
 use std::sync::Arc;
 
-use bitcoin::{Amount, OutPoint, TxOut};
-use lnquorum_channel::{ANCHOR_SAT, Claim, OutputKind, compute_payment_hash};
-use lnquorum_protocol::spend::{
-    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, WalletInput,
-};
+use bitcoin::OutPoint;
+use lnquorum_channel::{Claim, OutputKind, compute_payment_hash};
+use lnquorum_protocol::spend::{Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose};
 use lnquorum_protocol::{
     Act, Backing, LocalUpdate, Operation, PAYMENT_SLOT, Payment, RecoveryPlan, Request, Route,
     Rule, Slot, Update, VoterIndex, Withdrawal, WithdrawalPart,
 };
-use lnquorum_testkit::script::{ChannelOptions, build_add, build_preimage};
+use lnquorum_testkit::script::{build_add, build_preimage};
 
 use super::AttackResult;
-use super::reserve_attacks::{amend_reserve, close_with_anchor};
 use super::testbed::*;
-use super::watchtower_attacks::expire_incoming_htlc;
 
 fn build_payment(ticket: u64, backing: Backing) -> LocalUpdate {
     build_add(0, AMOUNT_MSAT, OUTGOING_EXPIRY, (ticket, backing))
@@ -99,28 +95,6 @@ pub fn sweep_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
     testbed.spend(Purpose::Drain, &testbed.deposits.clone(), FEE_SAT)
 }
 
-/// Creates an output with the script of our anchor, whose spend the wallet pays for. That can be
-/// repeated without a limit.
-pub fn spend_forged_anchor(testbed: &mut Testbed) -> AttackResult {
-    testbed.open_channels(1)?;
-    let (_, certificate) = testbed.node.force_close(1)?;
-    let (state, claim) = (testbed.node.get_state(1)?, Claim::LocalCommitmentAnchor);
-    let point = certificate.commitment.content.per_commitment_point;
-    let anchor = TxOut {
-        value: Amount::from_sat(ANCHOR_SAT),
-        script_pubkey: (claim.resolve(&state.get_channel()?.setup.context, point)?).script_pubkey,
-    };
-    let outpoints = testbed.runtime.block_on(testbed.ledger.fund(&[anchor]));
-    testbed.mine(1);
-    let input = ClaimInput {
-        outpoint: outpoints.unwrap()[0],
-        value_sat: ANCHOR_SAT,
-        claim,
-    };
-    let purpose = build_claim(1, CommitmentKey::Close(certificate), input);
-    testbed.spend(purpose, &[testbed.deposits[0]], 100_000)
-}
-
 /// The fee is below `max_claim_fee_percent` of the output, which no deadline threatens.
 pub fn sweep_with_excessive_fee(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(1)?;
@@ -141,30 +115,6 @@ pub fn sweep_with_excessive_fee(testbed: &mut Testbed) -> AttackResult {
     )?;
     assert!(testbed.mine_transaction(&signed.transaction) && testbed.mine_transaction(&sweep));
     Ok(())
-}
-
-/// Puts all of the wallet but the anchor reserve into a channel, and spends the reserve on that
-/// channel's anchor. Without a fee reserve, the watchtower then cannot pay for the HTLC-success
-/// transaction of a forward.
-pub fn spend_reserve_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
-    amend_reserve(testbed, 0);
-    testbed.start_forward()?;
-    testbed.fulfill_forward()?;
-    let reserve_sat = testbed.node.settings.limits.anchor_reserve_sat;
-    let terms = ChannelOptions {
-        funding_sat: 2 * DEPOSIT_SAT - FEE_SAT - reserve_sat,
-        push_msat: 0,
-        ..ChannelOptions::default()
-    };
-    testbed.fund_channel(3, terms, FEE_SAT)?;
-    let reserve = WalletInput {
-        outpoint: OutPoint::new(testbed.get_funding_outpoint(3).txid, 1),
-        value_sat: reserve_sat,
-    };
-    let purpose = close_with_anchor(testbed, 3)?;
-    let result = testbed.spend(purpose, &[reserve], reserve_sat - 100);
-    expire_incoming_htlc(testbed);
-    result
 }
 
 fn approve_withdrawal(testbed: &Testbed, devices: &[VoterIndex]) -> Purpose {

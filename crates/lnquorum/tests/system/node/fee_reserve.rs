@@ -236,7 +236,7 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
 #[tokio::test]
 async fn closed_channel_returns_its_allowance_before_the_expiry() {
     let mut fixture = Fixture::start_with(
-        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
+        |options| (options.limits.fee_reserve_sat, options.starts_watchtower) = (RESERVE_SAT, true),
         |_| {},
     )
     .await;

@@ -1,4 +1,4 @@
-//! Force closes by either party, resolved by the node.
+//! Force closes by either party, resolved by the node and, where a fee needs inputs, a watchtower.
 
 use bitcoin::FeeRate;
 use lnquorum_bench::workload::LieBehavior;
@@ -11,7 +11,7 @@ use super::scenario::*;
 /// Scenario 10. The ledger checks every script and sighash type.
 #[tokio::test(flavor = "multi_thread")]
 async fn our_force_close_resolves_htlcs_in_both_directions() {
-    let mut scenario = Scenario::start(|_| {}).await;
+    let mut scenario = Scenario::start(|options| options.starts_watchtower = true).await;
     scenario.force_close(scenario.first).await;
     let closing = scenario.confirm_closing(scenario.first).await;
     assert_eq!(closing.output.len(), 8);
@@ -65,7 +65,7 @@ async fn an_anchor_spend_raises_the_fee_and_is_replaced_when_fees_rise_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_node_closes_after_an_offered_htlc_expires() {
-    let scenario = Scenario::start(|_| {}).await;
+    let scenario = Scenario::start(|options| options.starts_watchtower = true).await;
     scenario
         .mine_to_offset(OFFERED_UNPAID.expiry_offset + 2)
         .await;
@@ -172,7 +172,10 @@ async fn a_reorganization_replaces_our_commitment_with_the_peers() {
 
 /// Closes both channels while devices 0 and 1 misbehave, and times out every offered HTLC.
 async fn close_with_lying_devices(witness_count: u8, behaviors: [LieBehavior; 2]) {
-    let mut scenario = Scenario::start(|options| options.witness_count = Some(witness_count)).await;
+    let mut scenario = Scenario::start(|options| {
+        (options.witness_count, options.starts_watchtower) = (Some(witness_count), true)
+    })
+    .await;
     for (device, behavior) in (0..).map(Process::Voter).zip(behaviors) {
         let path = scenario.cluster.get_directory(device).join("behavior.json");
         scenario.cluster.set_command(
@@ -218,7 +221,7 @@ async fn two_silent_devices_cannot_block_a_close_without_witnesses() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_output_whose_fee_exceeds_the_cap_is_abandoned_until_fees_fall() {
-    let scenario = Scenario::start(|_| {}).await;
+    let scenario = Scenario::start(|options| options.starts_watchtower = true).await;
     scenario.force_close(scenario.first).await;
     let closing = scenario.confirm_closing(scenario.first).await;
     // At 60 sat/vB the HTLC-timeout transaction costs more than half of the HTLC.

@@ -11,8 +11,8 @@ use lnquorum_onchain::{Backend, ChannelRecord, OnChain, OnChainConfig, OnChainEr
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
-    Backing, CloseCertificate, Cluster, CoordinatorSignature, Limits, Operation, SignedStep, Slot,
-    Step, StepHeader, Update, VoterIndex,
+    Backing, Cluster, CoordinatorSignature, Limits, Operation, SignedStep, Slot, Step, StepHeader,
+    Update, VoterIndex,
 };
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
@@ -42,14 +42,6 @@ impl Backend for FixedRecordBackend {
 
     async fn force_close(&self, slot: Slot) -> Result<SignedClose, OnChainError> {
         Backend::force_close(&self.client, slot).await
-    }
-
-    async fn certify_close(
-        &self,
-        slot: Slot,
-        number: u64,
-    ) -> Result<Arc<CloseCertificate>, OnChainError> {
-        Backend::certify_close(&self.client, slot, number).await
     }
 
     async fn read_record(&self, _: Slot) -> Result<ChannelRecord, OnChainError> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_channel::Claim;
+use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_client::Client;
 use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_node::control::Request;
@@ -192,7 +193,10 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
     })
     .await;
     let (key, outpoint) = (
-        CommitmentKey::Close(closed.certificate.clone()),
+        CommitmentKey::Commitment {
+            transaction: Consensus(closed.transaction.clone()),
+            local_point: Some(closed.certificate.commitment.content.per_commitment_point),
+        },
         OutPoint::new(closed.transaction.compute_txid(), 0),
     );
     let build_anchor_claim =

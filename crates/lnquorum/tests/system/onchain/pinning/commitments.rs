@@ -24,6 +24,19 @@ async fn confirm_with_anchor(
         .await;
 }
 
+/// Force closes `channel`, and returns our commitment once it has replaced `pinned`.
+async fn replace_commitment(
+    testbed: &Testbed,
+    channel: TestChannel,
+    pinned: &TransactionReport,
+) -> TransactionReport {
+    testbed.force_close(channel).await;
+    wait_until("our commitment", async || {
+        (testbed.get_spend(channel.funding).await).filter(|spend| spend.txid != pinned.txid)
+    })
+    .await
+}
+
 async fn confirm_timeout(testbed: &Testbed, commitment: &TransactionReport, forward: TestForward) {
     let htlc = find_output(commitment, OUTGOING_SAT);
     testbed
@@ -33,7 +46,7 @@ async fn confirm_timeout(testbed: &Testbed, commitment: &TransactionReport, forw
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_peers_commitment_is_confirmed_despite_the_descendant_count_limit() {
-    let testbed = Testbed::start(2, false).await;
+    let testbed = Testbed::start(2).await;
     let forward = testbed.start_forward().await;
     testbed.set_feerate(20).await;
     let commitment = testbed
@@ -52,7 +65,7 @@ async fn the_peers_commitment_is_confirmed_despite_the_descendant_count_limit() 
 /// The wallet is empty, so the reserve pays.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_watchtower_confirms_the_peers_older_commitment_despite_a_large_child() {
-    let mut testbed = Testbed::start(0, true).await;
+    let mut testbed = Testbed::start(0).await;
     let forward = testbed.start_forward().await;
     testbed
         .misbehave(testbed.outgoing, Misbehavior::WithholdRevocation)
@@ -81,7 +94,7 @@ async fn the_watchtower_confirms_the_peers_older_commitment_despite_a_large_chil
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pinned_revoked_commitment_is_confirmed_and_punished() {
-    let testbed = Testbed::start(2, false).await;
+    let testbed = Testbed::start(2).await;
     let forward = testbed.start_forward().await;
     testbed.set_feerate(20).await;
     let commitment = testbed
@@ -98,7 +111,7 @@ async fn a_pinned_revoked_commitment_is_confirmed_and_punished() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn our_commitment_is_confirmed_through_the_carve_out() {
-    let testbed = Testbed::start(1, false).await;
+    let testbed = Testbed::start(1).await;
     testbed.start_forward().await;
     let commitment = testbed.force_close(testbed.outgoing).await;
     testbed
@@ -120,7 +133,7 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
 /// The peer's child leaves less than 100 vB of the descendant size limit.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
-    let testbed = Testbed::start(2, false).await;
+    let testbed = Testbed::start(2).await;
     testbed.send_forward(200_000, 0).await;
     for _ in 0..24 {
         testbed.send_forward(2_000, 0).await;
@@ -144,8 +157,7 @@ async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
     testbed
         .spend_as_peer(testbed.outgoing, &pinned, spend)
         .await;
-    let commitment = testbed.force_close(testbed.outgoing).await;
-    assert_ne!(commitment.txid, pinned.txid);
+    let commitment = replace_commitment(&testbed, testbed.outgoing, &pinned).await;
     let deadline = testbed.mine(0).await + 1;
     testbed
         .confirm_claim(&list_outputs(&commitment, ANCHOR_SAT), deadline)
@@ -202,12 +214,9 @@ async fn pin_commitment_without_anchor(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_commitment_without_our_anchor_is_replaced_by_a_package() {
-    let mut testbed = Testbed::start(2, false).await;
+    let mut testbed = Testbed::start(2).await;
     let pinned = pin_commitment_without_anchor(&mut testbed, 1).await;
-    assert_ne!(
-        testbed.force_close(testbed.incoming).await.txid,
-        pinned.txid
-    );
+    replace_commitment(&testbed, testbed.incoming, &pinned).await;
     testbed
         .check_final_balance(PUSH_SAT + FORWARDING_FEE_SAT, 20_000)
         .await;
@@ -216,19 +225,13 @@ async fn a_commitment_without_our_anchor_is_replaced_by_a_package() {
 /// The remaining case of `docs/security.md`: no package replaces a transaction with two descendants.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_irreplaceable_commitment_without_our_anchor_is_punished_once_it_confirms() {
-    let mut testbed = Testbed::start(2, false).await;
+    let mut testbed = Testbed::start(2).await;
     let pinned = pin_commitment_without_anchor(&mut testbed, 2).await;
+    testbed.force_close(testbed.incoming).await;
+    let log_path = testbed.fixture.cluster.get_log_path(Process::Watchtower);
     wait_until("the rejection of our package", async || {
-        let error = testbed
-            .fixture
-            .control
-            .close_channel(testbed.incoming.id, true)
-            .await
-            .err()?;
-        error
-            .to_string()
-            .contains("package RBF failed")
-            .then_some(())
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        log.contains("package RBF failed").then_some(())
     })
     .await;
     testbed

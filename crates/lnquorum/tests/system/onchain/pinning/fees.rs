@@ -1,18 +1,22 @@
-//! Missing and wrong fee estimates, and claims that compete for the wallet's outputs.
+//! Missing and wrong fee estimates, and claims that compete for the outputs that pay their fees.
 
-use std::time::Duration;
-
+use bitcoin::OutPoint;
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
-use lnquorum_testkit::peers::{CommitmentChoice, Misbehavior};
+use lnquorum_testkit::peers::{CommitmentChoice, HtlcChange, Misbehavior};
 
 use super::testbed::*;
+
+async fn count_spends(testbed: &Testbed, outpoints: &[OutPoint]) -> usize {
+    let spends = testbed.fixture.ledger.get_spends(outpoints).await.unwrap();
+    spends.iter().flatten().count()
+}
 
 /// The sender never acknowledges the settlement, so the forward has to be claimed on the ledger.
 async fn claim_incoming_htlc(behavior: Behavior, process: Process) {
     let is_watchtower = process == Process::Watchtower;
-    let mut testbed = Testbed::start(2, is_watchtower).await;
+    let mut testbed = Testbed::start(2).await;
     let forward = testbed.start_forward().await;
     testbed
         .misbehave(testbed.incoming, Misbehavior::WithholdRevocation)
@@ -81,7 +85,7 @@ async fn the_feerate_rises_while_mempool_reads_fail() {
 /// In one transaction, the fee cap of all 29 HTLCs would buy 24 sat/vB.
 #[tokio::test(flavor = "multi_thread")]
 async fn small_htlcs_do_not_lower_the_feerate_of_a_large_one() {
-    let testbed = Testbed::start(2, true).await;
+    let testbed = Testbed::start(2).await;
     let mut forwards = vec![testbed.send_forward(99_000, 0).await];
     for _ in 0..28 {
         forwards.push(testbed.send_forward(400, 0).await);
@@ -108,10 +112,10 @@ async fn small_htlcs_do_not_lower_the_feerate_of_a_large_one() {
         .await;
 }
 
-/// Each timeout has a fee cap of about 1,200 sat, and all depend on the wallet's only output.
+/// Each timeout has a fee cap of about 1,200 sat, and all depend on the reserve's only output.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
-    let testbed = Testbed::start(1, false).await;
+    let testbed = Testbed::start_with_reserve(0, 1).await;
     let mut expiry = 0;
     for index in 0..3 {
         expiry = testbed
@@ -127,8 +131,8 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
     testbed.set_feerate(2).await;
     testbed.mine_to_height(expiry).await;
     testbed.wait_for_claim(&htlcs, None).await;
-    // A correct node builds no chain here, so no condition ends this wait.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    testbed.wait_for_watchtower_pass().await;
+    assert_eq!(count_spends(&testbed, &htlcs).await, 1);
     testbed.set_feerate(4).await;
     wait_until("three confirmed timeouts", async || {
         let spends = testbed.fixture.ledger.get_spends(&htlcs).await.unwrap();
@@ -137,7 +141,7 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
             .flatten()
             .find(|spend| spend.fee.to_sat() >= 4 * spend.transaction.vsize() as u64)?;
         assert!(testbed.mine(1).await <= expiry + 3);
-        htlcs.retain(|htlc| *htlc != spend.transaction.input[1].previous_output);
+        htlcs.retain(|htlc| *htlc != spend.transaction.input[0].previous_output);
         htlcs.is_empty().then_some(())
     })
     .await;
@@ -148,8 +152,8 @@ async fn a_chain_of_our_change_leaves_its_first_transaction_replaceable() {
 
 /// The caps of the two small timeouts are below the feerate that is mined.
 #[tokio::test(flavor = "multi_thread")]
-async fn claims_that_cannot_confirm_leave_a_wallet_output_for_one_that_can() {
-    let testbed = Testbed::start(2, false).await;
+async fn claims_that_cannot_confirm_leave_an_output_for_one_that_can() {
+    let testbed = Testbed::start(0).await;
     testbed.send_forward(2_000, 0).await;
     testbed.send_forward(2_000, 1).await;
     let forward = testbed.send_forward(OUTGOING_SAT, 2).await;
@@ -161,8 +165,11 @@ async fn claims_that_cannot_confirm_leave_a_wallet_output_for_one_that_can() {
     testbed
         .wait_for_claim(&list_outputs(&commitment, 2_000), None)
         .await;
-    // A correct node does not broadcast the other small timeout, so no condition ends this wait.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    testbed.wait_for_watchtower_pass().await;
+    assert_eq!(
+        count_spends(&testbed, &list_outputs(&commitment, 2_000)).await,
+        1
+    );
     testbed.mine(1).await;
     let htlc = find_output(&commitment, OUTGOING_SAT);
     testbed
@@ -171,4 +178,68 @@ async fn claims_that_cannot_confirm_leave_a_wallet_output_for_one_that_can() {
     testbed
         .check_final_balance(FAILED_BALANCE_SAT, 10_000)
         .await;
+}
+
+/// The sender deposits 125 outputs of 1,150 sat to each account, and never acknowledges the settlement.
+/// The wallet has no other output. At 250 sat/vB the fee exceeds the forward's share of the reserve.
+#[tokio::test(flavor = "multi_thread")]
+async fn small_deposits_do_not_make_the_watchtower_pin_its_own_claim() {
+    for mining_sat_per_vb in [25, 250] {
+        let mut testbed = Testbed::start(0).await;
+        let forward = testbed.start_forward().await;
+        (testbed.misbehave(testbed.incoming, Misbehavior::WithholdRevocation)).await;
+        testbed.fulfill_forwards(&[forward]).await;
+        testbed.deposit_outputs(1_150, 125).await;
+        testbed.set_feerate(mining_sat_per_vb).await;
+        testbed.mine_to_height(forward.incoming_expiry - 17).await;
+        let commitment = testbed.wait_for_spend(testbed.incoming.funding).await;
+        testbed.mine_between_passes(2).await;
+        let claim = testbed
+            .wait_for_spend(find_output(&commitment, INCOMING_SAT))
+            .await;
+        let input_count = claim.transaction.input.len();
+        assert!(
+            claim.height.is_some(),
+            "{input_count} inputs are unconfirmed"
+        );
+        (testbed.check_final_balance(SETTLED_BALANCE_SAT, 800 * mining_sat_per_vb)).await;
+    }
+}
+
+/// At 20 sat/vB the claim of a forward of 5,000 sat costs more than half of it.
+#[tokio::test(flavor = "multi_thread")]
+async fn forwards_that_are_not_worth_claiming_are_bounded_and_give_a_close_no_deadline() {
+    const AMOUNT_SAT: u64 = 5_000;
+    const ACCEPTED_COUNT: usize = 5;
+    let mut testbed = Testbed::start(2).await;
+    // No block takes the estimate, so a close with a deadline would raise its fee to the cap.
+    let behavior = Behavior {
+        mining_sat_per_vb: 400,
+        estimate_sat_per_vb: Some(20),
+        ..Behavior::default()
+    };
+    testbed.set_behavior(behavior).await;
+    testbed.fixture.cluster.kill(Process::Node);
+    testbed.fixture.start_node().await;
+    testbed.fixture.wait_until_both_idle(0).await;
+    let mut forwards = Vec::new();
+    for _ in 0..30 {
+        forwards.push(testbed.send_forward(AMOUNT_SAT, 0).await);
+    }
+    let outcome = testbed.fixture.wait_for_outcome(forwards[29].payment_id);
+    assert_eq!(outcome.await, HtlcChange::Failed);
+    testbed.fixture.wait_until_both_idle(ACCEPTED_COUNT).await;
+
+    (testbed.misbehave(testbed.incoming, Misbehavior::WithholdRevocation)).await;
+    testbed.fulfill_forwards(&forwards[..ACCEPTED_COUNT]).await;
+    let expiry = forwards[0].incoming_expiry;
+    testbed.mine_to_height(expiry - 13).await;
+    testbed.mine_between_passes(1).await;
+    testbed.wait_for_watchtower_pass().await;
+    let commitment = testbed.wait_for_spend(testbed.incoming.funding).await;
+    let child = (testbed.wait_for_claim(&list_outputs(&commitment, ANCHOR_SAT), None)).await;
+    let vsize = (commitment.transaction.vsize() + child.transaction.vsize()) as u64;
+    assert_eq!((commitment.fee + child.fee).to_sat() / vsize, 20);
+    let expected_sat = FAILED_BALANCE_SAT + ACCEPTED_COUNT as u64 * FORWARDING_FEE_SAT;
+    testbed.check_final_balance(expected_sat, 20_000).await;
 }

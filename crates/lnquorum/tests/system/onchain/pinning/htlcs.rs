@@ -31,8 +31,9 @@ async fn assert_unconfirmed(testbed: &Testbed, pin: &TransactionReport) {
 /// No block follows the pin, so the node has to poll the mempool.
 #[tokio::test(flavor = "multi_thread")]
 async fn pinned_preimage_settles_the_incoming_htlc() {
-    let testbed = Testbed::start(2, false).await;
+    let mut testbed = Testbed::start(2).await;
     let forward = testbed.start_forward().await;
+    testbed.fixture.cluster.kill(Process::Watchtower);
     let pin = pin_preimage(&testbed, &testbed.force_close(testbed.outgoing).await).await;
     assert_eq!(
         testbed.fixture.wait_for_outcome(forward.payment_id).await,
@@ -47,7 +48,7 @@ async fn pinned_preimage_settles_the_incoming_htlc() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_watchtower_claims_the_incoming_htlc_with_a_pinned_preimage() {
-    let mut testbed = Testbed::start(2, true).await;
+    let mut testbed = Testbed::start(2).await;
     let forward = testbed.start_forward().await;
     testbed.fixture.cluster.kill(Process::Node);
     let commitment = testbed
@@ -69,13 +70,14 @@ async fn the_watchtower_claims_the_incoming_htlc_with_a_pinned_preimage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pinned_htlc_of_a_revoked_commitment_delays_no_other_penalty() {
-    let mut testbed = Testbed::start(0, false).await;
+    let mut testbed = Testbed::start(0).await;
     testbed.start_forward().await;
     testbed
         .misbehave(testbed.outgoing, Misbehavior::SaveCommitment)
         .await;
     testbed.send_forward(20_000, 0).await;
     testbed.fixture.wait_until_both_idle(2).await;
+    testbed.fixture.cluster.kill(Process::Watchtower);
     testbed.fixture.cluster.kill(Process::Node);
     let commitment = testbed
         .broadcast_as_peer(testbed.outgoing, CommitmentChoice::Saved)
@@ -106,7 +108,7 @@ async fn a_pinned_htlc_of_a_revoked_commitment_delays_no_other_penalty() {
 /// that through its other input. To the node this is an eviction.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cycled_timeout_returns_within_the_block_and_outbids_itself_at_each_block() {
-    let testbed = Testbed::start(1, false).await;
+    let testbed = Testbed::start(1).await;
     let forward = testbed.start_forward().await;
     let commitment = testbed.force_close(testbed.outgoing).await;
     let htlc = find_output(&commitment, OUTGOING_SAT);
@@ -145,7 +147,7 @@ async fn a_cycled_timeout_returns_within_the_block_and_outbids_itself_at_each_bl
 /// The peer can replace our claim of an expired incoming HTLC, and evict all that shares it.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_expired_htlc_shares_no_transaction_with_one_that_the_peer_cannot_spend() {
-    let mut testbed = Testbed::start(0, false).await;
+    let mut testbed = Testbed::start(0).await;
     let forwards = [
         testbed.send_forward(100_000, 0).await,
         testbed.send_forward(150_000, 20).await,
@@ -158,6 +160,7 @@ async fn an_expired_htlc_shares_no_transaction_with_one_that_the_peer_cannot_spe
         .misbehave(testbed.incoming, Misbehavior::WithholdRevocation)
         .await;
     testbed.fulfill_forwards(&forwards).await;
+    testbed.fixture.cluster.kill(Process::Watchtower);
     testbed.fixture.cluster.kill(Process::Node);
     let commitment = testbed
         .broadcast_as_peer(testbed.incoming, CommitmentChoice::Saved)

@@ -1,0 +1,238 @@
+//! The inputs that pay for an anchor spend or an HTLC transaction.
+
+use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
+use lnquorum_protocol::compute_reserve_fee_sat;
+use lnquorum_protocol::spend::{
+    Account, ChannelClaims, ClaimCosts, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
+};
+
+use crate::broadcast::Broadcaster;
+use crate::budget::{Expense, FeeSource};
+use crate::coins::{Lease, Share, Unconfirmed};
+use crate::escalation::URGENT_BLOCKS;
+use crate::fees::{FeeTarget, compute_descendant_budget_sat, compute_package_feerate};
+use crate::wallet::DUST_LIMIT_SAT;
+use crate::{OnChainError, Role, mempool};
+
+/// Anyone can deposit small outputs, and each input lowers the feerate that a cap buys.
+const MAX_FEE_INPUT_COUNT: usize = 4;
+
+/// An HTLC transaction or an anchor spend, which has no funds of its own for a fee.
+pub(super) struct FeePayment<'a> {
+    pub claims: ChannelClaims,
+    pub terms: ClaimCosts,
+    /// The outputs for which it competes with the peer.
+    pub contested: Vec<OutPoint>,
+    pub target: FeeTarget,
+    pub deadline: Option<u32>,
+    /// The mempool transaction that it replaces.
+    pub replaced: Option<Txid>,
+    /// The commitment of an anchor spend.
+    pub parent: Option<&'a Transaction>,
+    /// The total of the forwards that it protects.
+    pub forward_sat: u64,
+}
+
+/// One way to pay a [`FeePayment`].
+#[derive(Clone, Copy)]
+struct Attempt {
+    source: FeeSource,
+    target: FeeTarget,
+    terms: ClaimCosts,
+}
+
+impl Attempt {
+    fn compute_fee_sat(&self, input_count: usize) -> Option<u64> {
+        (self.target).compute_claim_fee_sat(&self.terms, WALLET_INPUT_WEIGHT * input_count as u64)
+    }
+
+    /// Several inputs pay at most half of the cap, so that a version with one can replace them.
+    fn compute_max_input_count(&self) -> usize {
+        let is_replaceable = |input_count: &usize| {
+            (self.compute_fee_sat(*input_count))
+                .is_some_and(|fee_sat| fee_sat <= self.terms.max_fee_sat / 2)
+        };
+        (2..=MAX_FEE_INPUT_COUNT).rfind(is_replaceable).unwrap_or(1)
+    }
+}
+
+impl Broadcaster<'_> {
+    /// Broadcasts `payment` with inputs of the first source that can pay.
+    pub async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
+        let mut shortage = None;
+        for attempt in self.list_attempts(&payment).await {
+            match self.pay_fee_from(&payment, attempt).await {
+                Err(
+                    error @ (OnChainError::InsufficientFunds { .. }
+                    | OnChainError::DailyFeeLimit { .. }),
+                ) => shortage = shortage.or(Some(error)),
+                result => return result,
+            }
+        }
+        shortage.map_or(Ok(()), Err)
+    }
+
+    /// The reserve is first, because a hostile node can double-spend the wallet's outputs.
+    async fn list_attempts(&self, payment: &FeePayment<'_>) -> Vec<Attempt> {
+        let build_attempt = |source| Attempt {
+            source,
+            target: payment.target,
+            terms: payment.terms,
+        };
+        let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];
+        if payment.deadline.is_none() {
+            // Only a transaction that confirms soon gets the reserve's only output.
+            let feerate = self.estimate_urgent_feerate().await;
+            attempts.push(Attempt {
+                target: payment.target.with_min_feerate(feerate),
+                ..attempts[0]
+            });
+        }
+        if payment.deadline.is_some() || self.role == Role::Recovery {
+            attempts.push(build_attempt(FeeSource::Wallet));
+        }
+        let budget_sat = compute_reserve_fee_sat(payment.forward_sat);
+        if payment.deadline.is_some() && budget_sat > 0 {
+            let mut backed = build_attempt(FeeSource::BackedReserve);
+            let is_sufficient = backed.compute_fee_sat(1) <= Some(budget_sat);
+            let feerate = (payment.target).compute_feerate(&payment.terms, WALLET_INPUT_WEIGHT);
+            backed.target = payment.target.with_min_feerate(feerate);
+            backed.terms.max_fee_sat = backed.terms.max_fee_sat.min(budget_sat);
+            attempts.insert(if is_sufficient { 0 } else { attempts.len() }, backed);
+        }
+        attempts
+    }
+
+    async fn estimate_urgent_feerate(&self) -> FeeRate {
+        let estimate = self.estimate_feerate(Some(self.height + URGENT_BLOCKS));
+        estimate.await.get_lower_bound()
+    }
+
+    /// Leases the inputs of the transaction that `payment` replaces, if they suffice for `attempt`.
+    async fn lease_replaced_inputs(&self, payment: &FeePayment<'_>, attempt: &Attempt) -> Lease {
+        let coins = self.wallet.get_coins(attempt.source.get_account());
+        let mut inputs = Vec::new();
+        if let Some(txid) = payment.replaced
+            && let Some(replaced) = mempool::find_transaction(self.rpc, txid).await
+        {
+            inputs = coins.list_inputs_of(&replaced);
+        }
+        let max_input_count = attempt.compute_max_input_count();
+        let total_sat: u64 = inputs.iter().map(|input| input.value_sat).sum();
+        let required_sat = attempt.compute_fee_sat(inputs.len()).unwrap_or(0) + DUST_LIMIT_SAT;
+        inputs.sort_by_key(|input| std::cmp::Reverse(input.value_sat));
+        if inputs.len() > max_input_count || total_sat < required_sat {
+            inputs.truncate(max_input_count - 1);
+        }
+        let mut lease = coins.lease_inputs(inputs);
+        lease.max_input_count = max_input_count;
+        lease
+    }
+
+    /// Returns how much of its account a transaction may occupy. One that `is_slow` may stay
+    /// unconfirmed, and one without a deadline can wait, so both leave outputs for urgent ones.
+    fn select_share(&self, payment: &FeePayment<'_>, account: Account, is_slow: bool) -> Share {
+        match (account, is_slow, payment.deadline) {
+            (Account::Wallet, true, _) => Share::HalfOrOne,
+            (Account::FeeReserve, true, _) => Share::Half,
+            (Account::FeeReserve, false, None) if self.demand.has_near_expiry => Share::Half,
+            (Account::FeeReserve, false, None) => Share::HalfOrOne,
+            _ => Share::All,
+        }
+    }
+
+    async fn pay_fee_from(
+        &self,
+        payment: &FeePayment<'_>,
+        attempt: Attempt,
+    ) -> Result<(), OnChainError> {
+        let (terms, account) = (&attempt.terms, attempt.source.get_account());
+        let Some(fee_sat) = attempt.compute_fee_sat(1) else {
+            return Ok(());
+        };
+        let is_slow = compute_package_feerate(terms, WALLET_INPUT_WEIGHT, fee_sat)
+            < self.estimate_urgent_feerate().await;
+        let mut lease = self.lease_replaced_inputs(payment, &attempt).await;
+        lease.share = self.select_share(payment, account, is_slow);
+        // A slow claim delays its descendants, the peer can exhaust a commitment's limits, and the
+        // wallet's inputs must be confirmed.
+        let may_join_chain = !is_slow && payment.parent.is_none() && account == Account::FeeReserve;
+        let unconfirmed = match may_join_chain && payment.replaced.is_none() {
+            true => Unconfirmed::WithBudget { fee_sat },
+            false => Unconfirmed::Never,
+        };
+        let compute_required_sat =
+            |input_count| attempt.compute_fee_sat(input_count).unwrap_or(0) + DUST_LIMIT_SAT;
+        lease
+            .select_inputs(unconfirmed, compute_required_sat)
+            .await?;
+        let Some(fee_sat) = attempt.compute_fee_sat(lease.inputs.len()) else {
+            return Ok(());
+        };
+        let request = SpendRequest {
+            purpose: Purpose::Claims(Box::new(payment.claims.clone())),
+            wallet_inputs: lease.inputs.clone(),
+            fee_sat,
+            account,
+        };
+        let transaction = (self.broadcast_within_budget(payment, attempt.source, request)).await?;
+        let wallet_weight = WALLET_INPUT_WEIGHT * lease.inputs.len() as u64;
+        self.record_bid(&payment.contested, terms, wallet_weight, fee_sat);
+        if may_join_chain {
+            let budget_sat = compute_descendant_budget_sat(terms, wallet_weight, fee_sat);
+            lease.record_claim(&transaction, fee_sat, budget_sat);
+        } else {
+            lease.record_spend();
+        }
+        let class = payment.parent.map_or("SecondLevel", |_| "Anchor");
+        let class = format_args!("{class} from {:?}", attempt.source);
+        self.log_broadcast(&transaction, fee_sat, class);
+        Ok(())
+    }
+
+    async fn broadcast_within_budget(
+        &self,
+        payment: &FeePayment<'_>,
+        source: FeeSource,
+        request: SpendRequest,
+    ) -> Result<Transaction, OnChainError> {
+        let expense = Expense {
+            contested: payment.contested[0],
+            source,
+            is_anchor_spend: payment.parent.is_some(),
+            fee_sat: request.fee_sat,
+            height: self.height,
+            backed_sat: self.demand.backed_sat,
+        };
+        let budget = &self.wallet.fee_budget;
+        let increase_sat = (budget.charge_expense(&expense, self.limits, self.role)).await?;
+        let result = self.sign_and_broadcast(request, payment.parent).await;
+        if result.is_err() {
+            budget.refund_expense(&expense, increase_sat).await;
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn several_inputs_pay_at_most_half_of_the_cap() {
+        for (sat_per_vb, expected_count) in [(25, 4), (80, 3), (95, 2), (120, 1)] {
+            let feerate = FeeRate::from_sat_per_vb_u32(sat_per_vb);
+            let attempt = Attempt {
+                source: FeeSource::BackedReserve,
+                target: FeeTarget::new(feerate, None, None).unwrap(),
+                terms: ClaimCosts {
+                    weight: 800,
+                    parent_weight: 0,
+                    parent_fee_sat: 0,
+                    max_fee_sat: 60_000,
+                },
+            };
+            assert_eq!(attempt.compute_max_input_count(), expected_count);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What a close rescues, and what the fee reserve backs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use lnquorum_channel::Side;
+use lnquorum_protocol::{Backing, Limits, Route, SlotState, compute_reserve_fee_sat};
+
+use crate::ChannelRecord;
+use crate::record::get_protected_msat;
+
+/// A commitment and its HTLC transaction need one block each.
+const MIN_CLAIM_BLOCKS: u32 = 2;
+/// The reserve backs a forward with the budgets of its three transactions, and one more as a margin.
+const BACKING_BUDGET_COUNT: u64 = 4;
+
+/// What we lose if no commitment of a channel confirms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Stake {
+    /// Our balance and the HTLCs that are worth claiming.
+    pub total_sat: u64,
+    /// The part that the fee reserve backs: forwards and received payments.
+    pub forward_sat: u64,
+    /// Whether an HTLC is worth claiming. Otherwise a missed deadline loses nothing more.
+    pub has_htlc: bool,
+}
+
+/// The incoming HTLCs of one channel whose preimage was known in time for a claim. A hostile node
+/// can hand in any preimage once its peer can time the HTLC out.
+#[derive(Default)]
+pub(super) struct ClaimableHtlcs {
+    htlc_ids: BTreeSet<u64>,
+}
+
+impl ClaimableHtlcs {
+    /// Adds the HTLCs of `record` that can still be claimed after `height` with `preimages`.
+    pub fn record_preimages(
+        &mut self,
+        record: &ChannelRecord,
+        preimages: &BTreeMap<[u8; 32], [u8; 32]>,
+        height: u32,
+    ) {
+        let claimable = (record.list_live_htlcs().map(|live| &live.htlc)).filter(|htlc| {
+            htlc.offerer == Side::Remote
+                && preimages.contains_key(&htlc.payment_hash)
+                && height + MIN_CLAIM_BLOCKS <= htlc.cltv_expiry
+        });
+        self.htlc_ids.extend(claimable.map(|htlc| htlc.id));
+    }
+
+    /// Returns the stake of the channel of `record`. `routes` lead into it, and the record may lack
+    /// their HTLCs. An HTLC below `min_htlc_sat` is lost in any case.
+    pub fn compute_stake(
+        &self,
+        record: &ChannelRecord,
+        preimages: &BTreeMap<[u8; 32], [u8; 32]>,
+        routes: &[Route],
+        min_htlc_sat: u64,
+    ) -> Stake {
+        let is_worth_claiming = |amount_msat: &u64| amount_msat / 1000 >= min_htlc_sat;
+        let channel = record.state.channel.as_ref();
+        let mut balance_msat = channel.map_or(0, |channel| channel.local_balance_msat);
+        let mut incoming_msat = 0u64;
+        for live in record.list_live_htlcs() {
+            match live.htlc.offerer {
+                Side::Local if !is_worth_claiming(&live.htlc.amount_msat) => {
+                    balance_msat = balance_msat.saturating_sub(live.htlc.amount_msat);
+                }
+                Side::Remote if self.htlc_ids.contains(&live.htlc.id) => {
+                    let amount_msat = Some(get_protected_msat(live, preimages));
+                    incoming_msat += amount_msat.filter(is_worth_claiming).unwrap_or(0);
+                }
+                _ => {}
+            }
+        }
+        let offered = (record.list_offered_htlcs())
+            .filter(|offered| !offered.is_fulfilled)
+            .map(|offered| {
+                let is_forward = matches!(offered.backing, Backing::Forward(_));
+                (offered.amount_msat, is_forward)
+            })
+            .chain(routes.iter().map(|route| (route.amount_msat, true)));
+        // Pending steps and routes can name any amount, but our balance pays for every real offer.
+        let offered = Vec::from_iter(offered.filter(|(amount_msat, _)| {
+            is_worth_claiming(amount_msat) && *amount_msat <= balance_msat + incoming_msat
+        }));
+        let forward_msat = (offered.iter().filter(|(_, is_forward)| *is_forward))
+            .map(|(amount_msat, _)| *amount_msat)
+            .fold(incoming_msat, u64::saturating_add);
+        let total_sat = (balance_msat + incoming_msat) / 1000;
+        Stake {
+            total_sat,
+            forward_sat: total_sat.min(forward_msat / 1000),
+            has_htlc: incoming_msat > 0 || !offered.is_empty(),
+        }
+    }
+}
+
+/// The demand of all channels on the fee reserve.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ReserveDemand {
+    /// The part of the reserve that backs the incoming HTLCs.
+    pub backed_sat: u64,
+    /// Whether an HTLC may soon need an output of the reserve.
+    pub has_near_expiry: bool,
+}
+
+impl ReserveDemand {
+    pub fn measure(states: &[Arc<SlotState>], height: u32, limits: &Limits) -> Self {
+        let channels = states.iter().filter_map(|state| state.channel.as_ref());
+        let (mut incoming_sat, mut has_near_expiry) = (0u64, false);
+        for htlc in (channels.flat_map(|channel| &channel.htlcs)).map(|live| &live.htlc) {
+            has_near_expiry |= htlc.cltv_expiry.abs_diff(height) <= limits.min_expiry_gap_blocks;
+            if htlc.offerer == Side::Remote && htlc.cltv_expiry > height {
+                incoming_sat = incoming_sat.saturating_add(htlc.amount_msat / 1000);
+            }
+        }
+        let backed_sat = BACKING_BUDGET_COUNT * compute_reserve_fee_sat(incoming_sat);
+        Self {
+            backed_sat: backed_sat.min(limits.fee_reserve_sat),
+            has_near_expiry,
+        }
+    }
+}

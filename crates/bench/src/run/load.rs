@@ -136,6 +136,8 @@ impl Load<'_> {
         let ending = match kind {
             FaultKind::ForceClose { .. } => Ending::ForceClose,
             FaultKind::PeerBreach { .. } => Ending::Breach,
+            // Those peers keep their own schedule.
+            FaultKind::Jam { .. } => return Ok(()),
             _ => {
                 return session
                     .send_command(Command::Connection {

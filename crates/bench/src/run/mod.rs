@@ -4,6 +4,7 @@ mod catch_up;
 mod chain;
 mod evidence;
 mod faults;
+mod jamming;
 mod limits;
 mod load;
 mod node_link;
@@ -25,10 +26,11 @@ use std::time::{Duration, Instant};
 
 use lnquorum_admin::audit::audit_directories;
 use lnquorum_client::Client;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use jamming::JamReport;
 pub use recovery::BurstRecovery;
 pub use report::{Latency, ProcessReport, Report};
 pub use resources::ResourceUsage;
@@ -39,6 +41,7 @@ use crate::load::{LoadGenerator, plan_channels};
 use crate::workload::{Workload, WorkloadError};
 use catch_up::CatchUpMonitor;
 use chain::{ChainMonitor, ChainRequest};
+use jamming::JammingPeers;
 use lnquorum_testkit::clock::{Timestamp, to_milliseconds};
 use lnquorum_testkit::cluster::ClusterError;
 use load::{Load, settle_channels};
@@ -189,7 +192,13 @@ pub async fn run_benchmark(
             setup_start.elapsed().as_secs_f64()
         ));
     }
+    let fee_reserve_sat = target.limits.policy.fee_reserve_sat;
+    let jamming_peers =
+        JammingPeers::open_channels(workload, target.peers_config.clone(), fee_reserve_sat).await?;
     setup.prepare_channels().await?;
+    if jamming_peers.is_some() {
+        setup.establish_peers().await?;
+    }
     target
         .testbed
         .call(testbed::Testbed::take_snapshots)
@@ -210,6 +219,11 @@ pub async fn run_benchmark(
     let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(chain_receiver, block_interval)));
     let catch_ups = CatchUpMonitor::new(&target.operator);
     let start = Timestamp::now();
+    let jam_report = jamming_peers.map(|peers| {
+        let (sender, receiver) = watch::channel(JamReport::default());
+        session.tasks.spawn(peers.run(start, sender));
+        receiver
+    });
     let mut load = Load {
         session: &mut session,
         workload,
@@ -293,6 +307,7 @@ pub async fn run_benchmark(
         htlc_signatures_per_s: (work.htlc_signature_count - work_before.htlc_signature_count)
             as f64
             / elapsed_s,
+        jam: jam_report.map(|report| *report.borrow()),
         released_held_forward_count: session.generator.get_released_count(),
         reconnect_ms: evidence::measure_reconnection(&session, &reconnect_times)
             .map(to_milliseconds),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use lnquorum_admin::audit::AuditReport;
 use serde::Serialize;
 
-use super::BurstRecovery;
 use super::resources::ResourceUsage;
+use super::{BurstRecovery, JamReport};
 use crate::checker::{Category, Finding};
 use crate::load::arrivals::ARRIVALS_PER_FORWARD;
 use crate::load::{Arrival, Outcome};
@@ -41,6 +41,8 @@ pub struct Report {
     pub other_channels_latency_ms: Latency,
     /// `None` for a workload without a burst.
     pub burst: Option<BurstRecovery>,
+    /// `None` for a workload without the fault `jam`.
+    pub jam: Option<JamReport>,
     pub released_held_forward_count: u64,
     pub failed_channel_count: usize,
     pub lost_update_count: u64,

@@ -100,6 +100,17 @@ impl Setup<'_> {
         self.revoke_first_states().await
     }
 
+    /// Gives each peer a record of one settled forward.
+    pub async fn establish_peers(&mut self) -> Result<(), BenchError> {
+        let channels = (0..self.workload.get_peer_count()).map(|channel| (channel, channel));
+        let htlc_msat = self.workload.traffic.htlc_sat * 1000;
+        self.commit_forwards(channels.collect(), |generator, channels| {
+            generator.start_transfer(channels, htlc_msat)
+        })
+        .await?;
+        settle_channels(self.session).await
+    }
+
     /// Starts a forward on each pair of `channels`, and repeats those that are refused, as they are
     /// on an overloaded host, with half the window.
     async fn commit_forwards(

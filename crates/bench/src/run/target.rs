@@ -50,6 +50,8 @@ pub struct Target {
     pub nodes: Vec<(SocketAddr, PathBuf)>,
     pub ledger: LedgerClient,
     pub limits: DeploymentLimits,
+    /// With which peers in this process reach the node.
+    pub peers_config: PeersConfig,
     pub testbed: TestbedHandle,
 }
 
@@ -134,19 +136,20 @@ impl Target {
         }
         let ledger = LedgerClient::new(&config.ledger)?;
         peer_addresses.insert(0, node.peer_listen);
+        let peers_config = PeersConfig {
+            dialer: Dialer::for_addresses(peer_addresses)
+                .add_round_trip(workload.peers.get_round_trip()?)?,
+            node_id: NodeKey::derive(&KeyFile::load(&node_directory)?.identity).get_node_id(),
+            ledger: ledger.clone(),
+            peer_count: workload.get_peer_count(),
+            options: PeerOptions {
+                closes_on_error: false,
+                ..PeerOptions::new(workload.seed)
+            },
+        };
         let peers = match &testbed {
             Some(testbed) => connect_peers(testbed.get_peers_address()).await?,
-            None => Peers::start(PeersConfig {
-                dialer: Dialer::for_addresses(peer_addresses)
-                    .add_round_trip(workload.peers.get_round_trip()?)?,
-                node_id: NodeKey::derive(&KeyFile::load(&node_directory)?.identity).get_node_id(),
-                ledger: ledger.clone(),
-                peer_count: workload.get_peer_count(),
-                options: PeerOptions {
-                    closes_on_error: false,
-                    ..PeerOptions::new(workload.seed)
-                },
-            }),
+            None => Peers::start(peers_config.clone()),
         };
         let mut nodes = vec![(node.control_listen, node_directory)];
         let standby = testbed.iter().flat_map(|testbed| &testbed.standby);
@@ -160,6 +163,7 @@ impl Target {
                 nodes,
                 ledger,
                 limits,
+                peers_config,
                 testbed,
             },
             peers,

@@ -5,6 +5,8 @@ use serde::Deserialize;
 
 use super::{MAX_DELAY_MS, MAX_TIME_S, Workload, check_range};
 
+const MAX_JAMMING_PEER_COUNT: u32 = 500;
+
 /// One scheduled fault.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
 #[serde(try_from = "FaultTable")]
@@ -60,6 +62,11 @@ pub enum FaultKind {
         /// How many.
         channel_count: u32,
     },
+    /// New peers offer twice the fee reserve in forwards, and never resolve them.
+    Jam {
+        /// How many. They are in addition to the workload's peers.
+        peer_count: u32,
+    },
 }
 
 /// The voters that a fault affects.
@@ -110,6 +117,7 @@ impl FaultKind {
                 | Self::ReconnectAll
                 | Self::ForceClose { .. }
                 | Self::PeerBreach { .. }
+                | Self::Jam { .. }
         )
     }
 }
@@ -135,6 +143,7 @@ impl std::fmt::Display for FaultKind {
             Self::Wipe(voters) => write!(formatter, "{voters} wiped"),
             Self::Rollback(voters) => write!(formatter, "{voters} rolled back"),
             Self::Lie { voters, behavior } => write!(formatter, "{voters} lying ({behavior:?})"),
+            Self::Jam { peer_count } => write!(formatter, "{peer_count} new peer(s) hold forwards"),
             Self::NodeRestart => write!(formatter, "node killed"),
             Self::Failover => write!(formatter, "failover to the other node"),
             Self::ReconnectAll => write!(formatter, "all peers reconnect"),
@@ -180,6 +189,9 @@ impl Fault {
             FaultKind::Slow { delay_ms, .. } => {
                 check_range("delay_ms", delay_ms, 0.0, MAX_DELAY_MS)
             }
+            FaultKind::Jam { peer_count } => {
+                check_range("peer_count", peer_count, 1, MAX_JAMMING_PEER_COUNT)
+            }
             _ => Ok(()),
         }
     }
@@ -201,6 +213,7 @@ enum KindName {
     Replace,
     ForceClose,
     PeerBreach,
+    Jam,
 }
 
 #[derive(Deserialize)]
@@ -216,6 +229,7 @@ struct FaultTable {
     delay_ms: Option<f64>,
     behavior: Option<LieBehavior>,
     channel_count: Option<u32>,
+    peer_count: Option<u32>,
 }
 
 impl TryFrom<FaultTable> for Fault {
@@ -248,6 +262,9 @@ impl TryFrom<FaultTable> for Fault {
                 voters: take_voters()?,
                 behavior: take_value(&mut table.behavior, "behavior")?,
             },
+            KindName::Jam => FaultKind::Jam {
+                peer_count: take_value(&mut table.peer_count, "peer_count")?,
+            },
             KindName::NodeRestart => FaultKind::NodeRestart,
             KindName::Failover => FaultKind::Failover,
             KindName::ReconnectAll => FaultKind::ReconnectAll,
@@ -268,6 +285,7 @@ impl TryFrom<FaultTable> for Fault {
             ("delay_ms", table.delay_ms.is_some()),
             ("behavior", table.behavior.is_some()),
             ("channel_count", table.channel_count.is_some()),
+            ("peer_count", table.peer_count.is_some()),
         ];
         if let Some((key, _)) = unused_keys.iter().find(|(_, is_unused)| *is_unused) {
             return Err(format!("this kind of fault does not take {key}"));

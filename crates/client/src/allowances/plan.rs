@@ -215,7 +215,7 @@ impl Plan {
         let is_due = self.has_queued_entries()
             || is_worth_a_step(released_msat, validation_context)
             || (released_msat > 0 && exceeds_limit(&certified, validation_context));
-        if is_due && self.submitted.is_none() {
+        if is_due && self.submitted.is_none() && self.queued != AllowanceUpdate::default() {
             self.submitted = Some(self.take_queued_update());
         }
         self.submitted.clone()

@@ -1,6 +1,6 @@
 //! Exhaustive [Stateright](stateright) models of one channel. The crate's root models separate hold
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
-//! recovery, and [`timeouts`] the ballots' timers.
+//! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
 //! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
@@ -8,6 +8,7 @@
 //! `journal/quorum-rule.md` lists the abstractions, why each is sound, and the results.
 
 pub mod ballots;
+pub mod decisions;
 pub mod timeouts;
 
 mod config;

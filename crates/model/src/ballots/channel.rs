@@ -206,6 +206,10 @@ impl StepTree {
         tree
     }
 
+    pub fn count_steps(&self) -> usize {
+        self.steps.len()
+    }
+
     pub fn get_step(&self, index: StepIndex) -> &Step {
         &self.steps[usize::from(index)]
     }

@@ -30,6 +30,8 @@ pub struct Config {
     pub ballot_count: u8,
     /// The commitment numbers whose versions may be prepared. Each is a separate agreement instance.
     pub ballot_numbers: &'static [u8],
+    /// The highest epoch of promises and proposals, at most 3. With 0, no step is decided.
+    pub epoch_count: u8,
     /// Whether voters restart with intact disks, and adopt any valid step that a byzantine voter reports.
     pub has_restarts: bool,
     /// Distinct honest voters that may lose their disks, each any number of times.
@@ -59,6 +61,10 @@ pub enum Mutation {
     NoBallots,
     /// A voter in a ballot votes on steps.
     StepVoteInBallot,
+    /// A voter in a ballot votes on decided steps.
+    DecidedVoteInBallot,
+    /// A weakened rule for promises or acceptances.
+    Decision(crate::decisions::Mutation),
     /// A voter in a ballot gives plain close votes.
     PlainCloseInBallot,
     /// A plain close needs `close_quorum` votes.
@@ -117,6 +123,7 @@ impl Config {
             has_our_update: true,
             ballot_count: 1,
             ballot_numbers: &[0, 1, 2, 3],
+            epoch_count: 0,
             has_restarts: false,
             rollback_voter_count: 0,
             rollback: Rollback::Unrestricted,

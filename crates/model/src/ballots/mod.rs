@@ -1,4 +1,4 @@
-//! Model of one channel's merged steps, close ballots, restarts and recovery.
+//! Model of one channel's merged steps, decisions, close ballots, restarts and recovery.
 //!
 //! As in the two-step model, the coordinators, the peer and the Byzantine voters have no state, and
 //! may hide every certificate. Voters enter ballots at any time; [`crate::timeouts`] models the
@@ -30,6 +30,11 @@ pub struct BallotModel {
 impl BallotModel {
     /// Enumerates the steps of `config`.
     pub fn new(config: Config) -> Self {
+        // A voter that has lost its disk would be counted twice in a quorum of promises.
+        assert!(
+            config.epoch_count == 0 || config.rollback_voter_count == 0,
+            "expected no rollback with epochs"
+        );
         let tree = StepTree::new(&config);
         Self { config, tree }
     }

@@ -6,6 +6,7 @@ use super::BallotModel;
 use super::channel::{Stage, VersionIndex};
 use super::coordinator::find_closing_version;
 use super::state::{State, list_indexes};
+use crate::decisions::ONE_CERTIFICATE;
 use crate::{BROADCASTABLE_STATE, NO_SECRET_WITH_SIGNATURE, ONE_SESSION_PER_BASE_NONCE};
 
 /// A closing version has every update that a certified state shows as irrevocably committed.
@@ -16,6 +17,11 @@ pub const NO_FAIL_BACK_OF_PAID_FORWARD: &str = "no fail-back of a paid forward";
 
 pub(super) fn list_properties() -> Vec<Property<BallotModel>> {
     vec![
+        Property::always(ONE_CERTIFICATE, |model: &BallotModel, state: &State| {
+            let step_counts =
+                list_indexes(state.certified).map(|index| model.tree.get_step(index).step_count);
+            step_counts.max() == Some(state.certified.count_ones() as u8 - 1)
+        }),
         Property::always(NO_SECRET_WITH_SIGNATURE, |model, state: &State| {
             list_indexes(state.closed).all(|version| is_unrevoked(model, state, version))
         }),
@@ -41,6 +47,13 @@ pub(super) fn list_properties() -> Vec<Property<BallotModel>> {
                         && has_committed_updates(model, state, version)
                 })
         }),
+        Property::sometimes(
+            "a permitted decision lets a voter vote for two siblings",
+            |model: &BallotModel, state: &State| {
+                model.config.epoch_count == 0
+                    || state.count_voters(|voter| voter.step_votes.count_ones() > 1) > 0
+            },
+        ),
         Property::sometimes(
             "a version closes that no certified step holds",
             |model: &BallotModel, state: &State| {

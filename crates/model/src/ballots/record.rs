@@ -3,6 +3,7 @@
 use super::BallotModel;
 use super::channel::{FreshProposal, Step, StepIndex, VersionIndex};
 use super::config::{Mutation, NUMBER_COUNT};
+use crate::decisions::acceptor::Acceptor;
 
 /// A prepare certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +38,7 @@ pub(super) struct Record {
     pub sign_watermark: Option<u8>,
     pub ballot: u8,
     pub locks: Locks,
+    pub acceptor: Acceptor,
 }
 
 impl Proposal {
@@ -91,18 +93,31 @@ impl Record {
     }
 
     /// Whether the voter can vote for the step at `index`, now or after it installs the parent.
-    pub fn can_vote_on_step(&self, model: &BallotModel, index: StepIndex) -> bool {
+    /// It leaves out the voter's promise.
+    pub fn can_vote_on_step(
+        &self,
+        model: &BallotModel,
+        index: StepIndex,
+        has_decision: bool,
+    ) -> bool {
         let step = model.tree.get_step(index);
         let revoked_count = step.channel.revoked_count;
         let is_revoking = revoked_count > model.tree.get_step(step.parent).channel.revoked_count;
         let is_unlocked = if self.certified == step.parent {
-            self.pending.iter().flatten().all(|&other| other == index)
+            has_decision || self.pending.iter().flatten().all(|&other| other == index)
         } else {
             model.tree.get_step(self.certified).step_count + 1 < step.step_count
         };
         is_unlocked
-            && (self.ballot == 0 || model.has_mutation(Mutation::StepVoteInBallot))
+            && (self.ballot == 0
+                || model.has_mutation(Mutation::StepVoteInBallot)
+                || (has_decision && model.has_mutation(Mutation::DecidedVoteInBallot)))
             && !(is_revoking && self.sign_watermark.is_some_and(|mark| mark < revoked_count))
+    }
+
+    /// Drops every pending step except the one at `index`.
+    pub fn drop_siblings(&mut self, index: StepIndex) {
+        self.pending = [self.pending.contains(&Some(index)).then_some(index), None];
     }
 
     /// Records a step as pending, after a request or a report.
@@ -126,6 +141,7 @@ impl Record {
         if step.step_count > model.tree.get_step(self.certified).step_count {
             self.certified = index;
             self.pending = [None; 2];
+            self.acceptor = Acceptor::default();
             self.revoked_count = self.revoked_count.max(step.channel.revoked_count);
         }
     }

@@ -4,6 +4,7 @@ use super::BallotModel;
 use super::channel::{Operation, PeerUpdate};
 use super::config::{MAX_BALLOT_COUNT, Mutation};
 use super::record::{Entry, Lock, Proposal, Record};
+use crate::decisions::acceptor::Signatures;
 
 /// A bit set of step indexes or of version indexes.
 pub(super) type IndexSet = u64;
@@ -23,6 +24,8 @@ pub struct State {
     pub(super) voters: Vec<Voter>,
     /// Steps with a quorum of votes, whether or not an honest party has seen the certificate.
     pub(super) certified: IndexSet,
+    /// The promises and acceptances.
+    pub(super) signatures: Signatures,
     /// For each ballot from 1, the versions with a prepare certificate.
     pub(super) prepared: [IndexSet; MAX_BALLOT_COUNT],
     /// The proposals of the honest tool's pins, which a device stores and reports.
@@ -107,7 +110,18 @@ impl State {
                 ..Voter::default()
             }
         });
+        let step_count = if config.epoch_count > 0 {
+            model.tree.count_steps()
+        } else {
+            0
+        };
+        let required_count = config.get_update_quorum() - config.count_byzantine_voters();
+        let mutation = match config.mutation {
+            Some(Mutation::Decision(mutation)) => Some(mutation),
+            _ => None,
+        };
         let mut state = Self {
+            signatures: Signatures::new(step_count, required_count, mutation),
             voters: voters.collect(),
             certified: 1,
             prepared: [0; MAX_BALLOT_COUNT],
@@ -192,7 +206,10 @@ impl State {
             // That vote changes nothing on this channel, so the adversary takes it at once.
             voter.has_fail_back_vote |=
                 is_paid && voter.frozen_entry.is_none() && !voter.record.has_preimage(model);
-            if voter.record.ballot > 0 && !model.has_mutation(Mutation::StepVoteInBallot) {
+            if voter.record.ballot > 0
+                && !model.has_mutation(Mutation::StepVoteInBallot)
+                && !model.has_mutation(Mutation::DecidedVoteInBallot)
+            {
                 voter.record.sign_watermark = None;
             }
         }
@@ -213,7 +230,10 @@ impl State {
     }
 
     fn tally_step_votes(&mut self, model: &BallotModel) {
-        let quorum = model.config.get_update_quorum();
+        let (quorum, has_epochs) = (
+            model.config.get_update_quorum(),
+            model.config.epoch_count > 0,
+        );
         let voted = (self.voters.iter()).fold(0, |set, voter| set | voter.step_votes);
         for index in list_indexes(voted) {
             let has_vote = |voter: &Voter| voter.step_votes & 1 << index != 0;
@@ -224,7 +244,7 @@ impl State {
                 && self.is_reachable(model, quorum, |voter| {
                     has_vote(voter)
                         || (voter.frozen_entry.is_none()
-                            && voter.record.can_vote_on_step(model, index))
+                            && voter.record.can_vote_on_step(model, index, has_epochs))
                 });
             if !is_undecided {
                 (self.voters.iter_mut()).for_each(|voter| voter.step_votes &= !(1 << index));

@@ -4,14 +4,19 @@ use super::config::Mutation;
 use super::record::{Lock, Record};
 use super::state::{IndexSet, Role, State, Voter, list_indexes};
 use super::{BallotModel, recovery};
-use crate::Rollback;
+use crate::{Rollback, decisions};
 
 /// One atomic transition. `voter` is an index into the current state, which each transition sorts
 /// again. `step` and `version` are indexes into the model's tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Locks on a step and votes for it. A device gives no vote for an invalid one.
+    /// If the step is decided, the voter first drops its siblings.
     VoteStep { voter: usize, step: u8 },
+    /// Promises an epoch for the voter's next sequence number.
+    Promise { voter: usize, epoch: u8 },
+    /// Receives a justified proposal.
+    Accept { voter: usize, epoch: u8, step: u8 },
     /// Restarts with an intact disk, and adopts a step from a report.
     AdoptStep { voter: usize, step: u8 },
     /// Installs a certified state.
@@ -63,8 +68,19 @@ fn list_step_actions(model: &BallotModel, state: &State, voter: usize, actions: 
         ..
     } = &state.voters[voter];
     let own = model.tree.get_step(record.certified);
+    let epochs = (1..=model.config.epoch_count)
+        .filter(|_| frozen_entry.is_none() && !own.children.is_empty());
+    actions.extend(epochs.clone().map(|epoch| Action::Promise { voter, epoch }));
     for &step in &own.children {
-        if frozen_entry.is_none() && record.can_vote_on_step(model, step) {
+        let justified = epochs
+            .clone()
+            .filter(|&epoch| state.signatures.is_justified(epoch, step));
+        actions.extend(justified.map(|epoch| Action::Accept { voter, epoch, step }));
+        let is_decided = state.signatures.is_decided(step);
+        if frozen_entry.is_none()
+            && (is_decided || state.signatures.admits_owner(&record.acceptor))
+            && record.can_vote_on_step(model, step, is_decided)
+        {
             actions.push(Action::VoteStep { voter, step });
         }
         if model.config.has_restarts && model.tree.get_step(step).is_valid {
@@ -148,9 +164,34 @@ pub(super) fn apply_action(model: &BallotModel, state: &State, action: Action) -
     match action {
         Action::VoteStep { voter, step } => {
             let voter = &mut next.voters[voter];
+            if state.signatures.is_decided(step) {
+                voter.record.drop_siblings(step);
+            }
             voter.record.lock_on_step(model, step);
             if model.tree.get_step(step).is_valid || voter.role == Role::Witness {
                 voter.step_votes |= 1 << step;
+            }
+        }
+        Action::Promise { voter, epoch } => {
+            let record = &mut next.voters[voter].record;
+            let pending = record
+                .pending
+                .iter()
+                .flatten()
+                .fold(0, |set, step| set | 1 << step);
+            let siblings = &model.tree.get_step(record.certified).children;
+            (next.signatures).promise_epoch(&mut record.acceptor, pending, siblings, epoch);
+        }
+        Action::Accept { voter, epoch, step } => {
+            let record = &mut next.voters[voter].record;
+            if next
+                .signatures
+                .accept_step(&mut record.acceptor, epoch, step)
+                && state
+                    .signatures
+                    .has_mutation(decisions::Mutation::UnlockAtAcceptance)
+            {
+                record.drop_siblings(step);
             }
         }
         Action::AdoptStep { voter, step } => next.voters[voter].record.lock_on_step(model, step),

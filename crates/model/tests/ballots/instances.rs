@@ -76,6 +76,16 @@ pub fn build_restarts() -> Config {
     }
 }
 
+/// Promises in `epoch_count` epochs, and decisions that release the lock on a merged step.
+pub fn build_decisions(epoch_count: u8) -> Config {
+    Config {
+        step_count: 1,
+        epoch_count,
+        ballot_numbers: &[0, 1],
+        ..build_sequence()
+    }
+}
+
 /// No Byzantine voter, and `rollback_voter_count` that lose their disks.
 pub fn build_rollbacks(rollback_voter_count: usize, rollback: Rollback) -> Config {
     Config {

@@ -33,6 +33,11 @@ define_large_tests! {
         ..build_forwards()
     };
     restarts_in_sequence: Config { step_count: 2, ..build_restarts() };
+    decisions_in_two_epochs: build_decisions(2);
+    decisions_on_two_versions: Config { epoch_count: 1, ..build_ballots(1) };
+    decisions_with_restarts: Config { has_restarts: true, ..build_decisions(1) };
+    decisions_with_recovery: Config { epoch_count: 1, ..build_recovery() };
+    decisions_with_a_forward: Config { epoch_count: 1, step_count: 1, ..build_forwards() };
     one_rollback_in_two_ballots: Config { ballot_count: 2, ..build_rollbacks(1, Rollback::Unrestricted) };
     one_rollback_with_forwards: Config { byzantine_device_count: 0, rollback_voter_count: 1, ..build_forwards() };
     recovery_in_two_ballots: Config { ballot_count: 2, ..build_recovery() };

@@ -1,7 +1,8 @@
-//! Exhaustive checks of merged steps, close ballots and recovery, and counterexamples for each
-//! weakened rule. Run with `--nocapture` to print state counts and traces.
+//! Exhaustive checks of merged steps, decisions, close ballots and recovery, and counterexamples for
+//! each weakened rule. Run with `--nocapture` to print state counts and traces.
 
 mod counterexamples;
+mod decisions;
 mod exhaustive;
 mod instances;
 mod large;

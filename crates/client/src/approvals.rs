@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
     Act, Approval, Attested, Cluster, RecoveryPlan, Report, ReportRequest, Request, Response,
-    Settings, VoterIndex, list_recorded_amendments,
+    Settings, VoterIndex, find_node_key_version, list_recorded_amendments,
 };
 use tokio::time::Instant;
 
@@ -46,6 +46,10 @@ impl Approvals {
 
     pub fn get_version(&self, version: u32) -> Option<Arc<Settings>> {
         self.versions.get(version as usize).cloned()
+    }
+
+    pub fn get_node_key_version(&self) -> u32 {
+        find_node_key_version(&self.versions)
     }
 
     /// Tells whether `key` is, or may be, the node's in `version` or a later one.

@@ -10,7 +10,7 @@ use lnquorum_protocol::{Cluster, Settings, ValidationContext};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -27,12 +27,8 @@ use crate::log::queue::LogQueue;
 use crate::points::PointFetcher;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
-use crate::steps::rate::StepRate;
-use crate::steps::takeover::Takeover;
+use crate::steps::Steps;
 use crate::watchtowers::Watchtowers;
-
-/// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
-const MAX_ACTIVE_STEP_COUNT: usize = 4096;
 
 /// The most curve operations, of about 50 us each, that run on a runtime thread.
 const MAX_INLINE_OPERATION_COUNT: usize = 16;
@@ -58,14 +54,12 @@ pub(crate) struct Shared {
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
     pub claims: mpsc::Sender<QueuedClaim>,
-    pub step_permits: Semaphore,
-    pub step_rate: Mutex<StepRate>,
+    pub steps: Steps,
     pub signer_rotation: AtomicUsize,
     pub availability: watch::Sender<bool>,
     /// Cancelled once the log and the reports of a quorum are merged.
     pub recovered: CancellationToken,
     pub fence: Fence,
-    pub takeover: Takeover,
     shutdown: CancellationToken,
     tasks: TaskTracker,
     rng: Mutex<StdRng>,
@@ -97,13 +91,11 @@ impl Client {
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),
                 claims,
-                step_permits: Semaphore::new(MAX_ACTIVE_STEP_COUNT),
-                step_rate: Mutex::default(),
+                steps: Steps::default(),
                 signer_rotation: AtomicUsize::new(0),
                 availability: watch::Sender::new(false),
                 recovered: CancellationToken::new(),
                 fence,
-                takeover: Takeover::default(),
                 shutdown,
                 tasks: TaskTracker::new(),
                 rng: Mutex::new(StdRng::from_seed(options.rng_seed)),
@@ -114,7 +106,7 @@ impl Client {
             client.load_log(&*log).await?;
             client.spawn(|client| client.run_log_writer(log, log_receiver));
             client.spawn(|client| client.run_fence(confirmation_requests));
-            client.spawn(Self::recover_records);
+            client.spawn(Self::run_takeover);
             client.spawn(async |client| {
                 client.wait_until_recovered().await;
                 join(client.run_slot_pool(), client.run_allowance_upkeep()).await;

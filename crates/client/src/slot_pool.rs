@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use lnquorum_crypto::SlotKeys;
 use lnquorum_protocol::{
     Attested, Operation, PAYMENT_SLOT, Request, Reservation, Response, Rule, Slot, SlotState,
@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout_at};
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
 use crate::log::queue::RecordKind;
-use crate::slots::SlotEntry;
+use crate::steps::driver::StepDriver;
 use crate::{Client, StepRequest};
 
 /// Slots in one request, which takes a device about 4 ms.
@@ -80,10 +80,15 @@ impl Client {
     pub async fn reserve_slot(&self) -> Result<Arc<SlotState>> {
         self.check_proposing()?;
         let task = self.spawn(async |client| {
-            let (slot, statements) = client.take_free_slot().await?;
-            let entry = client.shared.slots.get_or_insert_entry(slot);
-            let _step_guard = entry.step_lock.lock().await;
-            client.run_reservation(&entry, slot, statements).await
+            loop {
+                let (slot, statements) = client.take_free_slot().await?;
+                let driver = StepDriver::lock_slot(&client, slot).await;
+                match client.run_reservation(driver, slot, statements).await {
+                    // An earlier process has reserved the slot.
+                    Err(ClientError::Superseded) => {}
+                    result => return result,
+                }
+            }
         });
         flatten_task_result(task.await)
     }
@@ -92,9 +97,8 @@ impl Client {
     pub async fn reserve_payment_slot(&self) -> Result<Arc<SlotState>> {
         self.check_proposing()?;
         let task = self.spawn(async |client| {
-            let entry = client.shared.slots.get_or_insert_entry(PAYMENT_SLOT);
-            let _step_guard = entry.step_lock.lock().await;
-            client.finish_pending_steps(&entry).await?;
+            let mut driver = StepDriver::lock_slot(&client, PAYMENT_SLOT).await;
+            driver.finish_pending_steps().await?;
             if let Some(state) = client.get_state(PAYMENT_SLOT) {
                 return Ok(state);
             }
@@ -113,7 +117,7 @@ impl Client {
                     .concat(),
             };
             client
-                .run_reservation(&entry, PAYMENT_SLOT, statements)
+                .run_reservation(driver, PAYMENT_SLOT, statements)
                 .await
         });
         flatten_task_result(task.await)
@@ -290,15 +294,14 @@ impl Client {
         }
     }
 
-    /// The caller holds the slot's step lock.
     async fn run_reservation(
         &self,
-        entry: &SlotEntry,
+        driver: StepDriver,
         slot: Slot,
         statements: Statements,
     ) -> Result<Arc<SlotState>> {
         let result = self
-            .submit_reservation(entry, slot, statements.clone())
+            .submit_reservation(driver, slot, statements.clone())
             .await;
         if !self.shared.slots.is_used(slot) {
             self.shared.slot_pool.insert_slot(slot, statements);
@@ -309,29 +312,31 @@ impl Client {
 
     async fn submit_reservation(
         &self,
-        entry: &SlotEntry,
+        mut driver: StepDriver,
         slot: Slot,
         share_points: Statements,
     ) -> Result<Arc<SlotState>> {
-        let permit = self.shared.step_permits.acquire().await;
-        let points = self.fetch_first_points(slot).await?;
-        drop(permit);
+        let points = async {
+            let _permit = self.shared.steps.permits.acquire().await;
+            self.fetch_first_points(slot).await
+        };
+        let (is_reserved, points) = join(driver.finish_pending_steps(), points).await;
+        if is_reserved? {
+            return Err(ClientError::Superseded);
+        }
         let reservation = Reservation {
             share_points,
             nonce_salt: self.generate_randomness(),
-            points,
+            points: points?,
         };
         let operations = vec![Operation::Reserve(Box::new(reservation))];
-        let step = self
-            .run_step(
-                entry,
-                StepRequest {
-                    slot,
-                    operations,
-                    note: Vec::new(),
-                    peer_nonce: None,
-                },
-            )
+        let step = driver
+            .run_step(StepRequest {
+                slot,
+                operations,
+                note: Vec::new(),
+                peer_nonce: None,
+            })
             .await?;
         Ok(step.state)
     }

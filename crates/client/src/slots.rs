@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::points::PointQueue;
+use crate::steps::proposer::Proposer;
 
 #[derive(Default)]
 pub(crate) struct SlotTable {
@@ -26,7 +27,9 @@ pub(crate) struct SlotTable {
 #[derive(Default)]
 pub(crate) struct SlotEntry {
     /// Held while a step is prepared, logged and certified.
-    pub step_lock: Arc<tokio::sync::Mutex<()>>,
+    pub proposer: Arc<tokio::sync::Mutex<Proposer>>,
+    /// Set once no earlier process can have certified a step that this one does not know of.
+    pub resumed: tokio::sync::SetOnce<()>,
     /// Signalled when the request for one of the slot's points ends.
     pub points_changed: tokio::sync::Notify,
     pub data: Mutex<SlotData>,
@@ -58,6 +61,11 @@ pub(crate) struct CheckedOffer {
 }
 
 impl SlotData {
+    /// Tells whether the slot has a pending step, or no request to force close.
+    pub fn expects_step(&self) -> bool {
+        !self.pending_steps.is_empty() || self.close_request.is_none()
+    }
+
     /// Returns the number of certified steps, which is the sequence number of the next one.
     pub fn get_step_count(&self) -> u64 {
         self.certified

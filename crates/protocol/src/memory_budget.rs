@@ -1,4 +1,4 @@
-//! Bounds the memory that a node can fill with pending steps and with large states, over all slots.
+//! Bounds the memory that a node can fill with uncertified steps and with large states, over all slots.
 //!
 //! Each voter counts for itself, and above its budget answers "not yet" before it locks on a step.
 //! No voter so prefers another step, and the same step is certified once there is room.
@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::{
-    Limits, Missing, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step, ValidationContext,
-    check_funding, count_encoded_bytes,
+    Limits, Missing, PAYMENT_SLOT, Refusal, SignedStep, Slot, SlotState, Step, StepProposal,
+    ValidationContext, check_funding, count_encoded_bytes,
 };
 
 /// The budget for each of `max_slot_count` slots, so that an amendment can raise it.
@@ -33,6 +33,13 @@ const FULFILLMENT_BYTES: usize = 64;
 /// What counts against one voter's budget.
 #[derive(Debug, Default)]
 pub(crate) struct MemoryUsage {
+    /// Pending steps, preimages and the lists in states.
+    records: ByteCounts,
+    proposals: ByteCounts,
+}
+
+#[derive(Debug, Default)]
+struct ByteCounts {
     slot_bytes: BTreeMap<Slot, usize>,
     total_bytes: usize,
 }
@@ -46,12 +53,24 @@ impl Limits {
     }
 }
 
+impl ByteCounts {
+    fn set_slot_bytes(&mut self, slot: Slot, size_bytes: usize) {
+        let previous_bytes = match size_bytes {
+            0 => self.slot_bytes.remove(&slot),
+            _ => self.slot_bytes.insert(slot, size_bytes),
+        };
+        self.total_bytes = self.total_bytes + size_bytes - previous_bytes.unwrap_or(0);
+    }
+}
+
 impl MemoryUsage {
-    /// Counts `pending`, the recorded preimages and the largest of `states` for `slot`, instead of what it counted before.
+    /// Counts `pending`, `proposal`, the recorded preimages and the largest of `states` for `slot`,
+    /// instead of what it counted before.
     pub fn update_slot<'a>(
         &mut self,
         slot: Slot,
         pending: &[Arc<SignedStep>],
+        proposal: Option<&Arc<StepProposal>>,
         preimage_count: usize,
         states: impl IntoIterator<Item = &'a SlotState>,
     ) {
@@ -59,15 +78,18 @@ impl MemoryUsage {
         let list_bytes = list_bytes.unwrap_or(0) + FULFILLMENT_BYTES * preimage_count;
         let size_bytes = (pending.iter().map(count_encoded_bytes)).sum::<usize>()
             + list_bytes.saturating_sub(UNCOUNTED_LIST_BYTES);
-        let previous_bytes = match size_bytes {
-            0 => self.slot_bytes.remove(&slot),
-            _ => self.slot_bytes.insert(slot, size_bytes),
-        };
-        self.total_bytes = self.total_bytes + size_bytes - previous_bytes.unwrap_or(0);
+        self.records.set_slot_bytes(slot, size_bytes);
+        (self.proposals).set_slot_bytes(slot, proposal.map_or(0, count_encoded_bytes));
     }
 
+    /// Leaves out the proposals, or they would block the votes whose certificates delete them.
     pub fn is_above_budget(&self, limits: &Limits) -> bool {
-        self.total_bytes > limits.get_memory_budget_bytes()
+        self.records.total_bytes > limits.get_memory_budget_bytes()
+    }
+
+    /// Tells whether the usage with all stored proposals is within the budget.
+    pub fn admits_proposal(&self, limits: &Limits) -> bool {
+        self.records.total_bytes + self.proposals.total_bytes <= limits.get_memory_budget_bytes()
     }
 }
 

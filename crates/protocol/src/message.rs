@@ -14,9 +14,9 @@ use lnquorum_crypto::{
 use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, Certificate,
-    CertifiedState, CloseCertificate, CloseRequest, Freeze, Refusal, RemoteSecret, SignedEpoch,
-    SignedStep, Slot, SlotStatement, Statement, StepHeader, Subject, TermStatement, Vote,
-    VoteRecord, VoterIndex, WatchtowerPass,
+    CertifiedState, CloseCertificate, CloseRequest, Freeze, ProposalEpoch, Refusal, RemoteSecret,
+    SignedEpoch, SignedStep, Slot, SlotStatement, Statement, StepDecision, StepHeader, StepPromise,
+    StepProposal, Subject, TermStatement, Vote, VoteRecord, VoterIndex, WatchtowerPass,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -61,6 +61,8 @@ pub enum Request {
         /// The signatures of K devices on [`crate::Effects::checked_offer`], if the step has one. For a
         /// step that only [`crate::RuleSet::Format2`] allows, K votes on it.
         statements: Arc<Vec<Vote>>,
+        /// Required once the voter has promised. It releases the voter's locks on other steps.
+        decision: Option<Arc<StepDecision>>,
     },
     /// Certifies the voter's pending step. If it has another or none, it answers "not yet".
     Commit(Arc<Certificate>),
@@ -183,6 +185,17 @@ pub enum Request {
     AdoptRecoveryVersion(Arc<BallotProposal>),
     /// Gives the voter the sender's last pass, for its [`VoterStatus`]. Watchtowers only.
     RecordWatchtowerPass(WatchtowerPass),
+    /// Asks for a [`StepPromise`]. Node only.
+    PromiseStep {
+        /// The slot.
+        slot: Slot,
+        /// Its next sequence number.
+        sequence: u64,
+        /// The epoch of the sender's process.
+        epoch: ProposalEpoch,
+    },
+    /// Gives the voter a proposal, and asks for its [`crate::StepAcceptance`]. Node only.
+    AcceptStep(Arc<StepProposal>),
 }
 
 impl Request {
@@ -195,7 +208,9 @@ impl Request {
             }
             Self::GetPendingStep(header) => Some(header.slot),
             Self::Adopt(certified) => Some(certified.state.slot),
+            Self::AcceptStep(proposal) => Some(proposal.step.header.slot),
             Self::GetTerms { slot, .. }
+            | Self::PromiseStep { slot, .. }
             | Self::GetClosingNonce { slot, .. }
             | Self::RecordPreimages { slot, .. }
             | Self::GetRecord(slot) => Some(*slot),
@@ -278,6 +293,10 @@ pub enum Response {
         /// Its record, which has the state, the hold and the locks that the entry names.
         report: Box<SlotReport>,
     },
+    /// To `PromiseStep`.
+    Promise(Box<PromiseReport>),
+    /// To `AcceptStep`.
+    Acceptance(Vote),
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -321,6 +340,17 @@ pub struct StepVote {
     /// The signature on the resulting state's [`crate::OfferStatement`], if it has one and the
     /// outputs have shares.
     pub statement: Option<Vote>,
+}
+
+/// A promise with the steps that it lists.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PromiseReport {
+    /// The promise.
+    pub promise: Attested<StepPromise>,
+    /// The stored proposal.
+    pub proposal: Option<Arc<StepProposal>>,
+    /// Without a proposal, the steps of [`SlotReport::pending`].
+    pub pending: Vec<Arc<SignedStep>>,
 }
 
 /// A peer's claim that `secret` is that of our commitment `number`.
@@ -384,7 +414,7 @@ pub struct Report {
     pub epoch: Option<Arc<SignedEpoch>>,
     /// Whether the voter has lost its state. Only a recovery gets such a report, and no voter counts it.
     pub has_lost_state: bool,
-    /// The slots with a later certified state, a pending step or a close request, in slot order.
+    /// The slots with a later certified state, a pending or proposed step or a close request, in slot order.
     pub slots: Vec<SlotReport>,
     /// Where the next page starts; `None` after the voter's last slot.
     pub next_slot: Option<Slot>,
@@ -416,6 +446,8 @@ pub struct SlotReport {
     pub amendments: Vec<Arc<Approval>>,
     /// The highest version that a recovery has chosen. Only `GetRecord` fills it.
     pub recovery_proposal: Option<Arc<BallotProposal>>,
+    /// The stored proposal for the next sequence number.
+    pub proposal: Option<Arc<StepProposal>>,
 }
 
 /// One page of all that a voter keeps about its slots.

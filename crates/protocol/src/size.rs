@@ -24,10 +24,10 @@ pub const MAX_AMENDMENTS_BYTES: usize = 4 << 20;
 /// A page of a report or of own records ends with the slot that takes it past this size.
 pub const PAGE_BYTES: usize = 2 << 20;
 
-/// The largest encoding of a report: a full page, one more slot with a state and two steps, all
-/// amendments, and room for that slot's locks, the request and the signatures.
+/// The largest encoding of a report: a full page, one more slot with a state, two steps and a
+/// proposal, all amendments, and room for that slot's locks, the request and the signatures.
 pub const MAX_REPORT_BYTES: usize =
-    PAGE_BYTES + MAX_STATE_BYTES + 2 * MAX_STEP_BYTES + MAX_AMENDMENTS_BYTES + (2 << 20);
+    PAGE_BYTES + MAX_STATE_BYTES + 3 * MAX_STEP_BYTES + MAX_AMENDMENTS_BYTES + (2 << 20);
 
 /// Returns the length of the encoding of `value`.
 pub fn count_encoded_bytes(value: &impl BorshSerialize) -> usize {

@@ -67,7 +67,9 @@ fn corrupt_content(simulation: &Simulation, byzantine_voter: &Colluder, response
             (1, _) => vote.masks.0.fill([1; 32]),
             _ => vote.vote.attestation.signature.0[0] ^= 1,
         },
-        Response::CloseVote(vote) => vote.attestation.signature.0[0] ^= 1,
+        Response::CloseVote(vote) | Response::Acceptance(vote) => {
+            vote.attestation.signature.0[0] ^= 1
+        }
         Response::Terms(terms) => terms.0.iter_mut().for_each(|term| term[31] ^= 1),
         Response::Shares(shares, _) => shares.iter_mut().for_each(|share| share.0[31] ^= 1),
         Response::CloseShare(share) => share.0[31] ^= 1,
@@ -86,6 +88,12 @@ fn corrupt_content(simulation: &Simulation, byzantine_voter: &Colluder, response
         Response::Report(report) => {
             *report =
                 Arc::new(byzantine_voter.build_empty_report(report.statement.request.clone()));
+        }
+        Response::Promise(report) => {
+            let mut statement = report.promise.statement.clone();
+            statement.headers.clear();
+            report.promise = byzantine_voter.attest(statement);
+            (report.pending, report.proposal) = (Vec::new(), None);
         }
         Response::Record(record) => {
             **record = SlotReport {

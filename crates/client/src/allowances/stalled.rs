@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{UPKEEP_INTERVAL, is_worth_a_step};
 use crate::error::Result;
+use crate::steps::driver::StepDriver;
 use crate::{Client, StepRequest};
 
 /// How long an HTLC may take to become irrevocable, or its failure to be signed.
@@ -121,8 +122,8 @@ impl Client {
     async fn bar_htlcs(&self, slot: Slot, candidates: &[StallCandidate]) -> Result<()> {
         self.check_proposing()?;
         let entry = self.require_entry(slot)?;
-        let _step_guard = entry.step_lock.lock().await;
-        self.finish_pending_steps(&entry).await?;
+        let mut driver = StepDriver::lock_entry(self, slot, entry.clone()).await;
+        driver.finish_pending_steps().await?;
         let state = self.require_state(slot)?;
         let operations: Vec<_> = (candidates.iter())
             .filter_map(|candidate| candidate.build_operations(&state))
@@ -141,7 +142,7 @@ impl Client {
             note: note.map(|(_, bytes)| bytes).unwrap_or_default(),
             peer_nonce: None,
         };
-        self.run_step(&entry, request).await?;
+        driver.run_step(request).await?;
         tracing::info!(
             slot,
             "barred stalled HTLCs from routes to release their allowances"

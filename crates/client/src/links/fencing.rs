@@ -1,13 +1,13 @@
 //! The node process's epoch: claiming it, confirming it, and noticing that it has ended.
 //! See `journal/failover.md`.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::{Epoch, Request, Response, SignedEpoch, VoterIndex};
+use lnquorum_protocol::{Epoch, ProposalEpoch, Request, Response, SignedEpoch, VoterIndex};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -25,13 +25,21 @@ const CONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 type Confirmation = oneshot::Sender<Result<()>>;
 
 pub(crate) struct Fence {
-    /// Set once a close quorum has accepted it. A process never claims another after that.
-    claim: OnceLock<Arc<SignedEpoch>>,
-    /// The voters that have shown a later epoch.
-    lost_voters: Mutex<VoterSet>,
+    claim: Mutex<Option<AcceptedClaim>>,
+    /// Signalled when later epochs leave no update quorum, before one has accepted this process.
+    claim_blocked: Notify,
     fenced: CancellationToken,
     /// Holds one entry for each waiting caller.
     confirmations: mpsc::UnboundedSender<Confirmation>,
+}
+
+/// A claim that a close quorum has accepted.
+struct AcceptedClaim {
+    signed: Arc<SignedEpoch>,
+    /// The voters that have shown a later epoch.
+    lost_voters: VoterSet,
+    /// The highest number of those epochs.
+    blocking_number: Option<u64>,
 }
 
 /// What one connection has shown of the voter's epoch.
@@ -48,12 +56,16 @@ impl Fence {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Confirmation>) {
         let (confirmations, receiver) = mpsc::unbounded_channel();
         let fence = Self {
-            claim: OnceLock::new(),
-            lost_voters: Mutex::new(VoterSet::EMPTY),
+            claim: Mutex::default(),
+            claim_blocked: Notify::new(),
             fenced: CancellationToken::new(),
             confirmations,
         };
         (fence, receiver)
+    }
+
+    fn get_claim(&self) -> Option<Arc<SignedEpoch>> {
+        Some(self.claim.lock().as_ref()?.signed.clone())
     }
 }
 
@@ -101,14 +113,57 @@ impl Client {
         (!self.is_fenced()).then_some(()).ok_or(ClientError::Fenced)
     }
 
+    /// Returns the epoch of this process's promises and proposals.
+    pub(crate) fn get_proposal_epoch(&self) -> Result<ProposalEpoch> {
+        let claim = self.shared.fence.get_claim().ok_or(ClientError::ReadOnly)?;
+        Ok(ProposalEpoch {
+            key_version: self.shared.approvals.read().get_node_key_version(),
+            epoch: claim.epoch,
+        })
+    }
+
     /// Claims an epoch, and then serves [`Self::confirm_epoch`].
     pub(crate) async fn run_fence(self, mut requests: mpsc::UnboundedReceiver<Confirmation>) {
-        let claim = self.establish_epoch().await;
+        // The clock only saves a round: a claim that is too low is answered with the higher epoch.
+        let first_epoch = Epoch {
+            number: self.get_time_s() << 10,
+            process_id: self.generate_randomness(),
+        };
+        let (mut claim, mut waiting) = (self.establish_epoch(first_epoch).await, Vec::new());
+        loop {
+            let blocking_number = tokio::select! {
+                biased;
+                () = self.shared.fence.claim_blocked.notified() => self.find_blocking_number(),
+                _ = requests.recv_many(&mut waiting, usize::MAX) => None,
+            };
+            let result = self.collect_confirmations(&claim).await;
+            for sender in waiting.drain(..) {
+                sender.send(result.clone()).ok();
+            }
+            // The confirmation shows that the process with the later epoch has changed no state.
+            if let (Some(number), Ok(())) = (blocking_number, result) {
+                let number = number.saturating_add(1);
+                claim = self
+                    .establish_epoch(Epoch {
+                        number,
+                        ..claim.epoch
+                    })
+                    .await;
+            }
+        }
+    }
+
+    /// Makes `claim` the one under which the links carry requests.
+    fn install_claim(&self, claim: &Arc<SignedEpoch>) {
         tracing::info!(
             epoch = claim.epoch.number,
             "the voters have accepted this process"
         );
-        self.shared.fence.claim.get_or_init(|| claim.clone());
+        *self.shared.fence.claim.lock() = Some(AcceptedClaim {
+            signed: claim.clone(),
+            lost_voters: VoterSet::EMPTY,
+            blocking_number: None,
+        });
         for voter in self.list_voters().iter() {
             let mut link = self.lock_link(voter);
             link.epoch.own = Some(claim.epoch);
@@ -118,39 +173,33 @@ impl Client {
                 self.request_status(voter);
             }
         }
-        let mut waiting = Vec::new();
-        while requests.recv_many(&mut waiting, usize::MAX).await > 0 {
-            let result = self.collect_confirmations(&claim).await;
-            for sender in waiting.drain(..) {
-                sender.send(result.clone()).ok();
-            }
-        }
+    }
+
+    fn find_blocking_number(&self) -> Option<u64> {
+        self.shared.fence.claim.lock().as_ref()?.blocking_number
     }
 
     /// Repeats the established claim on a connection that lacks it.
     pub(crate) async fn claim_link(&self, voter: VoterIndex) {
-        let claim = self.shared.fence.claim.get();
+        let claim = self.shared.fence.get_claim();
         if let Some(claim) = claim.filter(|_| !self.lock_link(voter).epoch.is_claimed())
             && let Some(response) = self.call(voter, Request::ClaimEpoch(claim.clone())).await
         {
-            self.check_answer(claim, voter, &response);
+            self.check_answer(&claim, voter, &response);
         }
     }
 
-    /// Outbids every epoch that voters show until a close quorum accepts one. A process that is
-    /// established never bids again, so two processes do not take turns.
-    async fn establish_epoch(&self) -> Arc<SignedEpoch> {
-        let process_id = self.generate_randomness();
-        // The clock only saves a round: a bid that is too low is answered with the higher epoch.
-        let (mut number, mut retry_count) = (self.get_time_s() << 10, 0);
+    /// Raises `epoch` above every one that voters show, until a close quorum accepts it.
+    async fn establish_epoch(&self, mut epoch: Epoch) -> Arc<SignedEpoch> {
+        let mut retry_count = 0;
         loop {
-            let epoch = Epoch { number, process_id };
             let signature = self.sign_request(&epoch);
             let claim = Arc::new(SignedEpoch { epoch, signature });
             let Some(higher) = self.find_higher_epoch(&claim).await else {
+                self.install_claim(&claim);
                 return claim;
             };
-            number = higher.number.saturating_add(1);
+            epoch.number = higher.number.saturating_add(1);
             let jitter = f64::from(self.generate_randomness()[0]) / 255.0;
             sleep(compute_backoff(retry_count).mul_f64(jitter)).await;
             retry_count = retry_count.saturating_add(1);
@@ -209,27 +258,43 @@ impl Client {
         Ok(())
     }
 
-    /// Tells whether `response` accepts `claim`. The process is fenced once so many voters have shown
-    /// a later epoch that no update quorum is left.
+    /// Tells whether `response` accepts `claim`, and records a later epoch in it.
     fn check_answer(&self, claim: &SignedEpoch, voter: VoterIndex, response: &Response) -> bool {
         let Response::Epoch(current) = response else {
             return false;
         };
         if self.is_later_claim(current, claim) {
-            let fence = &self.shared.fence;
-            let mut lost_voters = fence.lost_voters.lock();
-            lost_voters.insert(voter);
-            let remaining_count = self.list_voters().difference(*lost_voters).len();
-            if remaining_count < self.cluster().quorums().update && !self.is_fenced() {
-                tracing::error!(epoch = current.epoch.number, "{}", ClientError::Fenced);
-                fence.fenced.cancel();
-            }
-            drop(lost_voters);
+            self.record_later_epoch(voter, current.epoch);
             self.update_availability();
         } else if current.epoch != claim.epoch {
             self.report_fault(voter, "invalid epoch");
         }
         current.epoch == claim.epoch
+    }
+
+    /// Acts once so many voters have shown a later epoch that no update quorum is left. A process that
+    /// has had one is fenced, so two processes do not take turns. Another claims again while it has a
+    /// close quorum, because the later `epoch` may be that of a process that crashed during its claim.
+    fn record_later_epoch(&self, voter: VoterIndex, epoch: Epoch) {
+        let (fence, quorums) = (&self.shared.fence, self.cluster().quorums());
+        let mut claim = fence.claim.lock();
+        // The answer can be to an earlier claim of this process.
+        let Some(claim) = claim.as_mut().filter(|claim| {
+            epoch > claim.signed.epoch && epoch.process_id != claim.signed.epoch.process_id
+        }) else {
+            return;
+        };
+        claim.lost_voters.insert(voter);
+        claim.blocking_number = claim.blocking_number.max(Some(epoch.number));
+        let remaining_count = self.list_voters().difference(claim.lost_voters).len();
+        if remaining_count >= quorums.update || self.is_fenced() {
+            return;
+        }
+        if remaining_count >= quorums.close && !self.has_quorum_reports() {
+            return fence.claim_blocked.notify_one();
+        }
+        tracing::error!(epoch = epoch.number, "{}", ClientError::Fenced);
+        fence.fenced.cancel();
     }
 
     fn is_later_claim(&self, other: &SignedEpoch, own: &SignedEpoch) -> bool {

@@ -234,7 +234,13 @@ impl LinkState {
             Request::Propose { .. } | Request::GetStatus | Request::GetTermPoints(_) => true,
             _ => false,
         };
-        let is_vote = matches!(request, Request::Propose { .. } | Request::VoteClose(_));
+        let is_vote = matches!(
+            request,
+            Request::Propose { .. }
+                | Request::PromiseStep { .. }
+                | Request::AcceptStep(_)
+                | Request::VoteClose(_)
+        );
         if is_vote && !self.epoch.is_claimed() {
             return self.wake(waiter, None);
         }

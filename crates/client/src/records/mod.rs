@@ -383,7 +383,11 @@ impl Client {
 
     /// Stores the report's certified state and close request, and returns its other items that
     /// verify. Returns `None` if the state is forged.
-    fn merge_slot_report(&self, voter: VoterIndex, mut report: SlotReport) -> Option<SlotReport> {
+    pub(crate) fn merge_slot_report(
+        &self,
+        voter: VoterIndex,
+        mut report: SlotReport,
+    ) -> Option<SlotReport> {
         let (slot, cluster) = (report.slot, self.cluster());
         if report
             .certified

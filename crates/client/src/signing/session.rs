@@ -14,7 +14,7 @@ use lnquorum_crypto::{
     ShareCombiner, SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
 use lnquorum_protocol::{
-    Backing, OfferStatement, Request, Response, SigningPlan, Subject, VoterIndex,
+    Backing, OfferStatement, Request, Response, SigningPlan, Slot, Subject, VoterIndex,
 };
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -263,6 +263,25 @@ impl Client {
         }
     }
 
+    /// Tells whether no device can have a certified state of `slot` after `sequence`.
+    fn is_latest_state(&self, slot: Slot, sequence: u64) -> bool {
+        self.shared.slots.find_entry(slot).is_some_and(|entry| {
+            entry.resumed.initialized() && entry.data.lock().get_step_count() == sequence + 1
+        })
+    }
+
+    /// A device signs from its latest state, which an earlier process may have certified. So a share
+    /// or a statement that does not fit state `sequence` is a fault only if the device has no later one.
+    async fn report_unless_ahead(self, device: VoterIndex, slot: Slot, sequence: u64) {
+        if self.fetch_slot_report(device, slot).await.is_some()
+            && self
+                .get_state(slot)
+                .is_some_and(|state| state.sequence == sequence)
+        {
+            self.report_fault(device, "invalid signature share");
+        }
+    }
+
     /// Combines the shares of `jobs`, which are those of `session` from `first_index` on.
     fn combine_batch(
         &self,
@@ -346,6 +365,17 @@ impl Client {
         let (device, response) = match error {
             SessionError::Device(device, response) => (device, response.map(|response| *response)),
             SessionError::Locked => return Ok(()),
+            SessionError::Shares(CryptoError::InvalidShares { culprits })
+                if let Subject::RemoteCommitment { slot, sequence, .. } = *subject
+                    && !culprits.is_empty()
+                    && !self.is_latest_state(slot, sequence) =>
+            {
+                selection.exclude_culprits(culprits);
+                for device in culprits.iter() {
+                    self.spawn(move |client| client.report_unless_ahead(device, slot, sequence));
+                }
+                return Ok(());
+            }
             SessionError::Shares(error) => {
                 selection.exclude_culprits(self.report_invalid_shares(error)?);
                 return Ok(());

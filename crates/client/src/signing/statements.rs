@@ -36,11 +36,7 @@ impl Client {
         } else if (self.get_state(slot))
             .is_some_and(|state| state.build_offer_statement() == Some(statement))
         {
-            // After a later step an honest device has nothing to state. An earlier process may
-            // have certified such a step, and then only the device's report shows it.
-            for device in culprits.iter() {
-                self.spawn(async move |client| client.fetch_slot_report(device, slot).await);
-            }
+            // After a later step an honest device has nothing to state.
             return Err(SessionError::Shares(CryptoError::InvalidShares {
                 culprits,
             }));

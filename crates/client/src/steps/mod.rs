@@ -1,10 +1,46 @@
 //! The path of a step, from its submission to its certificate.
+//!
+//! A [`driver::StepDriver`] holds one slot's [`proposer::Proposer`], which names each next round, and
+//! passes the responses to that round's tally.
 
-pub(crate) mod certification;
-pub(crate) mod precheck;
-pub(crate) mod rate;
+mod certification;
+mod decision;
+pub(crate) mod driver;
+#[cfg(test)]
+mod fixture;
+mod precheck;
+mod promise_tally;
+pub(crate) mod proposer;
+mod rate;
 pub(crate) mod request;
-pub(crate) mod standby;
+mod resumption;
+mod standby;
 pub(crate) mod submission;
-pub(crate) mod takeover;
-pub(crate) mod tally;
+mod takeover;
+mod tally;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use self::rate::StepRate;
+use self::takeover::Takeover;
+
+/// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
+const MAX_ACTIVE_STEP_COUNT: usize = 4096;
+
+/// What the steps of all slots share.
+pub(crate) struct Steps {
+    pub permits: Semaphore,
+    rate: Mutex<StepRate>,
+    takeover: Takeover,
+}
+
+impl Default for Steps {
+    fn default() -> Self {
+        Self {
+            permits: Semaphore::new(MAX_ACTIVE_STEP_COUNT),
+            rate: Mutex::default(),
+            takeover: Takeover::default(),
+        }
+    }
+}

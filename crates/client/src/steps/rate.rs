@@ -29,6 +29,6 @@ impl StepRate {
 impl Client {
     /// Tells whether the rate in the last complete window reached `standby_steps_per_s`.
     pub(crate) fn is_load_high(&self) -> bool {
-        self.shared.step_rate.lock().steps_per_s >= self.shared.options.standby_steps_per_s
+        self.shared.steps.rate.lock().steps_per_s >= self.shared.options.standby_steps_per_s
     }
 }

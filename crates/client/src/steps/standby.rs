@@ -34,14 +34,14 @@ pub(crate) struct Standby {
 
 impl Standby {
     /// Chooses one quorum with `signers`, whose shares the step needs, and lets the other devices
-    /// of `ranking` stand by. `is_prompt` tells whether a witness responds within a given time.
+    /// of `ranking` stand by. `responds_within` tells whether a witness responds within a given time.
     /// Returns `None` if too few voters remain for a quorum.
     pub fn plan(
         cluster: &Cluster,
         ranking: &Ranking,
         signers: DeviceSet,
         now: Instant,
-        is_prompt: impl Fn(VoterIndex, Duration) -> bool,
+        responds_within: impl Fn(VoterIndex, Duration) -> bool,
         advance_rotation: impl FnOnce() -> usize,
     ) -> Option<Self> {
         let (quorum, signer_count) = (cluster.quorums().update, cluster.threshold().k().into());
@@ -49,7 +49,7 @@ impl Standby {
         let max_latency = ranking.get_latency(fastest) * LATE_FACTOR + LATE_MARGIN;
         let voters = (0..).take(cluster.voters().len());
         let mut asked: VoterSet = voters
-            .filter(|&voter| !cluster.is_device(voter) && is_prompt(voter, max_latency))
+            .filter(|&voter| !cluster.is_device(voter) && responds_within(voter, max_latency))
             .chain(signers.iter())
             .collect();
         let missing_count = quorum.saturating_sub(asked.len());

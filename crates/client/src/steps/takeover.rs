@@ -1,208 +1,106 @@
-//! A node's start: it merges the voters' reports into its log, and chooses among the steps that
-//! earlier processes left pending. See `journal/failover.md`.
-//!
-//! A voter stays locked on a step until some step with that sequence number is certified. So a
-//! process proposes a step only if an update quorum, after it has fenced all earlier processes,
-//! reports no lock on another. Then one step can always be completed, however many processes fail.
+//! A node's start: it merges the voters' reports into its log, and then resumes every slot in the
+//! background, so that a later step finds its promises. See `journal/step-decisions.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::{Operation, Route, Slot, SlotReport, Step, StepHeader, VoterIndex};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use lnquorum_protocol::{Operation, Phase, Route, Slot, SlotReport, Step};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::time::timeout_at;
 use tokio_util::sync::CancellationToken;
 
 use crate::Client;
-use crate::error::{ClientError, Result};
-use crate::slots::SlotEntry;
+use crate::error::Result;
+use crate::slots::{SlotData, SlotEntry};
+use crate::steps::driver::StepDriver;
 
-/// How long the reports of an update quorum wait for those of the other connected voters. These can
-/// hold a lock that byzantine voters in the quorum hide.
-const REPORT_GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// The slots whose promises are requested at one time in the background, and as many for callers.
+/// They share frames, and on each voter a sync and signatures.
+const PROMISE_WINDOW: usize = 512;
 
 /// How far the start has come.
-#[derive(Default)]
-pub(crate) struct Takeover {
+pub(super) struct Takeover {
     /// Cancelled once an update quorum has reported.
     reported: CancellationToken,
-    /// Slots with conflicting steps, of which no report so far shows one to be completable.
-    undecided_slots: Mutex<BTreeSet<Slot>>,
+    resumption_permits: Semaphore,
 }
 
-/// The locks in the reports so far.
-struct ReportedLocks {
-    reporters: VoterSet,
-    slots: BTreeMap<Slot, Vec<(VoterIndex, StepHeader)>>,
-}
-
-impl ReportedLocks {
-    /// Lists the voters that are locked on a step of `slot` for which `is_selected` holds.
-    fn list_locked(&self, slot: Slot, is_selected: impl Fn(&StepHeader) -> bool) -> VoterSet {
-        let locks = self.slots.get(&slot).into_iter().flatten();
-        let selected = locks.filter(|(_, header)| is_selected(header));
-        selected.map(|(voter, _)| *voter).collect()
+impl Default for Takeover {
+    fn default() -> Self {
+        Self {
+            reported: CancellationToken::new(),
+            resumption_permits: Semaphore::new(PROMISE_WINDOW),
+        }
     }
 }
 
 impl Client {
-    /// Reads the report of every voter, and finishes pending steps. A close quorum shares an honest
+    /// Reads the reports of an update quorum, and resumes the slots. A close quorum shares an honest
     /// voter with the voters of every certified step, so its reports give the latest states.
-    pub(crate) async fn recover_records(self) {
-        let read_reports = async |voter| (voter, self.read_whole_report(voter).await);
+    pub(crate) async fn run_takeover(self) {
         let voters = self.list_voters().iter();
-        let mut readers: FuturesUnordered<_> = voters.map(read_reports).collect();
-        let mut locks = ReportedLocks {
-            reporters: VoterSet::EMPTY,
-            slots: BTreeMap::new(),
-        };
-        let (takeover, quorums) = (&self.shared.takeover, self.cluster().quorums());
-        while let Some((voter, reports)) = readers.next().await {
-            self.record_locks(&mut locks, voter, reports);
-            if locks.reporters.len() >= quorums.update {
-                let grace_end = Instant::now() + REPORT_GRACE_PERIOD;
-                while !self.has_quorum_reports()
-                    && self.list_connected_voters().difference(locks.reporters) != VoterSet::EMPTY
-                    && let Ok(Some((voter, reports))) = timeout_at(grace_end, readers.next()).await
-                {
-                    self.record_locks(&mut locks, voter, reports);
-                }
-                let entries = self.decide_slots(&locks);
-                takeover.reported.cancel();
+        let mut readers =
+            FuturesUnordered::from_iter(voters.map(|voter| self.read_whole_report(voter)));
+        let quorums = self.cluster().quorums();
+        for reporter_count in 0..quorums.update {
+            if reporter_count == quorums.close {
                 self.shared.recovered.cancel();
-                self.update_availability();
-                entries
-                    .into_iter()
-                    .for_each(|entry| self.spawn_finisher(entry));
-                if takeover.undecided_slots.lock().is_empty() {
-                    return;
-                }
-            } else if locks.reporters.len() >= quorums.close {
-                self.shared.recovered.cancel();
+            }
+            self.record_pending_steps(readers.next().await.unwrap_or_default());
+        }
+        drop(readers);
+        self.shared.steps.takeover.reported.cancel();
+        self.shared.recovered.cancel();
+        self.update_availability();
+        let window = Arc::new(Semaphore::new(PROMISE_WINDOW));
+        let mut availability = self.subscribe_availability();
+        for (slot, entry) in self.list_slots_by_priority() {
+            let permit = window.clone().acquire_owned().await.ok();
+            availability
+                .wait_for(|is_available| *is_available)
+                .await
+                .ok();
+            if let Some(driver) = StepDriver::try_lock_entry(&self, slot, entry) {
+                self.spawn(|_| driver.resume_in_background(permit));
             }
         }
     }
 
-    /// Tells whether the client knows enough of the voters' locks to propose steps.
+    /// Tells whether an update quorum has accepted this process's epoch and reported under it.
     pub(crate) fn has_quorum_reports(&self) -> bool {
-        self.shared.log.is_none() || self.shared.takeover.reported.is_cancelled()
+        self.shared.log.is_none() || self.shared.steps.takeover.reported.is_cancelled()
     }
 
     /// Waits for [`Self::has_quorum_reports`], up to the request timeout.
     pub(crate) async fn wait_for_quorum_reports(&self) -> Result<()> {
-        let reported = self.shared.takeover.reported.cancelled();
+        let reported = self.shared.steps.takeover.reported.cancelled();
         if self.has_quorum_reports()
-            || (tokio::time::timeout_at(self.compute_deadline(), reported).await).is_ok()
+            || (timeout_at(self.compute_deadline(), reported).await).is_ok()
         {
             return Ok(());
         }
         self.check_availability()
     }
 
-    /// Refuses to propose a pending step of `slot` before it is known to be completable.
-    pub(crate) fn check_decided(&self, slot: Slot) -> Result<()> {
-        if self.has_quorum_reports() && !self.shared.takeover.undecided_slots.lock().contains(&slot)
-        {
-            return Ok(());
+    /// Bounds the calls that collect a slot's first promises, because a node resumes all its channels
+    /// at once. Returns `None` once the background has resumed the slot, or after the request timeout.
+    pub(super) async fn acquire_resumption_permit(
+        &self,
+        entry: &SlotEntry,
+    ) -> Option<SemaphorePermit<'_>> {
+        let permit = self.shared.steps.takeover.resumption_permits.acquire();
+        tokio::select! {
+            biased;
+            _ = entry.resumed.wait() => None,
+            permit = timeout_at(self.compute_deadline(), permit) => permit.ok()?.ok(),
         }
-        Err(ClientError::from_unavailable(format_args!(
-            "the pending step of slot {slot} needs the reports of more voters"
-        )))
-    }
-
-    /// Returns the step that an update quorum is locked on instead of `refused`, which can then never
-    /// be certified. Voters that restart take over the lock of a voter that the takeover did not read.
-    pub(crate) async fn find_quorum_step(&self, refused: &StepHeader) -> Option<Step> {
-        let mut reports: FuturesUnordered<_> = (self.list_connected_voters().iter())
-            .map(|voter| self.fetch_slot_report(voter, refused.slot))
-            .collect();
-        let (mut headers, deadline) = (Vec::new(), self.compute_deadline());
-        while let Some(report) = timeout_at(deadline, reports.next()).await.ok()? {
-            if let Some(report) = report
-                && let [signed] = &report.pending[..]
-                && signed.step.header.sequence == refused.sequence
-                && signed.step.header != *refused
-            {
-                headers.push(signed.step.header);
-                let equal_headers = headers.iter().filter(|other| **other == signed.step.header);
-                if equal_headers.count() >= self.cluster().quorums().update {
-                    return Some(signed.step.clone());
-                }
-            }
-        }
-        None
-    }
-
-    fn record_locks(&self, locks: &mut ReportedLocks, voter: VoterIndex, reports: Vec<SlotReport>) {
-        locks.reporters.insert(voter);
-        let undecided_slots = self.shared.takeover.undecided_slots.lock().clone();
-        // A decided slot may have a step in flight, which a late report must not displace.
-        let is_open = |slot| !self.has_quorum_reports() || undecided_slots.contains(&slot);
-        for report in reports.into_iter().filter(|report| is_open(report.slot)) {
-            let entry = self.shared.slots.get_or_insert_entry(report.slot);
-            let mut data = entry.data.lock();
-            for signed in report.pending {
-                let header = signed.step.header;
-                locks
-                    .slots
-                    .entry(report.slot)
-                    .or_default()
-                    .push((voter, header));
-                if data.pending_steps.iter().all(|step| step.header != header) {
-                    data.pending_steps.push(signed.step.clone());
-                }
-            }
-        }
-    }
-
-    /// Orders the pending steps of each undecided slot, and returns the slots that can now proceed.
-    fn decide_slots(&self, locks: &ReportedLocks) -> Vec<Arc<SlotEntry>> {
-        let mut undecided_slots = self.shared.takeover.undecided_slots.lock();
-        let mut entries = self.shared.slots.list_entries();
-        entries.retain(|(slot, entry)| {
-            let is_open = undecided_slots.remove(slot) || !self.has_quorum_reports();
-            if !is_open || entry.data.lock().pending_steps.is_empty() {
-                return false;
-            }
-            self.order_steps(*slot, entry, locks) || !undecided_slots.insert(*slot)
-        });
-        entries.into_iter().map(|(_, entry)| entry).collect()
-    }
-
-    /// Puts first the step that the fewest locks block. Returns `false` if more reports must decide.
-    fn order_steps(&self, slot: Slot, entry: &SlotEntry, locks: &ReportedLocks) -> bool {
-        let (sequence, mut steps) = {
-            let data = entry.data.lock();
-            (data.get_step_count(), data.pending_steps.clone())
-        };
-        let quorum = self.cluster().quorums().update;
-        // Counts the reporters that can vote for `header`, or for a new step.
-        let count_free_voters = |header: Option<&StepHeader>| {
-            let is_blocking =
-                |locked: &StepHeader| locked.sequence == sequence && Some(locked) != header;
-            locks
-                .reporters
-                .difference(locks.list_locked(slot, is_blocking))
-                .len()
-        };
-        let can_abandon = count_free_voters(None) >= quorum;
-        steps.retain(|step| {
-            step.header.sequence >= sequence && !(can_abandon && self.has_expired_route(step))
-        });
-        steps.sort_by_key(|step| std::cmp::Reverse(count_free_voters(Some(&step.header))));
-        let next_step = steps.iter().find(|step| step.header.sequence == sequence);
-        let is_completable = count_free_voters(next_step.map(|step| &step.header)) >= quorum;
-        entry.data.lock().pending_steps = steps;
-        is_completable || locks.reporters == self.list_voters()
     }
 
     /// Tells whether `step` names a ticket that a process which never saw the step has used up.
     /// No state would ever prove that such a forward has failed.
-    fn has_expired_route(&self, step: &Step) -> bool {
+    pub(super) fn has_expired_route(&self, step: &Step) -> bool {
         let is_expired = |route: &Route| {
             let state = self.get_state(route.slot);
             let channel = state.as_ref().and_then(|state| state.channel.as_ref());
@@ -216,12 +114,53 @@ impl Client {
         })
     }
 
-    fn spawn_finisher(&self, entry: Arc<SlotEntry>) {
-        self.spawn(async move |client| {
-            let _step_guard = entry.step_lock.lock().await;
-            if let Err(error) = client.finish_pending_steps(&entry).await {
-                tracing::warn!("cannot finish a pending step: {error}");
+    /// Keeps the steps of `reports` that the current node key has signed. One that too few voters have
+    /// to show in the promises is finished too, so that its locks end.
+    fn record_pending_steps(&self, reports: Vec<SlotReport>) {
+        let node_key = self.get_settings().node_key;
+        let pending = reports.into_iter().flat_map(|report| report.pending);
+        for signed in pending.filter(|signed| signed.signature.key == node_key) {
+            let header = signed.step.header;
+            let entry = self.shared.slots.get_or_insert_entry(header.slot);
+            let pending_steps = &mut entry.data.lock().pending_steps;
+            if pending_steps.iter().all(|step| step.header != header) {
+                pending_steps.push(signed.step.clone());
             }
-        });
+        }
     }
+
+    /// Lists the slots that will probably have another step, the most urgent first.
+    fn list_slots_by_priority(&self) -> Vec<(Slot, Arc<SlotEntry>)> {
+        let mut entries = self.shared.slots.list_entries();
+        entries.retain(|(_, entry)| compute_priority(&entry.data.lock()).is_some());
+        entries.sort_by_cached_key(|(_, entry)| Reverse(compute_priority(&entry.data.lock())));
+        entries
+    }
+}
+
+impl StepDriver {
+    /// Holds `permit` only for the promises, because a pending step can wait for other slots.
+    async fn resume_in_background(mut self, permit: Option<OwnedSemaphorePermit>) {
+        if let Err(error) = self.obtain_promises(&[]).await {
+            return tracing::debug!(slot = self.slot, "cannot obtain promises: {error}");
+        }
+        drop(permit);
+        if let Err(error) = self.finish_pending_steps().await {
+            tracing::warn!(slot = self.slot, "cannot finish a pending step: {error}");
+        }
+    }
+}
+
+/// Ranks a slot by its pending steps, its HTLCs and its step count. Returns `None` if it is closing.
+fn compute_priority(data: &SlotData) -> Option<(bool, usize, u64)> {
+    let channel = (data.certified.as_ref()).and_then(|certified| certified.state.channel.as_ref());
+    let has_pending_step = !data.pending_steps.is_empty();
+    let is_closing = data.close_request.is_some()
+        || channel.is_some_and(|channel| channel.phase == Phase::Shutdown);
+    let htlc_count = channel.map_or(0, |channel| channel.htlcs.len());
+    (has_pending_step || !is_closing).then_some((
+        has_pending_step,
+        htlc_count,
+        data.get_step_count(),
+    ))
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_crypto::{DeviceSet, Digest, VoterSet};
+use lnquorum_crypto::{DeviceSet, Digest};
 use lnquorum_protocol::{
     Certificate, CertifiedState, Cluster, Refusal, Response, StepHeader, Vote, VoterIndex,
 };
@@ -16,17 +16,15 @@ use crate::steps::standby::Standby;
 use crate::vote_collector::VoteCollector;
 
 /// How often a step without responses checks whether its slot has moved on or is closing.
-const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a step is proposed again to voters that report a conflict, unless they prove a split vote.
-const CONFLICT_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long after a conflict an owner's step waits for its quorum before it obtains a decision.
+const CONFLICT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct StepTally<'a> {
     cluster: &'a Cluster,
     header: StepHeader,
     votes: VoteCollector,
     refusals: Refusals,
-    /// The voters that have claimed a lock on another step.
-    conflicting_voters: VoterSet,
     first_conflict_at: Option<Instant>,
     standby: Standby,
     is_blocked_by_close: bool,
@@ -48,7 +46,6 @@ impl<'a> StepTally<'a> {
             header,
             votes: VoteCollector::new(cluster.hash_statement(&header), cluster.quorums().update),
             refusals: Refusals::default(),
-            conflicting_voters: VoterSet::EMPTY,
             first_conflict_at: None,
             standby,
             is_blocked_by_close: false,
@@ -98,20 +95,21 @@ impl<'a> StepTally<'a> {
                 let is_first = !self.refusals.list_voters().contains(voter);
                 is_first.then_some(RefusalClaim::CloseRequest)
             }
-            Response::Refused(Refusal::Conflict) if !self.add_conflict(voter, now) => return None,
+            // It is never final, because a decision overrides it.
+            Response::Refused(Refusal::Conflict) => {
+                self.first_conflict_at.get_or_insert(now);
+                return None;
+            }
             _ => None,
         };
         self.refusals.insert(voter, response);
         claim
     }
 
-    /// Tells whether conflicts count as refusals. After a takeover a few honest voters may be locked
-    /// on another step while the others still form a quorum, so K conflicts prove nothing.
-    fn add_conflict(&mut self, voter: VoterIndex, now: Instant) -> bool {
-        self.conflicting_voters.insert(voter);
-        let spare_count = self.cluster.voters().len() - self.cluster.quorums().update;
-        self.conflicting_voters.len() >= spare_count + usize::from(self.cluster.threshold().k())
-            || now >= *self.first_conflict_at.get_or_insert(now) + CONFLICT_TIMEOUT
+    /// Tells whether a voter has reported a promise or another lock, and no quorum has formed in time.
+    pub fn needs_decision(&self, now: Instant) -> bool {
+        !self.has_quorum()
+            && (self.first_conflict_at).is_some_and(|time| now >= time + CONFLICT_TIMEOUT)
     }
 
     /// Removes from standby the devices to ask now. `has_failed` tells whether any request to a

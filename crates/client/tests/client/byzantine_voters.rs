@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lnquorum_client::{Action, Client, ClientError, VoterState};
+use lnquorum_client::{Action, Client, VoterState};
 use lnquorum_crypto::VoteMasks;
 use lnquorum_protocol::{
     Missing, Refusal, RemoteSecret, Request, Response, Rule, SecretClaim, StepVote, Verdict, Vote,
@@ -273,8 +273,8 @@ async fn forged_state_in_a_record_is_refused_and_named() {
 
 /// After a takeover an honest voter may be locked on another step, and two byzantine voters can say the same.
 #[tokio::test(start_paused = true)]
-async fn conflicts_that_prove_no_split_vote_refuse_a_step_only_if_they_last() {
-    for (voter_count, duration_s, is_refused) in [(3, 10, false), (3, 60, true), (7, 1, true)] {
+async fn conflicts_that_no_promise_confirms_refuse_no_step() {
+    for (voter_count, duration_s) in [(3, 60), (7, 1)] {
         let (cluster, _, channel) = start_with_channel(2).await;
         let end = tokio::time::Instant::now() + Duration::from_secs(duration_s);
         for voter in 0..voter_count {
@@ -285,21 +285,6 @@ async fn conflicts_that_prove_no_split_vote_refuse_a_step_only_if_they_last() {
                 _ => Some(response),
             });
         }
-        let sequence = channel.get_state().sequence;
-        let mut result = (channel.sign_remote(vec![build_offer(0, HEIGHT + 100)])).await;
-        while result.as_ref().is_err_and(ClientError::is_retryable) {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            result = channel.client.resume_slot(channel.slot).await.map(drop);
-        }
-        match is_refused {
-            true => assert!(
-                matches!(result, Err(ClientError::Refused(Refusal::Conflict))),
-                "{result:?}"
-            ),
-            false => assert_eq!(
-                (result.is_ok(), channel.get_state().sequence),
-                (true, sequence + 1)
-            ),
-        }
+        channel.run_update().await;
     }
 }

@@ -7,6 +7,7 @@ mod catch_up;
 mod channel;
 mod closing;
 mod cluster;
+mod failover;
 mod faults;
 mod fencing;
 mod history;

@@ -11,7 +11,8 @@ use crate::history::HistoryRequest;
 use crate::{
     Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, InvalidRequest,
     MAX_AMENDMENTS_BYTES, Missing, RecoveryPlan, Refusal, Report, Request, Response, Rule,
-    Settings, Statement, Subject, check_expiry, check_size, list_recorded_amendments,
+    Settings, Statement, Subject, check_expiry, check_size, find_node_key_version,
+    list_recorded_amendments,
 };
 
 /// What a key may do. Each role includes the ones before it.
@@ -68,6 +69,8 @@ impl Role {
                 Subject::Spend(_) => Self::Watchtower,
             },
             Request::Propose { .. }
+            | Request::PromiseStep { .. }
+            | Request::AcceptStep(_)
             | Request::ClaimEpoch(_)
             | Request::GetTerms { .. }
             | Request::GetClosingNonce { .. }
@@ -108,6 +111,10 @@ impl Administration {
             .get(version as usize)
             .cloned()
             .ok_or(Missing::Settings(self.settings.len() as u32))
+    }
+
+    pub(super) fn get_node_key_version(&self) -> u32 {
+        find_node_key_version(&self.settings)
     }
 
     pub(super) fn list_amendments(&self, after_version: u32) -> Vec<Arc<Approval>> {

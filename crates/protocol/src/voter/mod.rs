@@ -18,6 +18,7 @@ mod overview;
 mod pending_holds;
 mod points;
 mod preimages;
+mod promises;
 mod records;
 mod recovery;
 mod reply;
@@ -51,6 +52,7 @@ use crate::{
 pub use self::archive::RecordReader;
 pub use self::ballots::BallotRecord;
 pub use self::fencing::ConnectionEpoch;
+pub use self::promises::PromiseRecord;
 pub use self::records::{EncodedRecords, RecordError, RecordKey, StoredRecord, Writes};
 pub use self::recovery::RecoveryVersion;
 pub use self::reply::{Progress, Reply};
@@ -242,7 +244,9 @@ impl Voter {
         self.check_intact(&request, context)?;
         self.check_state_source(&request, context)?;
         let _epoch_guard = self.check_epoch(&request, context)?;
-        if let Some(slot) = request.slot() {
+        if let Some(slot) = request.slot()
+            && !matches!(request, Request::PromiseStep { .. })
+        {
             self.restore_state(slot)?;
         }
         let response = match request {
@@ -250,9 +254,19 @@ impl Voter {
                 step,
                 outputs,
                 statements,
+                decision,
             } => {
-                let vote = self.start_vote(step, outputs, &statements, context)?;
+                let authority = self.verify_authority(&step.step, decision.as_deref())?;
+                let vote = self.start_vote(step, outputs, &statements, authority, context)?;
                 return Ok(Progress::Recorded(vote));
+            }
+            Request::PromiseStep {
+                slot,
+                sequence,
+                epoch,
+            } => return Ok(self.promise_step(slot, sequence, epoch)?.into()),
+            Request::AcceptStep(proposal) => {
+                return Ok(self.accept_step(proposal, context)?.into());
             }
             Request::Commit(certificate) => self.commit_step(&certificate, None, context)?,
             Request::Apply { step, certificate } => {

@@ -12,6 +12,7 @@ use super::Voter;
 use super::administration::Administration;
 use super::allowance::Allowance;
 use super::approval_order::ApprovalOrders;
+use super::promises::PromiseRecord;
 use super::restart::Restart;
 use super::slot_record::{VoteRecord, VoterSlot, abridge_steps};
 use super::step_log::{StepLog, StoredStep};
@@ -23,7 +24,7 @@ use crate::{
 };
 
 /// The first byte of every stored value. Each version only adds variants to the one before.
-const RECORD_FORMAT_VERSION: u8 = 3;
+const RECORD_FORMAT_VERSION: u8 = 4;
 
 /// The Borsh tags of [`StoredRecord::Votes`] and [`StoredRecord::Checkpoint`].
 const VOTES_TAG: u8 = 1;
@@ -112,6 +113,8 @@ pub enum StoredRecord {
     Epoch(Arc<SignedEpoch>),
     /// Whether the voter has lost its state. Set-up stores `false` as the first record.
     LostState(bool),
+    /// A slot's promise and proposal for its next sequence number.
+    Promise(Slot, PromiseRecord),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -135,6 +138,8 @@ pub enum RecordKey {
     Epoch,
     /// Of [`StoredRecord::LostState`].
     LostState,
+    /// Of [`StoredRecord::Promise`].
+    Promise(Slot),
 }
 
 impl StoredRecord {
@@ -164,6 +169,7 @@ impl StoredRecord {
             | Self::Allowance(_)
             | Self::Step(_)
             | Self::Epoch(_)
+            | Self::Promise(..)
             | Self::LostState(_)
             | Self::ApprovalOrders(_)
             | Self::Preimages(..) => (None, None),
@@ -178,6 +184,7 @@ impl StoredRecord {
             }
             Self::Votes(slot, _) => RecordKey::Votes(*slot),
             Self::Administration(_) => RecordKey::Administration,
+            Self::Promise(slot, _) => RecordKey::Promise(*slot),
             Self::Epoch(_) => RecordKey::Epoch,
             Self::LostState(_) => RecordKey::LostState,
             Self::Allowance(_) => RecordKey::Allowance,
@@ -349,7 +356,11 @@ impl Records {
         }
         record.certified = Some(certified);
         record.reconcile_votes();
-        self.step_count += record.count_steps() - step_count;
+        let added_count = record.count_steps() - step_count;
+        if added_count > 0 && record.promise.take().is_some() {
+            self.dirty_keys.insert(RecordKey::Promise(slot));
+        }
+        self.step_count += added_count;
         self.update_memory_usage(slot, None);
     }
 
@@ -360,7 +371,8 @@ impl Records {
             let validated = record.validated.iter().map(|transition| &*transition.state);
             let states = certified.chain(validated).chain(pending_state);
             let preimage_count = self.preimages.get(&slot).map_or(0, BTreeSet::len);
-            (self.memory_usage).update_slot(slot, &record.votes.pending, preimage_count, states);
+            let (pending, proposal) = (&record.votes.pending, record.get_proposal());
+            (self.memory_usage).update_slot(slot, pending, proposal, preimage_count, states);
         }
     }
 
@@ -394,6 +406,9 @@ impl Records {
             }
             RecordKey::Epoch => StoredRecord::Epoch(self.epoch.clone()?),
             RecordKey::LostState => StoredRecord::LostState(self.has_lost_state),
+            RecordKey::Promise(slot) => {
+                StoredRecord::Promise(slot, *self.slots.get(&slot)?.promise.clone()?)
+            }
             RecordKey::Step(..) => return None,
         })
     }
@@ -423,6 +438,7 @@ impl Voter {
                 records.preimages.insert(slot, preimages);
                 records.update_memory_usage(slot, None);
             }
+            StoredRecord::Promise(slot, promise) => records.load_promise(slot, promise),
             StoredRecord::Epoch(epoch) => records.epoch = Some(epoch),
             StoredRecord::LostState(has_lost_state) => records.has_lost_state = has_lost_state,
             StoredRecord::Step(step) => {
@@ -492,6 +508,10 @@ impl Voter {
             {
                 deleted_keys.extend(records.step_log.take_step_keys(slot));
                 deleted_keys.push(RecordKey::Votes(slot));
+            } else if let RecordKey::Promise(slot) = key
+                && records.slots[slot].promise.is_none()
+            {
+                deleted_keys.push(*key);
             }
         }
         let steps = mem::take(&mut records.step_log.new_steps);

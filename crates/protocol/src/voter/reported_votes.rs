@@ -1,4 +1,4 @@
-//! The steps and close requests that a starting voter takes over from the other voters' reports.
+//! The steps, proposals and close requests that a starting voter takes over from the other voters' reports.
 //!
 //! They are applied only after the last report, because only then does the voter know which
 //! coordinator keys are current.
@@ -10,7 +10,7 @@ use super::Voter;
 use super::records::Records;
 use crate::{
     BallotLock, CloseRequest, Cluster, Refusal, SignedStep, Slot, SlotReport, StateSource,
-    Transition, Vote, VoterIndex,
+    StepProposal, Transition, Vote, VoterIndex,
 };
 
 /// The valid items of each slot, by reporter.
@@ -20,13 +20,14 @@ pub(super) type ReportedVotes = BTreeMap<Slot, BTreeMap<VoterIndex, SlotVotes>>;
 pub(super) struct SlotVotes {
     steps: Vec<(Arc<SignedStep>, Transition)>,
     offer_statements: Vec<Vote>,
+    proposal: Option<Arc<StepProposal>>,
     close_request: Option<Arc<CloseRequest>>,
     /// The valid locks, if the reporter claims to be in a ballot.
     locks: Option<Vec<Arc<BallotLock>>>,
 }
 
 impl Voter {
-    /// Returns the valid steps and the valid close request of `report`, if it has any.
+    /// Returns the valid items of `report`, if it has any.
     pub(super) fn validate_reported_votes(&self, report: &SlotReport) -> Option<SlotVotes> {
         // An honest witness may be locked on a step that devices refuse, so that is no lie.
         let steps: Vec<_> = (report.pending.iter().take(2))
@@ -38,6 +39,9 @@ impl Voter {
                 ))
             })
             .collect();
+        let proposal = report.proposal.clone().filter(|proposal| {
+            proposal.step.header.slot == report.slot && self.verify_step_proposal(proposal).is_ok()
+        });
         let close_request = report.close_request.clone().filter(|request| {
             request.commitment.slot == report.slot
                 && (self.verify_coordinator_signature(&request.signature, &request.commitment))
@@ -49,8 +53,11 @@ impl Voter {
         let needs_statements = steps.iter().any(|(_, transition)| {
             transition.effects.is_merged && transition.effects.checked_offer.is_some()
         });
-        (!steps.is_empty() || close_request.is_some() || locks.is_some()).then(|| SlotVotes {
+        let has_votes =
+            !steps.is_empty() || proposal.is_some() || close_request.is_some() || locks.is_some();
+        has_votes.then(|| SlotVotes {
             steps,
+            proposal,
             offer_statements: match needs_statements {
                 true => report.offer_statements.clone(),
                 false => Vec::new(),
@@ -95,6 +102,7 @@ impl Records {
     /// one of the K-1 faulty voters.
     pub fn adopt_reported_votes(&mut self, cluster: &Cluster, reported: ReportedVotes) {
         let required_count = usize::from(cluster.threshold().k()).min(cluster.quorums().close - 1);
+        let key_version = self.administration.get_node_key_version();
         for (slot, reports) in reported {
             let steps = (reports.values()).flat_map(|votes| {
                 votes
@@ -112,6 +120,17 @@ impl Records {
                         || reports.values().filter(has_step).count() >= required_count)
                 {
                     self.lock_on_step(signed.clone(), transition, statements);
+                }
+            }
+            let list_proposals = || reports.values().flat_map(|votes| &votes.proposal);
+            for proposal in list_proposals() {
+                let header = proposal.step.header;
+                let equal = list_proposals().filter(|other| other.step.header == header);
+                if self.count_steps(slot) == header.sequence
+                    && (proposal.epoch.key_version == key_version
+                        || equal.count() >= required_count)
+                {
+                    self.store_proposal(proposal.clone());
                 }
             }
             let list_requests = || reports.values().flat_map(|votes| &votes.close_request);

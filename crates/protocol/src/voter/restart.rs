@@ -81,7 +81,10 @@ impl Restart {
 
 impl SlotReport {
     fn has_votes(&self) -> bool {
-        !self.pending.is_empty() || self.close_request.is_some() || self.locks.is_some()
+        !self.pending.is_empty()
+            || self.proposal.is_some()
+            || self.close_request.is_some()
+            || self.locks.is_some()
     }
 }
 
@@ -94,6 +97,7 @@ impl VoterSlot {
                 .clone()
                 .filter(|_| self.count_steps() > known_step_count),
             pending: self.votes.pending.clone(),
+            proposal: self.get_proposal().cloned(),
             close_request: self.votes.close_request.clone(),
             offer_statements: (self.votes.merged.iter())
                 .flat_map(|merged| merged.offer_statements.clone())

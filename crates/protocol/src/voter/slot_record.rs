@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, SignatureShare, Terms};
 
-use super::{BallotRecord, RecoveryVersion};
+use super::{BallotRecord, PromiseRecord, RecoveryVersion};
 use crate::{
     BallotNumber, CertifiedState, CloseCertificate, CloseRequest, Refusal, SignedStep, StepHeader,
     Transition, Vote,
@@ -20,6 +20,8 @@ pub(super) struct VoterSlot {
     pub certified: Option<Arc<CertifiedState>>,
     pub archived: Option<Box<ArchivedState>>,
     pub votes: VoteRecord,
+    /// For the next sequence number.
+    pub promise: Option<Box<PromiseRecord>>,
     /// The result of the pending step, if this process has validated it.
     pub validated: Option<Arc<Transition>>,
 }

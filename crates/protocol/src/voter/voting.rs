@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_crypto::Terms;
 
+use super::promises::VoteAuthority;
 use super::records::{RecordKey, Records, encode_value};
 use super::signing::AdmittedSigning;
 use super::slot_record::{Output, VoterSlot};
@@ -40,6 +41,7 @@ impl Voter {
         signed: Arc<SignedStep>,
         outputs: Option<OutputRequest>,
         statements: &[Vote],
+        authority: VoteAuthority,
         context: &Context,
     ) -> Result<RecordedVote, Refusal> {
         let header = signed.step.header;
@@ -49,8 +51,8 @@ impl Voter {
         signed.signature.verify(&self.cluster, &header)?;
         signed.step.check_size()?;
         let (is_above_budget, (parent, validated)) = {
-            let records = self.lock_for_update()?;
-            check_vote(&records, &signed)?;
+            let mut records = self.lock_for_update()?;
+            records.admit_vote(&signed, authority)?;
             let limits = &records.administration.get_current_settings().limits;
             let is_above_budget =
                 records.memory_usage.is_above_budget(limits) && !records.is_locked_on(&header);
@@ -79,7 +81,7 @@ impl Voter {
                         )
                     })?;
                 }
-                self.record_vote(signed, &transition, statements)?;
+                self.record_vote(signed, &transition, statements, authority)?;
                 Arc::new(transition)
             }
         };
@@ -168,10 +170,11 @@ impl Voter {
         signed: Arc<SignedStep>,
         transition: &Transition,
         statements: &[Vote],
+        authority: VoteAuthority,
     ) -> Result<(), Refusal> {
         let slot = transition.header.slot;
         let mut records = self.lock_for_update()?;
-        check_vote(&records, &signed)?;
+        records.admit_vote(&signed, authority)?;
         if let Some((record, number)) = records
             .slots
             .get(&slot)
@@ -433,21 +436,4 @@ impl Records {
                 .map(|(previous, entry)| (slot, *previous, entry.clone())),
         );
     }
-}
-
-/// A vote needs the certified parent, and no lock on another step.
-fn check_vote(records: &Records, signed: &SignedStep) -> Result<(), Refusal> {
-    let header = &signed.step.header;
-    let record = records.slots.get(&header.slot);
-    if let Some(certified) = record
-        .and_then(|record| record.certified.as_ref())
-        .filter(|certified| certified.state.sequence >= header.sequence)
-    {
-        return Err(Refusal::Superseded(certified.clone()));
-    }
-    // A slot can be archived again after its request has restored it.
-    if header.sequence != records.count_steps(header.slot) || records.is_archived(header.slot) {
-        return Err(Missing::State(header.slot).into());
-    }
-    record.map_or(Ok(()), |record| record.votes.check_lock(signed))
 }

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use lnquorum_crypto::{Digest, Point};
 use lnquorum_protocol::{
-    CommitmentId, LocalCommitment, Operation, RecordKey, Request, Response, SignedStep, Slot,
-    SlotState, StepHeader, StepVote, StoredRecord, Transition, Update, VoterIndex,
+    CommitmentId, LocalCommitment, Operation, PromiseRecord, RecordKey, Request, Response,
+    SignedStep, Slot, SlotState, StepHeader, StepPromise, StepVote, StoredRecord, Transition,
+    Update, VoterIndex,
 };
 
 pub(super) use self::balance::BalanceChecker;
@@ -32,6 +33,8 @@ pub(super) struct Checker {
     locks: BTreeMap<(VoterIndex, Slot, u64), StepHeader>,
     /// The lowest sequence number on which each voter that is in a ballot of a slot cannot have voted.
     ballot_sequences: BTreeMap<(VoterIndex, Slot), u64>,
+    /// The decided step of each slot and sequence number.
+    decisions: BTreeMap<(Slot, u64), StepHeader>,
     slots: BTreeMap<Slot, SlotHistory>,
     /// The preimages of the HTLCs that a certified step, a committed ballot or a recovery fulfills.
     pub fulfilled_preimages: Vec<[u8; 32]>,
@@ -67,6 +70,7 @@ impl Checker {
             ballots: BTreeMap::new(),
             locks: BTreeMap::new(),
             ballot_sequences: BTreeMap::new(),
+            decisions: BTreeMap::new(),
             slots: BTreeMap::new(),
             fulfilled_preimages: Vec::new(),
             ballot_preimages: Vec::new(),
@@ -118,9 +122,29 @@ impl Checker {
     ) -> Result<(), Violation> {
         self.capture_output(voter, request, response)?;
         match (request, response) {
-            (Request::Propose { step, .. }, Response::StepVote(vote)) => {
+            (Request::Propose { step, decision, .. }, Response::StepVote(vote)) => {
+                if decision.is_some() {
+                    self.record_decision(step.step.header)?;
+                }
                 check_durability(voter, step, disk)?;
                 self.count_vote(voter, step, vote)
+            }
+            (_, Response::Promise(report)) => {
+                let StepPromise {
+                    slot,
+                    sequence,
+                    epoch,
+                    ..
+                } = report.promise.statement;
+                check_promise_durability(voter, (slot, sequence), disk, |stored| {
+                    stored.promised_epoch >= epoch
+                })
+            }
+            (Request::AcceptStep(proposal), Response::Acceptance(_)) => {
+                let StepHeader { slot, sequence, .. } = proposal.step.header;
+                check_promise_durability(voter, (slot, sequence), disk, |stored| {
+                    (stored.proposal.as_ref()).is_some_and(|stored| stored.epoch >= proposal.epoch)
+                })
             }
             (Request::AdoptRecoveryVersion(proposal), Response::Recorded) => {
                 let version = proposal.validate(&self.keys.cluster)?;
@@ -185,6 +209,18 @@ impl Checker {
         )
     }
 
+    /// No sibling of a decided step is decided or certified.
+    fn record_decision(&mut self, header: StepHeader) -> Result<(), Violation> {
+        let StepHeader { slot, sequence, .. } = header;
+        let decided = *self.decisions.entry((slot, sequence)).or_insert(header);
+        let certified =
+            (self.slots.get(&slot)).and_then(|history| history.certified.get(sequence as usize));
+        Property::Agreement.require(
+            decided == header && certified.is_none_or(|(certified, _)| *certified == header),
+            format_args!("two steps {sequence} of slot {slot} are decided or certified"),
+        )
+    }
+
     fn count_vote(
         &mut self,
         voter: VoterIndex,
@@ -193,9 +229,10 @@ impl Checker {
     ) -> Result<(), Violation> {
         let header = signed.step.header;
         let StepHeader { slot, sequence, .. } = header;
-        let locked = *self.locks.entry((voter, slot, sequence)).or_insert(header);
         Property::Agreement.require(
-            locked == header || self.unreliable_voters.contains(&voter),
+            self.decisions.get(&(slot, sequence)) == Some(&header)
+                || *self.locks.entry((voter, slot, sequence)).or_insert(header) == header
+                || self.unreliable_voters.contains(&voter),
             format_args!("voter {voter} voted for two steps {sequence} of slot {slot}"),
         )?;
         let first_refused = self.ballot_sequences.get(&(voter, slot));
@@ -295,6 +332,38 @@ fn read_votes(slot: Slot, disk: &Disk) -> Option<lnquorum_protocol::VoteRecord> 
     keys.find_map(|key| read_record(key, disk)?.into_slot_parts().1)
 }
 
+/// A promise or an acceptance leaves only once a record that `is_sufficient`, or the certificate of
+/// `sequence`, is on disk.
+fn check_promise_durability(
+    voter: VoterIndex,
+    (slot, sequence): (Slot, u64),
+    disk: &Disk,
+    is_sufficient: impl Fn(&PromiseRecord) -> bool,
+) -> Result<(), Violation> {
+    let is_durable = match read_record(RecordKey::Promise(slot), disk) {
+        Some(StoredRecord::Promise(_, stored)) if stored.sequence == sequence => {
+            is_sufficient(&stored)
+        }
+        _ => {
+            read_record(RecordKey::Step(slot, sequence.to_be_bytes()), disk).is_some()
+                || has_stored_state(slot, sequence, disk)
+        }
+    };
+    Property::P3.require(
+        is_durable,
+        format_args!(
+            "voter {voter} promised or accepted at step {sequence} of slot {slot} before its sync"
+        ),
+    )
+}
+
+/// Tells whether `disk` has a state of `slot` at or after `sequence`.
+fn has_stored_state(slot: Slot, sequence: u64, disk: &Disk) -> bool {
+    read_record(RecordKey::Certified(slot), disk)
+        .and_then(|record| record.into_slot_parts().0)
+        .is_some_and(|certified| certified.state.sequence >= sequence)
+}
+
 /// A vote leaves only once its step, or a state that supersedes it, and the peer's secret are on disk.
 fn check_durability(voter: VoterIndex, signed: &SignedStep, disk: &Disk) -> Result<(), Violation> {
     let header = signed.step.header;
@@ -306,13 +375,8 @@ fn check_durability(voter: VoterIndex, signed: &SignedStep, disk: &Disk) -> Resu
             .windows(encoded_header.len())
             .any(|window| window[0] == encoded_header[0] && window == encoded_header)
     };
-    let has_later_state = || {
-        read_record(RecordKey::Certified(slot), disk)
-            .and_then(|record| record.into_slot_parts().0)
-            .is_some_and(|certified| certified.state.sequence >= sequence)
-    };
     Property::P3.require(
-        disk.records.values().rev().any(has_step) || has_later_state(),
+        disk.records.values().rev().any(has_step) || has_stored_state(slot, sequence, disk),
         format_args!("voter {voter} voted for step {sequence} of slot {slot} before its sync"),
     )?;
     for operation in &signed.step.operations {

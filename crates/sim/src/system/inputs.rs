@@ -110,6 +110,7 @@ impl System {
                 step: Arc::new(SignedStep { step, signature }),
                 outputs: None,
                 statements: Arc::default(),
+                decision: None,
             })
         };
         let free_bytes = MAX_FRAME_BYTES - count_encoded_bytes(&vec![(0u64, build_request(0)?)]);

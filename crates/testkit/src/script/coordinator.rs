@@ -262,6 +262,7 @@ impl Coordinator {
                 step: step.signed.clone(),
                 outputs: get_outputs(voter),
                 statements: step.statements.clone(),
+                decision: None,
             };
             match self.call(voter, request) {
                 Some(Response::StepVote(vote)) => {

@@ -1,53 +1,9 @@
-//! Decisions in a cluster of 3 of 5 devices and the witnesses 5 and 6, whose update quorum is 5.
-
-use lnquorum_crypto::{IdentityKey, Point, SharedKey, Threshold};
-use lnquorum_protocol::{Limits, Manifest, Roster, Settings};
-
 use super::*;
 use crate::links::latency::{Candidate, Ranking};
+use crate::steps::fixture::{HEADER, build_cluster, sign_vote};
 
 const CLOSING: Response = Response::Refused(Refusal::Closing { sign_watermark: 0 });
 const UNKNOWN_NONCE: Response = Response::Refused(Refusal::UnknownNonce);
-const HEADER: StepHeader = StepHeader {
-    slot: 1,
-    sequence: 7,
-    parent_state: [1; 32],
-    settings_version: 0,
-    operations: [2; 32],
-    state: [3; 32],
-};
-
-fn build_identity(voter: VoterIndex) -> IdentityKey {
-    IdentityKey::from_seed(&[voter; 32])
-}
-
-fn build_cluster() -> Cluster {
-    let threshold = Threshold::new(3, 5).unwrap();
-    let share_points = [1, 2, 3, 4, 5].map(|index| Point::from_secret(&[index + 1; 32]).unwrap());
-    let manifest = Manifest {
-        roster: Roster {
-            chain_hash: [0; 32],
-            threshold,
-            voters: Vec::from_iter((0..7).map(|voter| build_identity(voter).public_identity())),
-        },
-        group_commitments: Vec::new(),
-        wallet_key: SharedKey::from_share_points(threshold, &share_points).unwrap(),
-        settings: Settings {
-            version: 0,
-            node_key: build_identity(100).public_identity(),
-            watchtower_keys: Vec::new(),
-            operator_keys: Vec::new(),
-            suspended: false,
-            limits: Limits::default(),
-        },
-    };
-    Cluster::new(manifest).unwrap()
-}
-
-fn sign_vote(voter: VoterIndex, digest: Digest) -> Vote {
-    let attestation = build_identity(voter).attest(&digest);
-    Vote { voter, attestation }
-}
 
 fn add_votes(tally: &mut StepTally, voters: &[VoterIndex], now: Instant) {
     for &voter in voters {
@@ -68,13 +24,13 @@ fn plan_standby(
         latency: Duration::from_millis(10) * (u32::from(device) + 1),
         device,
     });
-    let is_prompt =
+    let responds_within =
         |voter, max_latency| voter == 5 || Duration::from_millis(witness_latency_ms) <= max_latency;
     let (ranking, signers) = (
         Ranking::new(candidates.collect()),
         signers.iter().copied().collect(),
     );
-    Standby::plan(cluster, &ranking, signers, now, is_prompt, || 0)
+    Standby::plan(cluster, &ranking, signers, now, responds_within, || 0)
 }
 
 #[test]
@@ -114,6 +70,21 @@ fn step_fails_only_while_k_voters_refuse() {
 }
 
 #[test]
+fn conflicts_fail_no_step_but_call_for_a_decision_if_no_quorum_follows() {
+    let (cluster, now) = (build_cluster(), Instant::now());
+    let mut tally = StepTally::new(&cluster, HEADER, Standby::default());
+    assert!(!tally.needs_decision(now + CONFLICT_TIMEOUT));
+    for voter in 0..7 {
+        tally.add_refusal(voter, Response::Refused(Refusal::Conflict), now);
+    }
+    assert_eq!(tally.check_certifiable(None, false), Ok(()));
+    assert!(!tally.needs_decision(now + CONFLICT_TIMEOUT / 2));
+    assert!(tally.needs_decision(now + CONFLICT_TIMEOUT));
+    add_votes(&mut tally, &[0, 1, 2, 3, 4], now);
+    assert!(!tally.needs_decision(now + CONFLICT_TIMEOUT));
+}
+
+#[test]
 fn close_blocks_the_step_with_a_verified_request_or_k_refusals() {
     let cluster = build_cluster();
     let mut tally = StepTally::new(&cluster, HEADER, Standby::default());
@@ -149,7 +120,7 @@ fn another_certified_step_with_the_same_sequence_supersedes_the_step() {
 }
 
 #[test]
-fn signers_and_prompt_witnesses_are_asked_and_fast_devices_complete_the_quorum() {
+fn signers_and_fast_witnesses_are_asked_and_fast_devices_complete_the_quorum() {
     let cluster = build_cluster();
     let list_standby = |device_count, signers, witness_latency_ms| {
         let standby = plan_standby(

@@ -197,6 +197,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             StoredRecord::Allowance(record) => charges = Some(format!("{record:?}")),
             StoredRecord::ApprovalOrders(_)
             | StoredRecord::Epoch(_)
+            | StoredRecord::Promise(..)
             | StoredRecord::LostState(_) => {}
         }
         Ok(())

@@ -1,0 +1,205 @@
+//! The exclusive right to propose on one slot, and the path of a new step.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::join;
+use lnquorum_crypto::DeviceSet;
+use lnquorum_protocol::{Operation, Slot, Step, Transition};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
+
+use crate::error::{ClientError, Result};
+use crate::signing::nonce_pool::LARGE_JOB_COUNT;
+use crate::signing::outputs::count_commitment_jobs;
+use crate::signing::vote_lock::PlannedSession;
+use crate::slots::SlotEntry;
+use crate::steps::certification::VoteRequest;
+use crate::steps::proposer::Proposer;
+use crate::steps::request::{StepRequest, count_peer_signatures};
+use crate::steps::standby::Standby;
+use crate::{CertifiedStep, Client};
+
+/// Runs the rounds that a slot's [`Proposer`] asks for. A slot has one driver at a time.
+pub(crate) struct StepDriver {
+    pub(super) client: Client,
+    pub(super) slot: Slot,
+    pub(super) entry: Arc<SlotEntry>,
+    pub(super) proposer: OwnedMutexGuard<Proposer>,
+}
+
+impl StepDriver {
+    /// Waits for the earlier drivers of `slot`, in the order of the calls.
+    pub async fn lock_slot(client: &Client, slot: Slot) -> Self {
+        let entry = client.shared.slots.get_or_insert_entry(slot);
+        Self::lock_entry(client, slot, entry).await
+    }
+
+    /// [`Self::lock_slot`] for a caller that has the slot's `entry`.
+    pub async fn lock_entry(client: &Client, slot: Slot, entry: Arc<SlotEntry>) -> Self {
+        Self {
+            proposer: entry.proposer.clone().lock_owned().await,
+            client: client.clone_for_task(),
+            slot,
+            entry,
+        }
+    }
+
+    /// Returns `None` if `slot` has a driver.
+    pub fn try_lock_entry(client: &Client, slot: Slot, entry: Arc<SlotEntry>) -> Option<Self> {
+        Some(Self {
+            proposer: entry.proposer.clone().try_lock_owned().ok()?,
+            client: client.clone_for_task(),
+            slot,
+            entry,
+        })
+    }
+
+    /// Checks, logs and certifies a new step. Call it after [`Self::finish_pending_steps`].
+    pub async fn run_step(&mut self, request: StepRequest) -> Result<CertifiedStep> {
+        let (client, entry) = (self.client.clone(), self.entry.clone());
+        let StepRequest {
+            slot,
+            operations,
+            note,
+            peer_nonce,
+        } = request;
+        let (parent, is_closing) = {
+            let data = entry.data.lock();
+            (data.certified.clone(), data.close_request.is_some())
+        };
+        if is_closing
+            && operations
+                .iter()
+                .any(|operation| matches!(operation, Operation::RevokeLocal { .. }))
+        {
+            return Err(ClientError::Closing);
+        }
+        let statements = (client.obtain_statements(&entry, parent.as_deref(), &operations)).await?;
+        client.prefetch_points(slot);
+        client.shared.steps.rate.lock().count_step(Instant::now());
+        let _permit = client.shared.steps.permits.acquire().await;
+        let peer_signature_count = count_peer_signatures(&operations);
+        let is_signing = peer_nonce.is_some();
+        tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
+        let transition = client.compute(peer_signature_count / 8, move |client| {
+            let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
+            let header = transition.header;
+            let step = Step { header, operations };
+            step.check_size()?;
+            transition.check_size()?;
+            Ok::<_, ClientError>((step, transition))
+        });
+        let (step, transition) = transition.await?;
+        tracing::trace!(slot, "logging a step");
+        let job_count = is_signing
+            .then(|| count_commitment_jobs(&transition.state))
+            .transpose()?;
+        client.check_availability()?;
+        let is_locking = client.shared.options.vote_locked_outputs;
+        let prepare = async {
+            let checked = client.compute(peer_signature_count, move |_| {
+                transition.check_peer_signatures().map(|()| transition)
+            });
+            let transition = checked.await?;
+            let has_allowances = client.prepare_allowances(&transition.state);
+            let planned = match job_count {
+                Some(job_count) if is_locking && has_allowances => {
+                    client.plan_session(job_count).await
+                }
+                _ => None,
+            };
+            Ok((transition, planned))
+        };
+        let (step, (Transition { state, effects, .. }, mut planned)) =
+            client.log_step(step, note, prepare).await?;
+        let outputs = client.build_output_requests(
+            is_locking && effects.revoked_number.is_some(),
+            peer_nonce.zip(planned.as_ref()),
+        );
+        let standby = self
+            .plan_standby(&step.step, planned.as_ref())
+            .unwrap_or_default();
+        tracing::trace!(slot, "proposing a step");
+        let request = VoteRequest {
+            step,
+            statements,
+            outputs,
+            standby,
+        };
+        let certification = self.certify_step(request, &state);
+        // The devices build the jobs themselves, so ours are needed only once they have voted.
+        // If the jobs cannot be built, the step still goes on.
+        let (certified, jobs) = join(certification, async {
+            let peer_nonce = peer_nonce?;
+            // The links' writers were woken on this thread.
+            tokio::task::yield_now().await;
+            let jobs = client
+                .build_commitment_jobs(state.clone(), peer_nonce)
+                .await;
+            if let (Ok(jobs), Some(planned)) = (&jobs, &mut planned) {
+                client.prepare_combination(jobs, planned).await;
+            }
+            Some(jobs)
+        })
+        .await;
+        let (proposal, locked) = certified?;
+
+        let secret = effects.revoked_number.map(|_| {
+            entry.data.lock().points.record_revocation();
+            let (opened, state) = (client.open_secret(&state, &locked), state.clone());
+            client.spawn_output(async move |client| match opened? {
+                Some(secret) => Ok(secret),
+                None => client.collect_secret(&state).await,
+            })
+        });
+        let signatures = jobs.map(|jobs| {
+            client.spawn_output(async move |client| {
+                let jobs = jobs?;
+                let first = planned
+                    .map(|planned| client.continue_session(&jobs, planned, proposal, locked));
+                client.sign_commitment(&jobs, first).await
+            })
+        });
+        Ok(CertifiedStep {
+            state,
+            effects,
+            secret,
+            signatures,
+        })
+    }
+
+    /// Returns the sequence number of the slot's next step.
+    pub(super) fn get_step_count(&self) -> u64 {
+        self.entry.data.lock().get_step_count()
+    }
+
+    /// Chooses the devices that stand by for `step`, whose outputs need the signers of `planned`. A
+    /// large step is a high load by itself. Returns `None` if the step goes to all voters.
+    fn plan_standby(&self, step: &Step, planned: Option<&PlannedSession>) -> Option<Standby> {
+        let client = &self.client;
+        if count_peer_signatures(&step.operations) < LARGE_JOB_COUNT && !client.is_load_high() {
+            return None;
+        }
+        let signers = planned.map_or(DeviceSet::EMPTY, PlannedSession::signers);
+        let (ranking, now) = (client.rank_devices(), Instant::now());
+        let responds_within = |voter, max_latency| {
+            client.is_responding(voter)
+                && client.lock_link(voter).latency.estimate_latency(now) <= max_latency
+        };
+        let advance_rotation = || {
+            client
+                .shared
+                .signer_rotation
+                .fetch_add(1, Ordering::Relaxed)
+        };
+        Standby::plan(
+            client.cluster(),
+            &ranking,
+            signers,
+            now,
+            responds_within,
+            advance_rotation,
+        )
+    }
+}

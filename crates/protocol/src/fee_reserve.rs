@@ -19,9 +19,7 @@ const MAX_CLAIM_WEIGHT: u64 = 1_500;
 const RESERVE_FEE_PERCENT: u64 = 20;
 /// The total of all allowances, relative to the reserve.
 const MAX_ALLOWANCE_PERCENT: u64 = 125;
-/// The part of the reserve that anchor spends leave, which pays one HTLC transaction for every allowance.
-const HTLC_RESERVE_PERCENT: u64 = MAX_ALLOWANCE_PERCENT * RESERVE_FEE_PERCENT / 100;
-const _: () = assert!(4 * HTLC_RESERVE_PERCENT <= 100);
+const _: () = assert!(CLAIM_COUNT * RESERVE_FEE_PERCENT * MAX_ALLOWANCE_PERCENT <= 100 * 100);
 
 /// Returns the largest fee that the reserve pays for a transaction that protects `forward_sat`.
 pub fn compute_reserve_fee_sat(forward_sat: u64) -> u64 {
@@ -29,11 +27,6 @@ pub fn compute_reserve_fee_sat(forward_sat: u64) -> u64 {
 }
 
 impl Limits {
-    /// Returns the balance below which the fee reserve pays for no anchor spend.
-    pub fn get_htlc_reserve_sat(&self) -> u64 {
-        self.fee_reserve_sat / 100 * HTLC_RESERVE_PERCENT
-    }
-
     /// Describes the incoming `htlc` of `channel`, whose slot is `slot`, if it needs an allowance: no fee
     /// can claim one that has no output on our commitment. `outgoing` is the channel of its forward,
     /// and is assumed to be like `channel` if it is `None`.

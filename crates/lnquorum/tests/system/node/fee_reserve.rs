@@ -10,14 +10,16 @@ use lnquorum_protocol::{Cluster, Limits, PAYMENT_SLOT};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{Behavior, TransactionReport};
-use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Payment, Resolution};
+use lnquorum_testkit::peers::{
+    ChannelAction, Command, ConnectionAction, HtlcChange, Payment, Resolution,
+};
 
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use super::proxy::Sender;
 use crate::admin::{amend_settings, approve_act, run_command};
 
-/// Backs one forward at a time.
-const RESERVE_SAT: u64 = FORWARD_MSAT / 1000;
+/// Gives each peer a quota of one forward at a time.
+const RESERVE_SAT: u64 = 4 * FORWARD_MSAT / 1000;
 const PAYMENT_SAT: u64 = 300_000;
 
 async fn run_forward(fixture: &Fixture) -> HtlcChange {
@@ -230,7 +232,7 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     );
     fixture.ledger.mine(1).await.unwrap();
     let change_sat: u64 = read_balance().trim().parse().unwrap();
-    assert!((4_000..5_000).contains(&change_sat), "{change_sat}");
+    assert!((34_000..35_000).contains(&change_sat), "{change_sat}");
 }
 
 #[tokio::test]
@@ -261,6 +263,57 @@ async fn closed_channel_returns_its_allowance_before_the_expiry() {
     wait_until("the claim", async || get_spend(&fixture, outpoint).await).await;
     fixture.ledger.mine(3).await.unwrap();
     wait_until_forwarded(&fixture).await;
+}
+
+/// Waits until the certified allowances total `expected_msat`.
+async fn wait_for_allowances(fixture: &Fixture, expected_msat: u64) {
+    let client = fixture.connect_watchtower().await;
+    wait_until(&format!("allowances of {expected_msat} msat"), async || {
+        let certified = client.read_record(PAYMENT_SLOT).await.ok()?.certified?;
+        let table = certified.state.payments.allowances.as_ref()?;
+        (table.allowances.get_total_msat() == expected_msat).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn htlc_whose_peer_withholds_its_revocation_returns_its_allowance() {
+    for restarts_node in [false, true] {
+        let mut fixture = Fixture::start_with(
+            |options| options.limits.fee_reserve_sat = RESERVE_SAT,
+            |_| {},
+        )
+        .await;
+        let held =
+            (fixture.proxy).intercept_message(Sender::Peer, fixture.incoming, "revoke_and_ack");
+        let payment_id = fixture.send_forward(Resolution::Fulfill).await;
+        let held = held.await;
+        wait_for_allowances(&fixture, FORWARD_MSAT).await;
+        set_sender_online(&fixture, false).await;
+        drop(held);
+        if restarts_node {
+            fixture.cluster.kill(Process::Node);
+            fixture.start_node().await;
+        }
+        wait_for_allowances(&fixture, 0).await;
+        set_sender_online(&fixture, true).await;
+        assert_eq!(
+            fixture.wait_for_outcome(payment_id).await,
+            HtlcChange::Failed
+        );
+        fixture.check_forwarding().await;
+    }
+}
+
+async fn set_sender_online(fixture: &Fixture, is_online: bool) {
+    let command = Command::Connection {
+        peer_index: Some(0),
+        action: match is_online {
+            true => ConnectionAction::Reconnect,
+            false => ConnectionAction::GoOffline,
+        },
+    };
+    fixture.send_command(command).await;
 }
 
 #[tokio::test]

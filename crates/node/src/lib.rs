@@ -21,6 +21,7 @@ mod peer;
 mod registry;
 mod reservations;
 mod resumption;
+mod stalled_routes;
 mod startup;
 #[cfg(test)]
 mod stored_formats;

@@ -25,6 +25,7 @@ use crate::peer::PeerServer;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
 use crate::resumption::spawn_resumption;
+use crate::stalled_routes::resolve_stalled_routes;
 
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
 
@@ -90,6 +91,7 @@ impl NodeHandle {
             node.start_channels();
             rebuilt_sender.send_replace(true);
             tokio::spawn(payments::resume_payments(node.clone()));
+            tokio::spawn(resolve_stalled_routes(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));
             tokio::spawn(monitor::follow_feerate(node.clone()));
             tokio::spawn(monitor::follow_availability(node.clone()));

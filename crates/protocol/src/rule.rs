@@ -94,6 +94,8 @@ define_rules! {
     DailyFeeLimit = "daily_fee_limit",
     /// The peer keeps a balance that covers the fee and the trimmed HTLCs of its revoked commitments.
     FeeExposure = "fee_exposure",
+    /// The small forwards that are failed back in one day while they can be paid fit the daily limit.
+    DailyWriteOffLimit = "daily_write_off_limit",
 }
 
 /// A broken rule, with its limit and the actual value.

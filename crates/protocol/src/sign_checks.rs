@@ -10,6 +10,10 @@ use crate::{
     ValidationContext, check_expiry,
 };
 
+/// The greatest age of its tip at which a device signs a new HTLC. That is about 18 blocks, and an
+/// incoming HTLC expires `min_expiry_margin_blocks + min_expiry_gap_blocks` or more after the tip.
+pub const MAX_TIP_AGE_S: u64 = 3 * 60 * 60;
+
 /// Checks the newly offered HTLCs in the peer's newest commitment. `check_daily_limit` is called
 /// for an HTLC without another backing.
 pub fn run_sign_checks(
@@ -58,10 +62,15 @@ fn check_offer(
         "no new HTLC during a suspension",
         "an offered HTLC",
     )?;
-    let height = validation_context
-        .ledger
-        .get_height()
-        .ok_or(Missing::Ledger)?;
+    // The time is read first, so that the height is at least that of its block.
+    let ledger = validation_context.ledger;
+    let (tip_time_s, height) =
+        (ledger.get_tip_time_s().zip(ledger.get_height())).ok_or(Missing::Ledger)?;
+    Rule::ExpiryMargin.require_at_most(
+        "age of the ledger's tip in seconds",
+        validation_context.now_s.saturating_sub(tip_time_s),
+        MAX_TIP_AGE_S,
+    )?;
     let distances =
         i64::from(limits.min_expiry_margin_blocks)..=i64::from(limits.max_expiry_distance_blocks);
     Rule::ExpiryMargin.require_within(

@@ -237,6 +237,8 @@ pub enum Evidence {
         /// The confirmed commitment's point. It is ignored for a transaction with at most two outputs.
         per_commitment_point: Point,
     },
+    /// Nowhere: the forward is small and has expired, and the allowance table has its charge.
+    WriteOff,
 }
 
 /// A per-commitment secret of the peer.

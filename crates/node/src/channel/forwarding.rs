@@ -19,6 +19,7 @@ use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
 use super::{ChannelTask, Input, Offer, Outcome, get_channel};
 use crate::node::check_offer_expiry;
+use crate::stalled_routes::cancel_ticket;
 
 /// What the node adds to the devices' `min_expiry_gap_blocks`.
 const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
@@ -133,11 +134,14 @@ impl ChannelTask {
                 self.resolutions
                     .insert(htlc_id, Resolution::Fulfill(preimage)),
             ),
-            Outcome::Released(evidence) => drop(
-                self.resolutions
-                    .entry(htlc_id)
-                    .or_insert(Resolution::Fail(evidence)),
-            ),
+            Outcome::Released(evidence) => {
+                let failure = Resolution::Fail(evidence);
+                let resolution = self.resolutions.entry(htlc_id).or_insert(failure);
+                // The charge of a write-off loses its validity, and other evidence does not.
+                if matches!(resolution, Resolution::Fail(_)) && evidence != Evidence::WriteOff {
+                    *resolution = failure;
+                }
+            }
             // Only a payment has this outcome.
             Outcome::Forgotten => {}
         }
@@ -257,12 +261,15 @@ impl ChannelTask {
         }
     }
 
-    /// Lets the outgoing channels forget the tickets of a channel that fails no more HTLCs.
+    /// Lets the outgoing channels cancel or forget the tickets of a channel that fails no more HTLCs.
     pub(super) fn drop_all_tickets(&mut self) {
-        for route in std::mem::take(&mut self.routes)
-            .into_values()
-            .filter_map(|entry| entry.route)
-        {
+        for (htlc_id, entry) in std::mem::take(&mut self.routes) {
+            let Some(route) = entry.route else {
+                continue;
+            };
+            if let Some(live) = self.get_channel().find_htlc(Side::Remote, htlc_id) {
+                cancel_ticket(&self.node, self.handle.slot, live, route);
+            }
             if let Some(outgoing) = self.node.registry.find_by_slot(route.slot) {
                 outgoing.drop_ticket(route.ticket);
             }

@@ -10,7 +10,7 @@ use lnquorum_crypto::{
     Digest, MusigContext, PartialSignature, Point, PublicNonce, SchnorrSignature, hash_tagged,
 };
 
-use super::{Generation, Link, LiveHtlc, Outcome, Slot, SlotState, Source, Stage, Ticket};
+use super::{Generation, Link, LiveHtlc, Outcome, Route, Slot, SlotState, Source, Stage, Ticket};
 use crate::history::HistoryHead;
 use crate::{CommitmentId, RemoteSecret};
 
@@ -356,6 +356,13 @@ impl Channel {
 }
 
 impl SlotState {
+    /// Lists the incoming HTLCs that have a route, each with that route.
+    pub fn list_routes(&self) -> impl Iterator<Item = (&LiveHtlc, Route)> {
+        (self.channel.iter())
+            .flat_map(|channel| channel.htlcs.iter().chain(&channel.replaced_htlcs))
+            .filter_map(|live| Some((live, live.get_route()?)))
+    }
+
     /// Returns the number of the next commitment of ours to hold.
     pub fn get_next_local_number(&self) -> u64 {
         self.revoked_count

@@ -1,5 +1,5 @@
-//! Charges against the two daily limits: payments without an approval, and the fees of channels
-//! that we fund.
+//! Charges against the daily limits: payments without an approval, the fees of channels that we
+//! fund, and small forwards that are written off.
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +8,7 @@ use lnquorum_channel::{borsh_adapter, compute_funder_cost_sat};
 use crate::spend::{Purpose, SpendRequest};
 use crate::transition::require_evidence;
 use crate::{
-    Backing, ChargeList, Limits, LiveHtlc, Refusal, Rule, Slot, Ticket, ValidationContext,
+    Backing, ChargeList, Limits, LiveHtlc, Refusal, Rule, Slot, Source, Ticket, ValidationContext,
     Violation,
 };
 
@@ -52,6 +52,8 @@ pub enum ChargeSubject {
         )]
         OutPoint,
     ),
+    /// The forward of this incoming HTLC, which is failed back although the peer can still claim it.
+    WriteOff(Source),
 }
 
 impl Charge {
@@ -125,6 +127,7 @@ impl Charge {
     pub fn get_rule(&self) -> Rule {
         match self.subject {
             ChargeSubject::Payment { .. } => Rule::DailyLimit,
+            ChargeSubject::WriteOff(_) => Rule::DailyWriteOffLimit,
             ChargeSubject::Funding(_) | ChargeSubject::FundingBump(_) => Rule::DailyFeeLimit,
         }
     }
@@ -133,6 +136,7 @@ impl Charge {
     pub fn check_total(&self, total_msat: u64, limits: &Limits) -> Result<(), Violation> {
         let limit_sat = match self.subject {
             ChargeSubject::Payment { .. } => limits.daily_spending_limit_sat,
+            ChargeSubject::WriteOff(_) => limits.daily_write_off_limit_sat,
             ChargeSubject::Funding(_) | ChargeSubject::FundingBump(_) => limits.daily_fee_limit_sat,
         };
         (self.get_rule()).require_at_most("sat in 24 hours", total_msat.div_ceil(1000), limit_sat)

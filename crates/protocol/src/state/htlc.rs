@@ -99,7 +99,9 @@ pub struct Route {
 }
 
 /// An incoming HTLC.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Source {
     /// The incoming channel.
     pub slot: Slot,

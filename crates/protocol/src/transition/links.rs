@@ -12,6 +12,7 @@ use lnquorum_crypto::Point;
 
 use super::Transition;
 use super::allowances::check_allowance_release;
+use super::write_offs::check_write_off;
 use crate::{
     Allowance, Channel, Evidence, LiveHtlc, Missing, PAYMENT_SLOT, Refusal, Route, Rule, Slot,
     Source, ValidationContext,
@@ -30,7 +31,7 @@ pub(super) enum LinkCheck {
         payment_hash: [u8; 32],
         route: Route,
     },
-    /// The forward of the incoming HTLC `htlc_id` on `route` can never be paid.
+    /// The forward of the incoming HTLC `htlc_id` on `route` can never be paid, or is written off.
     ForwardRelease {
         htlc_id: u64,
         route: Route,
@@ -77,7 +78,11 @@ impl Transition {
                     payment_hash,
                     evidence,
                 } => {
-                    check_release(validation_context, route, payment_hash, evidence)?;
+                    let source = Source {
+                        slot: self.state.slot,
+                        htlc_id,
+                    };
+                    check_release(validation_context, source, route, payment_hash, evidence)?;
                     self.check_rerouting(validation_context, htlc_id, route)
                 }
                 LinkCheck::PaymentRelease {
@@ -139,20 +144,39 @@ fn check_forward(
 
 fn check_release(
     validation_context: &ValidationContext,
+    source: Source,
     route: Route,
     payment_hash: [u8; 32],
     evidence: Evidence,
 ) -> Result<(), Refusal> {
+    match evidence {
+        Evidence::Certified => {
+            let state = validation_context.get_state(route.slot)?;
+            let channel = state.get_channel()?;
+            let is_released = channel.is_forward_released(route.ticket);
+            require_evidence(Rule::FailBack, is_released, route.slot)?;
+            check_unclaimed(validation_context, channel, &payment_hash)
+        }
+        Evidence::Ledger {
+            per_commitment_point,
+        } => check_ledger_release(
+            validation_context,
+            route,
+            payment_hash,
+            per_commitment_point,
+        ),
+        Evidence::WriteOff => check_write_off(validation_context, source, route),
+    }
+}
+
+fn check_ledger_release(
+    validation_context: &ValidationContext,
+    route: Route,
+    payment_hash: [u8; 32],
+    per_commitment_point: Point,
+) -> Result<(), Refusal> {
     let state = validation_context.get_state(route.slot)?;
     let channel = state.get_channel()?;
-    let Evidence::Ledger {
-        per_commitment_point,
-    } = evidence
-    else {
-        let is_released = channel.is_forward_released(route.ticket);
-        require_evidence(Rule::FailBack, is_released, route.slot)?;
-        return check_unclaimed(validation_context, channel, &payment_hash);
-    };
     // A commitment also lacks an HTLC that was fulfilled earlier. An update quorum voted for that
     // fulfilment, so an honest voter of this step's quorum has it, certified or pending.
     let pending_states = validation_context.states.list_pending_states(route.slot);
@@ -192,8 +216,8 @@ fn check_release(
 /// Steps go on after a channel's commitment has confirmed. So a peer can claim an HTLC on it, wait
 /// out the contest delay, and then fail that HTLC and revoke the commitment at no cost.
 ///
-/// This is the one check before a vote that can turn false. It does so only when the preimage is
-/// on the ledger, and the incoming HTLC of a split vote can then be claimed there too.
+/// This check before a vote can turn false, but only when the preimage is
+/// on the ledger. The incoming HTLC of a split vote can then be claimed there too.
 fn check_unclaimed(
     validation_context: &ValidationContext,
     channel: &Channel,

@@ -15,6 +15,7 @@ mod opening;
 mod replay;
 mod routes;
 mod updates;
+mod write_offs;
 
 use std::sync::Arc;
 

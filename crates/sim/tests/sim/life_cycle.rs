@@ -11,7 +11,7 @@ use lnquorum_testkit::script::{
     build_preimage,
 };
 
-const AMOUNT_MSAT: u64 = 1_000_000_000;
+pub const AMOUNT_MSAT: u64 = 1_000_000_000;
 
 pub fn open_channel(
     cluster: &InProcessCluster,

@@ -80,6 +80,18 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         r#"is_beyond_penalty(view, channel, &closing, number)
             || lnquorum_protocol::is_mutated("early_history_deletion")"#,
     ),
+    // An incoming HTLC is routed again on any evidence.
+    (
+        "crates/protocol/src/transition/links.rs",
+        "is_listed || !is_routable",
+        r#"is_listed || !is_routable || crate::is_mutated("reroute_without_release")"#,
+    ),
+    // A device signs new HTLCs however old its tip is.
+    (
+        "crates/protocol/src/sign_checks.rs",
+        "validation_context.now_s.saturating_sub(tip_time_s)",
+        r#"if crate::is_mutated("tip_age") { 0 } else { validation_context.now_s.saturating_sub(tip_time_s) }"#,
+    ),
     // Voters ignore both watermarks.
     (
         "crates/protocol/src/voter/slot_record.rs",

@@ -258,7 +258,7 @@ pub struct InProcessCluster {
 impl InProcessCluster {
     /// Fills the fee reserve, starts every voter, and relays the reports that they wait for.
     pub fn start(keys: ClusterKeys) -> Self {
-        let ledger = Ledger::new();
+        let ledger = Ledger::new_deterministic();
         let reserve_outputs = crate::cluster::build_reserve_outputs(&keys.cluster);
         if !reserve_outputs.is_empty() {
             ledger

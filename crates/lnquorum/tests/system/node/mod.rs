@@ -13,3 +13,4 @@ mod payments;
 pub mod proxy;
 pub mod raw_peer;
 mod reestablish;
+mod stalled_routes;

@@ -1,0 +1,179 @@
+//! Routes that no peer will resolve, and that would cost a second channel.
+//!
+//! A watchtower closes the outgoing channel of an expired route whose ticket is unused, so the node
+//! cancels that ticket first. The upstream peer closes the incoming channel of an HTLC that
+//! expires, so the node writes off a small forward that the ledger has not resolved by then.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{
+    Backing, ChargeSubject, Evidence, LiveHtlc, Route, Slot, SlotState, Source,
+};
+use tokio::time::timeout;
+
+use crate::channel::{Input, Offer, Outcome};
+use crate::node::Node;
+
+/// Blocks before the expiry of its incoming HTLC from which a small forward is written off.
+const WRITE_OFF_MARGIN_BLOCKS: u32 = 6;
+/// The longest time between two passes. It is less than the validity of a charge.
+const PASS_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_CONCURRENT_READ_COUNT: usize = 64;
+
+/// Resolves the stalled routes of all channels after each block.
+pub(crate) async fn resolve_stalled_routes(node: Arc<Node>) {
+    tokio::join!(follow_certified_routes(&node), follow_pending_routes(&node));
+}
+
+async fn follow_certified_routes(node: &Node) {
+    let mut last_height = None;
+    loop {
+        let height = wait_for_pass(node, &mut last_height).await;
+        let settings = node.client.get_settings();
+        let mut write_offs = Vec::new();
+        for handle in node.registry.list_channels() {
+            let state = handle.get_state();
+            cancel_stalled_tickets(node, &state, handle.is_closing(), height);
+            for (live, route) in state.list_routes() {
+                if live.htlc.cltv_expiry <= height + WRITE_OFF_MARGIN_BLOCKS
+                    && route.cltv_expiry <= height
+                    && settings.limits.check_small_forward(&route).is_ok()
+                    && live.removal.is_none()
+                    && !handle.is_closing()
+                    && node
+                        .registry
+                        .find_connection(&handle.setup.peer_id)
+                        .is_some()
+                {
+                    let source = Source {
+                        slot: state.slot,
+                        htlc_id: live.htlc.id,
+                    };
+                    write_offs.push(write_off_forward(node, source, route));
+                }
+            }
+            tokio::task::consume_budget().await;
+        }
+        join_all(write_offs).await;
+    }
+}
+
+/// A step stays pending at a minority of the voters if its process is lost or its channel closes,
+/// and no later step follows. A watchtower counts its routes too.
+async fn follow_pending_routes(node: &Node) {
+    let states = node.client.list_states();
+    let first_sequences: HashMap<Slot, u64> =
+        (states.into_iter().map(|state| (state.slot, state.sequence))).collect();
+    let mut last_height = None;
+    loop {
+        let previous_height = last_height.unwrap_or(0);
+        let height = wait_for_pass(node, &mut last_height).await;
+        let may_have_pending_route = |live: &LiveHtlc| {
+            live.is_routable()
+                && live.get_route().is_none()
+                && live.htlc.cltv_expiry > previous_height
+        };
+        let handles = futures::stream::iter(node.registry.list_channels());
+        let pass = handles.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |handle| {
+            let (state, is_closing) = (handle.get_state(), handle.is_closing());
+            let is_candidate = (is_closing
+                || first_sequences.get(&state.slot) == Some(&state.sequence))
+                && (state.channel.iter().flat_map(|channel| &channel.htlcs))
+                    .any(may_have_pending_route);
+            async move {
+                tokio::task::consume_budget().await;
+                if is_candidate {
+                    for pending in read_pending_states(node, state.slot).await {
+                        cancel_stalled_tickets(node, &pending, is_closing, height);
+                    }
+                }
+            }
+        });
+        pass.await;
+    }
+}
+
+/// Waits for a height other than `last_height`, or for [`PASS_INTERVAL`], and returns the height.
+async fn wait_for_pass(node: &Node, last_height: &mut Option<u32>) -> u32 {
+    let (mut changes, mut is_due) = (node.follower.subscribe_changes(), false);
+    loop {
+        match node.follower.get_height() {
+            Some(height) if is_due || Some(height) != *last_height => {
+                return *last_height.insert(height);
+            }
+            _ => is_due |= timeout(PASS_INTERVAL, changes.changed()).await.is_err(),
+        }
+    }
+}
+
+/// Reads from as many voters as answer, because one of them may be the only one with a step.
+async fn read_pending_states(node: &Node, slot: Slot) -> Vec<Arc<SlotState>> {
+    let cluster = node.client.cluster();
+    for voter_count in (cluster.quorums().close..=cluster.voters().len()).rev() {
+        if let Ok(record) = node.client.read_record_from(slot, voter_count).await {
+            return record.pending_states;
+        }
+    }
+    Vec::new()
+}
+
+/// Cancels the tickets of the routes in `state` whose forward no device will sign.
+fn cancel_stalled_tickets(node: &Node, state: &SlotState, is_closing: bool, height: u32) {
+    for (live, route) in state.list_routes() {
+        let margin_blocks = node.client.get_settings().limits.min_expiry_margin_blocks;
+        if is_closing || route.cltv_expiry < height + margin_blocks {
+            cancel_ticket(node, state.slot, live, route);
+        }
+    }
+}
+
+/// Cancels the ticket of `route`, if it is unused. `live` is its incoming HTLC in `slot`.
+pub(crate) fn cancel_ticket(node: &Node, slot: Slot, live: &LiveHtlc, route: Route) {
+    if let Some(outgoing) = node.registry.find_by_slot(route.slot)
+        && let Some(channel) = &outgoing.get_state().channel
+        && channel.tickets.is_unused(route.ticket)
+    {
+        outgoing.send_input(Input::Offer(Box::new(Offer {
+            route,
+            backing: Backing::Forward(Source {
+                slot,
+                htlc_id: live.htlc.id,
+            }),
+            payment_hash: live.htlc.payment_hash,
+            payload: None,
+        })));
+    }
+}
+
+/// Charges the forward of `source` to the daily limit and fails it back, unless it has an outcome.
+async fn write_off_forward(node: &Node, source: Source, route: Route) {
+    let state = node.client.get_state(route.slot);
+    let Some(outgoing) = state.as_ref().and_then(|state| state.channel.as_ref()) else {
+        return;
+    };
+    let is_live =
+        (outgoing.find_offered_htlc(route.ticket)).is_some_and(|live| !live.is_fulfilled());
+    if !is_live && !outgoing.tickets.is_unused(route.ticket) {
+        return;
+    }
+    let (Source { slot, htlc_id }, amount_msat) = (source, route.amount_msat);
+    match (node
+        .client
+        .obtain_charge(ChargeSubject::WriteOff(source), amount_msat))
+    .await
+    {
+        Ok(()) => {
+            tracing::info!(slot, htlc_id, amount_msat, "writing off a small forward");
+            let outcome = Outcome::Released(Evidence::WriteOff);
+            node.report_outcome(route.slot, route.ticket, Backing::Forward(source), outcome);
+        }
+        Err(error) => {
+            tracing::warn!(slot, htlc_id, amount_msat, %error, "cannot write off a small forward")
+        }
+    }
+}

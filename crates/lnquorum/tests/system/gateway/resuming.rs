@@ -124,3 +124,17 @@ async fn replaced_gateway_neither_answers_nor_refuses_from_its_state() {
     let result = replaced.get_channel(proto::ChannelRequest { slot }).await;
     assert_code(result, Code::Unavailable);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_gateway_does_not_report_a_payment_as_removed() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let mut replaced = fixture.signer.clone();
+    let removal = proto::UpdatePaymentRequest {
+        payment_hash: vec![1; 32],
+        kind: Some(proto::update_payment_request::Kind::RemovePayment(true)),
+    };
+    replaced.update_payment(removal.clone()).await.unwrap();
+    let _replaced_server = fixture.start_successor().await;
+    receive_htlc(&mut fixture, PREIMAGE).await;
+    assert_code(replaced.update_payment(removal).await, Code::Unavailable);
+}

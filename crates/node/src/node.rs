@@ -79,7 +79,8 @@ impl Node {
 
     /// Makes sure that the incoming HTLC `source` is claimed, also if this process is lost.
     pub fn keep_preimage(&self, source: Source, preimage: [u8; 32]) {
-        self.onchain.add_preimage(source.slot, preimage);
+        self.onchain
+            .add_preimage(source.slot, Some(source.htlc_id), preimage);
         self.client.record_preimage_if_unsettled(source, preimage);
     }
 

@@ -1,11 +1,10 @@
 //! When an HTLC forces an open channel onto the ledger.
 
-use std::collections::BTreeMap;
-
 use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
 use lnquorum_protocol::{Backing, Limits};
 
 use crate::outputs::compute_timeout_deadline;
+use crate::preimages::IncomingPreimages;
 use crate::record::OfferedHtlc;
 use crate::{ChannelRecord, OnChainConfig};
 
@@ -18,11 +17,10 @@ pub(super) struct Deadline {
     pub claim_height: u32,
 }
 
-/// Returns the deadline of the channel, if an HTLC can lose funds. `preimages` has those of the
-/// incoming HTLCs, by payment hash.
+/// Returns the deadline of the channel, if an HTLC can lose funds.
 pub(super) fn compute_deadline(
     record: &ChannelRecord,
-    preimages: &BTreeMap<[u8; 32], [u8; 32]>,
+    preimages: &IncomingPreimages,
     limits: &Limits,
     config: &OnChainConfig,
 ) -> Option<Deadline> {
@@ -42,7 +40,7 @@ pub(super) fn compute_deadline(
     // replaced version may have it.
     let is_claimable = |htlc: &Htlc| {
         htlc.offerer == Side::Remote
-            && preimages.contains_key(&htlc.payment_hash)
+            && preimages.find_preimage(htlc).is_some()
             && !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
     };
     let margin_blocks =

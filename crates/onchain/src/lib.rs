@@ -18,6 +18,7 @@ mod fees;
 mod funding;
 mod mempool;
 mod outputs;
+mod preimages;
 mod query;
 mod record;
 mod resolver;
@@ -237,9 +238,10 @@ impl OnChain {
         self.scheduler.check_deadlines();
     }
 
-    /// Records the preimage of an incoming HTLC of `slot`.
-    pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {
-        self.scheduler.add_preimage(slot, preimage);
+    /// Has the incoming HTLC `htlc_id` of `slot` claimed with `preimage`. `None` selects every HTLC
+    /// with the preimage's hash.
+    pub fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
+        self.scheduler.add_preimage(slot, htlc_id, preimage);
     }
 
     /// Records the secret of the peer's last `revoke_and_ack`, which is never certified if the

@@ -11,7 +11,8 @@ use lnquorum_protocol::{Channel, Limits};
 
 use crate::OnChainError;
 use crate::closing::{Closing, ClosingKind};
-use crate::record::get_protected_msat;
+use crate::preimages::IncomingPreimages;
+use crate::record::{OfferedHtlc, get_protected_msat};
 
 /// Claims of one class can share a transaction, and the peer can conflict with only some classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,10 +68,22 @@ pub(super) struct Outputs {
     pub min_spend_depth: u32,
     /// The preimages that spends of offered HTLCs revealed, by payment hash.
     pub revealed_preimages: BTreeMap<[u8; 32], [u8; 32]>,
-    /// The payment hashes of the HTLC outputs that are not spent at depth.
-    pub unsettled_hashes: BTreeSet<[u8; 32]>,
+    /// The hash, the sat and the expiry of each offered HTLC whose output is not spent at depth.
+    unsettled_offers: BTreeSet<([u8; 32], u64, u32)>,
     /// The payment hash of each offered HTLC that no block spends.
     pub unspent_offered_htlcs: BTreeMap<OutPoint, [u8; 32]>,
+}
+
+impl Outputs {
+    /// Tells whether `offered` has no output, or only outputs that are spent at depth.
+    pub fn is_settled(&self, offered: &OfferedHtlc) -> bool {
+        let terms = (
+            offered.payment_hash,
+            offered.amount_msat / 1000,
+            offered.cltv_expiry,
+        );
+        !self.unsettled_offers.contains(&terms)
+    }
 }
 
 /// The inputs of [`Self::survey_outputs`].
@@ -81,8 +94,7 @@ pub(super) struct Survey<'a> {
     pub ledger: &'a dyn LedgerView,
     pub height: u32,
     pub limits: &'a Limits,
-    /// The preimages of incoming HTLCs, by payment hash.
-    pub preimages: &'a BTreeMap<[u8; 32], [u8; 32]>,
+    pub preimages: &'a IncomingPreimages,
 }
 
 /// How one unspent output is claimed.
@@ -147,11 +159,13 @@ impl Survey<'_> {
                 action,
             );
             if let OutputKind::Htlc(htlc) = kind {
-                if spend
-                    .as_ref()
-                    .is_none_or(|spend| spend.depth < self.limits.confirmation_depth)
+                if htlc.offerer == Side::Local
+                    && spend
+                        .as_ref()
+                        .is_none_or(|spend| spend.depth < self.limits.confirmation_depth)
                 {
-                    outputs.unsettled_hashes.insert(htlc.payment_hash);
+                    let terms = (htlc.payment_hash, output.value.to_sat(), htlc.cltv_expiry);
+                    outputs.unsettled_offers.insert(terms);
                 }
                 if let Some(spend) = spend {
                     self.visit_htlc_spend(&mut outputs, &mut second_level, htlc, outpoint, &spend)?;
@@ -290,7 +304,18 @@ impl Survey<'_> {
         }
     }
 
-    /// Returns `None` for an incoming HTLC whose preimage is unknown. `htlc_index` counts the
+    /// Returns the preimage for the output of the incoming `htlc`. On the peer's commitment, that
+    /// output can also be that of any other HTLC with the same hash and amount.
+    fn find_preimage(&self, htlc: &Htlc) -> Option<[u8; 32]> {
+        let get_terms = |htlc: &Htlc| (htlc.offerer, htlc.amount_msat / 1000, htlc.payment_hash);
+        let is_ambiguous = !matches!(self.closing.kind, ClosingKind::Local(_));
+        let candidates = (self.channel.htlcs.iter().map(|live| &live.htlc))
+            .filter(|other| is_ambiguous && get_terms(other) == get_terms(htlc));
+        (std::iter::once(htlc).chain(candidates))
+            .find_map(|htlc| self.preimages.find_preimage(htlc))
+    }
+
+    /// Returns `None` for an incoming HTLC that is not claimed. `htlc_index` counts the
     /// commitment's HTLC outputs.
     fn plan_htlc(&self, htlc: &Htlc, htlc_index: usize) -> Option<Action> {
         let Htlc {
@@ -336,7 +361,7 @@ impl Survey<'_> {
                 ..action
             }
         } else {
-            let preimage = *self.preimages.get(&payment_hash)?;
+            let preimage = self.find_preimage(htlc)?;
             let action = match remote_signature {
                 Some(remote_signature) => Action::new(
                     Claim::HtlcSuccess {

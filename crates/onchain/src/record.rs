@@ -1,6 +1,5 @@
 //! What the voters know about a channel, including steps that may have a hidden certificate.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
@@ -9,6 +8,8 @@ use lnquorum_protocol::{
     Backing, Channel, ClosingVersion, Link, LiveHtlc, LocalCommitment, Operation, Outcome,
     RemoteSecret, SignedStep, SlotState, Ticket, Update,
 };
+
+use crate::preimages::IncomingPreimages;
 
 /// The record of one slot.
 #[derive(Clone, Debug)]
@@ -37,10 +38,10 @@ pub(super) struct OfferedHtlc {
 }
 
 /// Returns the amount of `live` that the fee reserve protects. A received payment counts as soon as
-/// `preimages` has its hash, because its settlement cannot be signed while the peer is offline.
-pub(super) fn get_protected_msat(live: &LiveHtlc, preimages: &BTreeMap<[u8; 32], [u8; 32]>) -> u64 {
+/// `preimages` has its preimage, because its settlement cannot be signed while the peer is offline.
+pub(super) fn get_protected_msat(live: &LiveHtlc, preimages: &IncomingPreimages) -> u64 {
     match live.link {
-        Link::Incoming(None) if preimages.contains_key(&live.htlc.payment_hash) => {
+        Link::Incoming(None) if preimages.find_preimage(&live.htlc).is_some() => {
             live.htlc.amount_msat
         }
         _ => live.get_forward_msat(),
@@ -173,6 +174,18 @@ impl ChannelRecord {
         candidates
             .into_iter()
             .find(|preimage| compute_payment_hash(preimage) == *payment_hash)
+    }
+
+    /// Tells whether a pending step routes or fulfills the incoming HTLC `id`.
+    pub(super) fn has_pending_acceptance(&self, id: u64) -> bool {
+        self.list_pending_operations()
+            .any(|operation| match operation {
+                Operation::RouteHtlc { htlc_id, .. } => *htlc_id == id,
+                Operation::SignRemote { updates, .. } => (updates.iter()).any(
+                    |update| matches!(update, Update::Fulfill { htlc_id, .. } if *htlc_id == id),
+                ),
+                _ => false,
+            })
     }
 
     /// Lists the secrets of the peer's commitment `number` in pending steps.

@@ -562,7 +562,8 @@ impl<'a> Pass<'a> {
                 .or_else(|| record.find_preimage(payment_hash))
             {
                 if let Backing::Forward(source) = backing {
-                    self.scheduler.add_preimage(source.slot, preimage);
+                    self.scheduler
+                        .add_preimage(source.slot, Some(source.htlc_id), preimage);
                 }
                 self.send_event(
                     EventKey::HtlcFulfilled(ticket),
@@ -574,9 +575,7 @@ impl<'a> Pass<'a> {
                     },
                 )
                 .await;
-            } else if let Some(evidence) =
-                evidence.filter(|_| !outputs.unsettled_hashes.contains(payment_hash))
-            {
+            } else if let Some(evidence) = evidence.filter(|_| outputs.is_settled(&offered)) {
                 self.send_event(
                     EventKey::HtlcFailed(ticket),
                     OnChainEvent::HtlcFailed {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{OutPoint, Txid};
-use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_channel::Side;
 use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
 use lnquorum_protocol::{Limits, RemoteSecret, Slot, SlotState};
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::deadlines::{Deadline, compute_deadline};
 use crate::fees::FeeEstimator;
+use crate::preimages::{IncomingPreimages, ReportedPreimages};
 use crate::resolver::{Memo, Pass, Progress};
 use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
@@ -77,8 +78,7 @@ impl Priority {
 struct Entry {
     record: ChannelRecord,
     funding_outpoint: OutPoint,
-    /// Preimages of incoming HTLCs that no record may have, by payment hash.
-    preimages: BTreeMap<[u8; 32], [u8; 32]>,
+    preimages: ReportedPreimages,
     /// The last secret that the peer sent, unverified.
     remote_secret: Option<RemoteSecret>,
     /// Set once the channel needs passes.
@@ -152,7 +152,7 @@ impl Scheduler {
                     Entry {
                         record,
                         funding_outpoint,
-                        preimages: BTreeMap::new(),
+                        preimages: ReportedPreimages::default(),
                         remote_secret: None,
                         closure: None,
                     },
@@ -172,7 +172,7 @@ impl Scheduler {
         }
     }
 
-    pub fn add_preimage(&self, slot: Slot, preimage: [u8; 32]) {
+    pub fn add_preimage(&self, slot: Slot, htlc_id: Option<u64>, preimage: [u8; 32]) {
         let mut table = self.table.lock();
         let Some(Entry {
             record,
@@ -183,17 +183,10 @@ impl Scheduler {
         else {
             return;
         };
-        if closure.is_none() && preimages.len() > 2 * record.list_live_htlcs().count() {
-            *preimages = record
-                .list_live_htlcs()
-                .filter_map(|live| preimages.remove_entry(&live.htlc.payment_hash))
-                .collect();
+        if closure.is_none() {
+            preimages.prune_preimages(record);
         }
-        if preimages
-            .insert(compute_payment_hash(&preimage), preimage)
-            .is_none()
-            && closure.is_some()
-        {
+        if preimages.insert_preimage(htlc_id, preimage) && closure.is_some() {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
     }
@@ -204,12 +197,12 @@ impl Scheduler {
         for (&slot, entry) in &self.table.lock().entries {
             let htlcs = entry.record.list_live_htlcs().map(|live| &live.htlc);
             let incoming = htlcs.filter(|htlc| htlc.offerer == Side::Remote);
-            matches.extend(
-                incoming.filter_map(|htlc| Some((slot, *preimages.get(&htlc.payment_hash)?))),
-            );
+            matches.extend(incoming.filter_map(|htlc| {
+                Some((slot, Some(htlc.id), *preimages.get(&htlc.payment_hash)?))
+            }));
         }
-        for (slot, preimage) in matches {
-            self.add_preimage(slot, preimage);
+        for (slot, htlc_id, preimage) in matches {
+            self.add_preimage(slot, htlc_id, preimage);
         }
     }
 
@@ -286,8 +279,8 @@ impl Scheduler {
         )
     }
 
-    /// Returns the known preimages of the incoming HTLCs of `slot`, by payment hash.
-    pub fn collect_preimages(&self, slot: Slot) -> BTreeMap<[u8; 32], [u8; 32]> {
+    /// Returns the known preimages of the incoming HTLCs of `slot`.
+    pub fn collect_preimages(&self, slot: Slot) -> IncomingPreimages {
         self.table.lock().collect_preimages(slot)
     }
 
@@ -566,27 +559,14 @@ impl Table {
         self.entries.get_mut(&slot)?.closure.as_deref_mut()
     }
 
-    fn collect_preimages(&self, slot: Slot) -> BTreeMap<[u8; 32], [u8; 32]> {
+    fn collect_preimages(&self, slot: Slot) -> IncomingPreimages {
         let Some(entry) = self.entries.get(&slot) else {
-            return BTreeMap::new();
+            return IncomingPreimages::default();
         };
-        let mut preimages = entry.preimages.clone();
-        for live in entry
-            .record
-            .list_live_htlcs()
-            .filter(|live| live.htlc.offerer == Side::Remote)
-        {
-            let payment_hash = live.htlc.payment_hash;
-            let outgoing = live
-                .get_route()
-                .and_then(|route| self.entries.get(&route.slot));
-            let preimage = outgoing
-                .into_iter()
-                .chain([entry])
-                .find_map(|entry| entry.record.find_preimage(&payment_hash));
-            preimages.extend(preimage.map(|preimage| (payment_hash, preimage)));
-        }
-        preimages
+        let find_record = |slot| Some(&self.entries.get(&slot)?.record);
+        entry
+            .preimages
+            .collect_preimages(&entry.record, find_record)
     }
 }
 

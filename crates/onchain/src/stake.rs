@@ -1,12 +1,13 @@
 //! What a close rescues, and what the fee reserve backs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lnquorum_channel::Side;
 use lnquorum_protocol::{Backing, Limits, Route, SlotState, compute_reserve_fee_sat};
 
 use crate::ChannelRecord;
+use crate::preimages::IncomingPreimages;
 use crate::record::get_protected_msat;
 
 /// A commitment and its HTLC transaction need one block each.
@@ -37,12 +38,12 @@ impl ClaimableHtlcs {
     pub fn record_preimages(
         &mut self,
         record: &ChannelRecord,
-        preimages: &BTreeMap<[u8; 32], [u8; 32]>,
+        preimages: &IncomingPreimages,
         height: u32,
     ) {
         let claimable = (record.list_live_htlcs().map(|live| &live.htlc)).filter(|htlc| {
             htlc.offerer == Side::Remote
-                && preimages.contains_key(&htlc.payment_hash)
+                && preimages.find_preimage(htlc).is_some()
                 && height + MIN_CLAIM_BLOCKS <= htlc.cltv_expiry
         });
         self.htlc_ids.extend(claimable.map(|htlc| htlc.id));
@@ -53,7 +54,7 @@ impl ClaimableHtlcs {
     pub fn compute_stake(
         &self,
         record: &ChannelRecord,
-        preimages: &BTreeMap<[u8; 32], [u8; 32]>,
+        preimages: &IncomingPreimages,
         routes: &[Route],
         min_htlc_sat: u64,
     ) -> Stake {

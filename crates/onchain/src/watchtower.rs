@@ -112,7 +112,7 @@ async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnCha
     let voter_count = client.cluster().quorums().close;
     for (slot, preimages) in client.list_preimages_from(voter_count).await? {
         for preimage in preimages {
-            onchain.add_preimage(slot, preimage);
+            onchain.add_preimage(slot, None, preimage);
         }
     }
     Ok(channel_count)

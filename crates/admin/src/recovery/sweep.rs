@@ -106,7 +106,7 @@ impl Recovery {
             .map_err(convert_client_error)?
         {
             for preimage in preimages {
-                onchain.add_preimage(slot, preimage);
+                onchain.add_preimage(slot, None, preimage);
             }
         }
 

@@ -27,6 +27,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down, catching up or frozen."
+      - alert: LnquorumVoterLostState
+        expr: lnquorum_lost_state == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has lost its store, and too few intact voters have reported to it."
       - alert: LnquorumVoterDisconnected
         expr: lnquorum_connections == 0
         for: 2m
@@ -56,6 +62,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refused a request under rule {{ $labels.rule }}. The node may be compromised."
+      - alert: LnquorumSignCheckRefusal
+        expr: count by (rule) (increase(lnquorum_sign_check_refusals_total[10m]) > 0) >= scalar(max(lnquorum_threshold))
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} voters refused to sign under rule {{ $labels.rule }}."
       - alert: LnquorumFewFreeSlots
         expr: min(lnquorum_free_slots) < 1000
         for: 10m

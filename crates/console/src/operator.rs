@@ -124,7 +124,9 @@ impl Operator {
     /// Returns the longest verified list of amendments that any voter has. A close quorum must
     /// answer, so the list has every amendment whose submission succeeded.
     pub async fn read_amendments(&self) -> Result<Vec<Arc<Approval>>, AdminError> {
-        let reports = self.read_amendment_reports().await?;
+        let reports = self
+            .read_amendment_reports(self.cluster.quorums().close)
+            .await?;
         let lists = reports.iter().map(|report| &report.statement.amendments);
         Ok(lists
             .max_by_key(|list| list.len())
@@ -135,7 +137,9 @@ impl Operator {
     /// Returns the amendments that every voter can still adopt: those that K voters have recorded,
     /// and unexpired ones after them.
     async fn read_adoptable_amendments(&self) -> Result<Vec<Arc<Approval>>, AdminError> {
-        let reports = self.read_amendment_reports().await?;
+        let reports = self
+            .read_amendment_reports(self.count_intersecting_voters())
+            .await?;
         let mut amendments = list_recorded_amendments(&self.cluster, &reports, 0);
         let now_s = get_unix_time_s();
         while let Some(next) = (reports.iter())
@@ -147,8 +151,17 @@ impl Operator {
         Ok(amendments)
     }
 
-    /// Returns the reports of at least a close quorum, each with all amendments of its voter.
-    async fn read_amendment_reports(&self) -> Result<Vec<Arc<Attested<Report>>>, AdminError> {
+    /// Returns how many voters include one of every close quorum, and so one that has each amendment
+    /// whose submission succeeded. If that one lies, consoles and voters refuse the stale proposal.
+    fn count_intersecting_voters(&self) -> usize {
+        self.addresses.len() - self.cluster.quorums().close + 1
+    }
+
+    /// Returns the reports of at least `required_count` voters, each with all amendments of its voter.
+    async fn read_amendment_reports(
+        &self,
+        required_count: usize,
+    ) -> Result<Vec<Arc<Attested<Report>>>, AdminError> {
         let results = join_all(
             self.iter_voters()
                 .map(|voter| self.read_amendment_report(voter)),
@@ -161,7 +174,7 @@ impl Operator {
                 Err(error) => failures += &format!("\n  {}: {error}", self.get_name(voter)),
             }
         }
-        let (answer_count, required_count) = (reports.len(), self.cluster.quorums().close);
+        let answer_count = reports.len();
         if answer_count < required_count {
             return Err(AdminError::Unavailable(format!(
                 "{answer_count} voters reported their settings, expected at least {required_count}:{failures}"
@@ -269,7 +282,9 @@ impl Operator {
         let version = link.read_status().await?.settings_version;
         // The earlier amendments may have expired. If too few voters answer, the voter decides.
         if (version as usize) < file.amendments.len()
-            && let Ok(reports) = self.read_amendment_reports().await
+            && let Ok(reports) = self
+                .read_amendment_reports(self.count_intersecting_voters())
+                .await
         {
             link.send_request(Request::AdoptAmendments(reports)).await?;
         }

@@ -21,14 +21,16 @@ pub(crate) struct Metrics {
     requests: Counter,
     refusals: LabeledCounter,
     policy_refusals: LabeledCounter,
+    sign_check_refusals: LabeledCounter,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
-        let policy_refusals = LabeledCounter::default();
+        let [policy_refusals, sign_check_refusals] = [(); 2].map(|()| LabeledCounter::default());
         // `increase()` misses the first event of a series that did not exist before.
         for rule in Rule::ALL {
             drop(policy_refusals.get_or_create(&[("rule", rule.name())]));
+            drop(sign_check_refusals.get_or_create(&[("rule", rule.name())]));
         }
         Self {
             commit_duration: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
@@ -38,6 +40,7 @@ impl Metrics {
             requests: Counter::default(),
             refusals: LabeledCounter::default(),
             policy_refusals,
+            sign_check_refusals,
         }
     }
 
@@ -54,11 +57,27 @@ impl Metrics {
             Refusal::Policy(violation) | Refusal::SignCheck { violation, .. } => {
                 let (rule, limit, actual) =
                     (violation.rule.name(), &violation.limit, &violation.actual);
-                self.policy_refusals.get_or_create(&[("rule", rule)]).inc();
+                let counter = match depends_on_own_view(refusal) {
+                    true => &self.sign_check_refusals,
+                    false => &self.policy_refusals,
+                };
+                counter.get_or_create(&[("rule", rule)]).inc();
                 tracing::warn!(rule, limit, actual, "refused by policy");
             }
             _ => tracing::debug!(%refusal, "refused"),
         }
+    }
+}
+
+/// Tells whether `refusal` follows from this voter's clock, ledger view or copy of another slot. An
+/// honest node gets such refusals from a voter that lags, or that a request reaches late.
+fn depends_on_own_view(refusal: &Refusal) -> bool {
+    match refusal {
+        Refusal::Policy(violation) => matches!(
+            violation.rule,
+            Rule::FundingConfirmed | Rule::DailyFeeLimit | Rule::ConsoleApproval
+        ),
+        other => matches!(other, Refusal::SignCheck { .. }),
     }
 }
 
@@ -72,6 +91,11 @@ pub(crate) fn render_metrics(service: &Service) -> String {
         "policy_refusals",
         "Requests refused by a rule",
         metrics.policy_refusals.clone(),
+    );
+    registry.register(
+        "sign_check_refusals",
+        "Requests refused by a rule that depends on the time or the ledger",
+        metrics.sign_check_refusals.clone(),
     );
     registry.register(
         "commit_duration_seconds",
@@ -120,6 +144,11 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
             "lost_state",
             "1 if the voter has lost its store and has not caught up since",
             Some(status.has_lost_state.into()),
+        ),
+        (
+            "threshold",
+            "Devices that a signature needs",
+            Some(voter.cluster().threshold().k().into()),
         ),
         (
             "update_quorum",

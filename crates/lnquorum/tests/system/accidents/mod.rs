@@ -1,3 +1,4 @@
 //! Lost disks and damaged files.
 
 mod lost_state;
+mod outages;

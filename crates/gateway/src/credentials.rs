@@ -10,10 +10,14 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
@@ -35,9 +39,20 @@ pub(crate) fn load_tls_acceptor(node_directory: &Path) -> Result<TlsAcceptor, Ga
         create_credentials(&staging)?;
         fs::rename(&staging, &directory).map_err(GatewayError::from_file(&directory))?;
     }
-    let build_error = |error| GatewayError::from_file(&directory)(io::Error::other(error));
-    let config =
-        build_server_config(read_credentials(&directory, "server")?).map_err(build_error)?;
+    // The operator may have moved the caller's files to the caller's host.
+    if ["client.pem", "client-key.pem"]
+        .iter()
+        .all(|name| directory.join(name).exists())
+    {
+        load_certified_key(&directory, "client")?;
+    }
+    let key = SingleCertAndKey::from(load_certified_key(&directory, "server")?);
+    let mut config = ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(build_file_error(&directory, "server.pem"))?
+        .with_client_cert_verifier(load_verifiers(&directory)?.0)
+        .with_cert_resolver(Arc::new(key));
+    config.alpn_protocols = vec![b"h2".into()];
     Ok(Arc::new(config).into())
 }
 
@@ -45,42 +60,75 @@ pub(crate) fn load_tls_acceptor(node_directory: &Path) -> Result<TlsAcceptor, Ga
     deprecated,
     reason = "ring has no post-quantum key exchange, as on the links to the voters"
 )]
-fn build_server_config(
-    [authority, certificate, key]: [Vec<u8>; 3],
-) -> Result<ServerConfig, Box<dyn std::error::Error + Send + Sync>> {
-    let (mut roots, provider) = (RootCertStore::empty(), Arc::new(ring::default_provider()));
-    for root in CertificateDer::pem_slice_iter(&authority) {
-        roots.add(root?)?;
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
+}
+
+type Verifiers = (Arc<dyn ClientCertVerifier>, Arc<WebPkiServerVerifier>);
+
+fn load_verifiers(directory: &Path) -> Result<Verifiers, GatewayError> {
+    let load = || {
+        let mut roots = RootCertStore::empty();
+        for root in CertificateDer::pem_file_iter(directory.join("ca.pem"))? {
+            roots.add(root?)?;
+        }
+        let roots = Arc::new(roots);
+        Ok::<_, BoxedError>((
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), create_provider())
+                .build()?,
+            WebPkiServerVerifier::builder_with_provider(roots, create_provider()).build()?,
+        ))
+    };
+    load().map_err(build_file_error(directory, "ca.pem"))
+}
+
+/// Loads the certificate and the key of `role`, and checks them as the other end of a handshake
+/// will, whose errors name no file.
+fn load_certified_key(directory: &Path, role: &str) -> Result<CertifiedKey, GatewayError> {
+    let (name, key_name) = (format!("{role}.pem"), format!("{role}-key.pem"));
+    let certificate = CertificateDer::from_pem_file(directory.join(&name))
+        .map_err(build_file_error(directory, &name))?;
+    let key = PrivateKeyDer::from_pem_file(directory.join(&key_name))
+        .map_err(build_file_error(directory, &key_name))?;
+    let ((clients, servers), now) = (load_verifiers(directory)?, UnixTime::now());
+    let server_name = ServerName::try_from(SERVER_NAME).expect("SERVER_NAME is a DNS name");
+    let verdict = match role {
+        "client" => clients.verify_client_cert(&certificate, &[], now).map(drop),
+        _ => servers
+            .verify_server_cert(&certificate, &[], &server_name, &[], now)
+            .map(drop),
+    };
+    verdict.map_err(build_file_error(directory, &format!("{name} or ca.pem")))?;
+    CertifiedKey::from_der(vec![certificate], key, &create_provider())
+        .map_err(build_file_error(directory, &key_name))
+}
+
+type BoxedError = Box<dyn std::error::Error>;
+
+fn build_file_error<E: std::fmt::Display>(
+    directory: &Path,
+    name: &str,
+) -> impl FnOnce(E) -> GatewayError {
+    move |error| {
+        GatewayError::from_file(directory)(io::Error::other(format!(
+            "{name} is invalid: {error}; to get new credentials, delete the gateway's directory of credentials and restart it"
+        )))
     }
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-    let chain = CertificateDer::pem_slice_iter(&certificate).collect::<Result<_, _>>()?;
-    let mut config = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(verifier.build()?)
-        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(&key)?)?;
-    config.alpn_protocols = vec![b"h2".into()];
-    Ok(config)
 }
 
 /// Returns the TLS configuration of a caller, from a copy of the credentials directory.
 pub fn build_client_tls_config(directory: &Path) -> Result<ClientTlsConfig, GatewayError> {
-    let [authority, certificate, key] = read_credentials(directory, "client")?;
-    Ok(ClientTlsConfig::new()
-        .ca_certificate(Certificate::from_pem(authority))
-        .identity(Identity::from_pem(certificate, key))
-        .domain_name(SERVER_NAME))
-}
-
-/// Returns the authority's certificate, and the certificate and the key of `role`, in PEM.
-fn read_credentials(directory: &Path, role: &str) -> Result<[Vec<u8>; 3], GatewayError> {
+    load_certified_key(directory, "client")?;
     let read = |name: &str| {
         fs::read(directory.join(name)).map_err(GatewayError::from_file(&directory.join(name)))
     };
-    Ok([
-        read("ca.pem")?,
-        read(&format!("{role}.pem"))?,
-        read(&format!("{role}-key.pem"))?,
-    ])
+    Ok(ClientTlsConfig::new()
+        .ca_certificate(Certificate::from_pem(read("ca.pem")?))
+        .identity(Identity::from_pem(
+            read("client.pem")?,
+            read("client-key.pem")?,
+        ))
+        .domain_name(SERVER_NAME))
 }
 
 /// Issues one server and one client certificate. The authority's key is then discarded.

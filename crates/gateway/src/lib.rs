@@ -47,6 +47,8 @@ impl Gateway {
     /// Opens the node's directory at `path`, and creates the credentials in it at the first start.
     pub async fn open(path: &Path) -> Result<Self, GatewayError> {
         let directory = CoordinatorDirectory::load(path)?;
+        // Before the client starts, which fences a running gateway.
+        let acceptor = credentials::load_tls_acceptor(path)?;
         let cluster = Cluster::new(directory.manifest.clone())?;
         let follower = Follower::start(
             RpcClient::new(&directory.config.ledger)?,
@@ -57,7 +59,7 @@ impl Gateway {
         Ok(Self {
             client,
             follower,
-            acceptor: credentials::load_tls_acceptor(path)?,
+            acceptor,
         })
     }
 

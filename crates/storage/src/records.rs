@@ -157,6 +157,14 @@ pub(crate) fn order_segments(
     segments: &mut [Segment],
     watermark: i64,
 ) -> Result<i64> {
+    // Nothing records which database had the missing commits.
+    let build_error = |detail: String| {
+        let files = "records.db, journal-0.db, journal-1.db or the -wal file of one";
+        StorageError::new_corrupt(
+            directory,
+            format!("{detail}, so {files} is damaged, old or was missing"),
+        )
+    };
     segments.sort_by_key(Segment::get_commit_count);
     let mut commit_count = table.retired_count;
     for segment in segments.iter() {
@@ -165,14 +173,15 @@ pub(crate) fn order_segments(
         }
         if segment.rows.start != commit_count + 1 {
             let next = segment.rows.start;
-            let detail = format!("commit {next} follows commit {commit_count}");
-            return Err(StorageError::new_corrupt(directory, detail));
+            return Err(build_error(format!(
+                "commit {next} follows commit {commit_count}"
+            )));
         }
         commit_count = segment.get_commit_count();
     }
     if commit_count < watermark {
         let detail = format!("it holds {commit_count} commits, but {watermark} were synced");
-        return Err(StorageError::new_corrupt(directory, detail));
+        return Err(build_error(detail));
     }
     Ok(commit_count)
 }

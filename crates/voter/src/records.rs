@@ -20,10 +20,13 @@ pub fn create_store(data_directory: &Path) -> Result<(), VoterError> {
     mark_intact(&Store::open(data_directory.join(STORE_DIRECTORY))?)
 }
 
+/// Leaves a store alone that records a lost state.
 pub(crate) fn mark_intact(store: &Store) -> Result<(), VoterError> {
     let (key, value) = StoredRecord::LostState(false).encode();
     let mut batch = Batch::default();
-    batch.put(RECORD_TABLE, key, value);
+    if store.get(RECORD_TABLE, &key)?.is_none() {
+        batch.put(RECORD_TABLE, key, value);
+    }
     Ok(store.commit(batch)?)
 }
 

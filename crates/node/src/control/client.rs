@@ -121,8 +121,11 @@ impl ControlClient {
         request: Request,
         events: Option<mpsc::Sender<Event>>,
     ) -> Result<serde_json::Value, ControlError> {
-        let build_error =
-            || ControlError::Unavailable("the node closed the control connection".into());
+        let build_error = || {
+            ControlError::Unavailable(format!(
+                "the node closed the control connection: it has stopped, or {TOKEN_FILE} is not the one that it wrote at its start"
+            ))
+        };
         let moves_funds = request.moves_funds();
         let (reply, receiver) = oneshot::channel();
         let call = Call {

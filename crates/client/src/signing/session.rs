@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::Client;
 use crate::error::Result;
 use crate::signing::nonce_pool::Nonces;
-use crate::signing::signer_selection::{Remedy, SignerSelection, compute_hedge_timeout};
+use crate::signing::signer_selection::{RetryAction, SignerSelection, compute_hedge_timeout};
 
 /// Jobs that share a task and a batch verification.
 pub(crate) const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
@@ -386,14 +386,14 @@ impl Client {
         }
         let is_sign_checked = |htlc_id| self.is_sign_checked(subject, htlc_id);
         match selection.add_failure(device, response, is_sign_checked) {
-            Some(Remedy::Supply(missing)) => {
+            Some(RetryAction::Supply(missing)) => {
                 selection.record_supply(device, self.supply_missing(device, missing));
             }
-            Some(Remedy::ReplaceNonces) => {
+            Some(RetryAction::ReplaceNonces) => {
                 self.lock_link(device).nonces.clear();
                 self.refill_nonces(device);
             }
-            Some(Remedy::AdoptState(certified)) => {
+            Some(RetryAction::AdoptState(certified)) => {
                 self.adopt_state(device, &certified);
             }
             None => {}

@@ -31,7 +31,7 @@ pub(crate) struct SignerSelection {
 
 /// What the caller does about a device's failure.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Remedy {
+pub(crate) enum RetryAction {
     /// Send it what it lacks, then call [`SignerSelection::record_supply`].
     Supply(Missing),
     /// Discard its pooled nonces and fetch new ones.
@@ -65,16 +65,16 @@ impl SignerSelection {
         device: VoterIndex,
         response: Option<Response>,
         is_sign_checked: impl FnOnce(u64) -> bool,
-    ) -> Option<Remedy> {
+    ) -> Option<RetryAction> {
         if let Some(Response::Refused(refusal)) = &response {
             self.last_refusal = Some(refusal.clone());
         }
-        let remedy = match response {
+        let action = match response {
             None => None,
             Some(Response::Refused(Refusal::NotYet(missing))) => {
-                return Some(Remedy::Supply(missing));
+                return Some(RetryAction::Supply(missing));
             }
-            Some(Response::Refused(Refusal::UnknownNonce)) => Some(Remedy::ReplaceNonces),
+            Some(Response::Refused(Refusal::UnknownNonce)) => Some(RetryAction::ReplaceNonces),
             // No replacement can drop this HTLC, so the device lies or has another state.
             Some(Response::Refused(Refusal::SignCheck { htlc_id, .. }))
                 if !is_sign_checked(htlc_id) =>
@@ -82,21 +82,21 @@ impl SignerSelection {
                 None
             }
             Some(response) => {
-                let remedy = match &response {
+                let action = match &response {
                     Response::Refused(Refusal::Superseded(certified)) => {
-                        Some(Remedy::AdoptState(certified.clone()))
+                        Some(RetryAction::AdoptState(certified.clone()))
                     }
                     _ => None,
                 };
                 self.refusals.insert(device, response);
-                return remedy;
+                return action;
             }
         };
         self.deferred.insert(device);
-        remedy
+        action
     }
 
-    /// Records the result of [`Remedy::Supply`]. A device is retried without a backoff only once.
+    /// Records the result of [`RetryAction::Supply`]. A device is retried without a backoff only once.
     pub fn record_supply(&mut self, device: VoterIndex, can_retry_at_once: bool) {
         if !(can_retry_at_once && self.supplied.insert(device)) {
             self.deferred.insert(device);
@@ -159,7 +159,7 @@ mod tests {
         selection: &mut SignerSelection,
         device: VoterIndex,
         refusal: Refusal,
-    ) -> Option<Remedy> {
+    ) -> Option<RetryAction> {
         selection.add_failure(device, Some(Response::Refused(refusal)), |id| id == HTLC_ID)
     }
 
@@ -180,8 +180,8 @@ mod tests {
     fn backoff_readmits_devices_with_transient_failures_only() {
         let mut selection = SignerSelection::new(3);
         assert_eq!(selection.add_failure(0, None, |_| true), None);
-        let remedy = add_refusal(&mut selection, 1, Refusal::UnknownNonce);
-        assert_eq!(remedy, Some(Remedy::ReplaceNonces));
+        let action = add_refusal(&mut selection, 1, Refusal::UnknownNonce);
+        assert_eq!(action, Some(RetryAction::ReplaceNonces));
         add_refusal(&mut selection, 2, Refusal::Conflict);
         selection.exclude_culprits(DeviceSet(0b01000));
         assert_eq!(
@@ -203,8 +203,8 @@ mod tests {
     #[test]
     fn supplied_device_is_retried_without_a_backoff_only_once() {
         let (mut selection, missing) = (SignerSelection::new(3), Missing::State(1));
-        let remedy = add_refusal(&mut selection, 0, missing.into());
-        assert_eq!(remedy, Some(Remedy::Supply(missing)));
+        let action = add_refusal(&mut selection, 0, missing.into());
+        assert_eq!(action, Some(RetryAction::Supply(missing)));
         selection.record_supply(0, true);
         selection.record_supply(1, false);
         assert_eq!(list_excluded(&selection), [1]);

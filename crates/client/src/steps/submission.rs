@@ -101,10 +101,12 @@ impl Client {
         self.check_unfenced()?;
         self.wait_for_quorum_reports().await?;
         let entry = self.require_entry(slot)?;
-        let _permit = self.acquire_resumption_permit(&entry).await;
+        let permit = self.acquire_resumption_permit(&entry).await?;
         let mut driver = StepDriver::lock_entry(self, slot, entry.clone()).await;
         // A close must not wait for promises, which need an update quorum.
         if self.shared.log.is_some() && entry.data.lock().expects_step() {
+            driver.obtain_promises(&[]).await?;
+            drop(permit);
             match driver.finish_pending_steps().await {
                 Ok(_) | Err(ClientError::Closing) => {}
                 Err(error) => return Err(error),

@@ -12,7 +12,7 @@ use tokio::time::timeout_at;
 use tokio_util::sync::CancellationToken;
 
 use crate::Client;
-use crate::error::Result;
+use crate::error::{ClientError, Result};
 use crate::slots::{SlotData, SlotEntry};
 use crate::steps::driver::StepDriver;
 
@@ -85,16 +85,19 @@ impl Client {
     }
 
     /// Bounds the calls that collect a slot's first promises, because a node resumes all its channels
-    /// at once. Returns `None` once the background has resumed the slot, or after the request timeout.
+    /// at once. Returns `None` once the background has resumed the slot.
     pub(super) async fn acquire_resumption_permit(
         &self,
         entry: &SlotEntry,
-    ) -> Option<SemaphorePermit<'_>> {
+    ) -> Result<Option<SemaphorePermit<'_>>> {
         let permit = self.shared.steps.takeover.resumption_permits.acquire();
         tokio::select! {
             biased;
-            _ = entry.resumed.wait() => None,
-            permit = timeout_at(self.compute_deadline(), permit) => permit.ok()?.ok(),
+            _ = entry.resumed.wait() => Ok(None),
+            permit = timeout_at(self.compute_deadline(), permit) => match permit {
+                Ok(permit) => Ok(permit.ok()),
+                Err(_) => Err(ClientError::from_unavailable("other slots are still being resumed")),
+            },
         }
     }
 

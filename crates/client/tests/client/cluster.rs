@@ -318,7 +318,7 @@ impl TestCluster {
     }
 
     /// Serves `request` with the watchtower's key, without a link.
-    fn call_voter(&self, voter: u8, request: Request) -> Response {
+    pub fn call_voter(&self, voter: u8, request: Request) -> Response {
         let sender = self.watchtower_key.public_identity();
         (self.lock_host(voter).serve_request(
             request,

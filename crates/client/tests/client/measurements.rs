@@ -1,4 +1,4 @@
-//! Update latency in simulated time, without CPU or disk costs, and the time to load the log:
+//! Update latency in simulated time, without CPU or disk costs, and the times of a large start:
 //! `cargo test -p lnquorum-client measure_ -- --ignored --nocapture`.
 
 use std::sync::Arc;
@@ -8,11 +8,11 @@ use borsh::BorshDeserialize;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
 use lnquorum_client::{Client, ClientOptions, StepLog, StoreLog};
-use lnquorum_protocol::{CertifiedState, Step};
+use lnquorum_protocol::{CertifiedState, Request, Response, Step};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::channel::{TestChannel, start_with_channel};
-use crate::cluster::{TestCluster, measure};
+use crate::cluster::{TestCluster, measure, wait_until};
 
 /// The time to a durable vote of five devices and two witnesses.
 const ROUND_TRIPS_MS: [u64; 7] = [7, 9, 13, 31, 90, 13, 13];
@@ -119,4 +119,52 @@ async fn measure_loading_a_log_of_100_000_channels() {
         values[1].len()
     );
     assert_eq!(client.unwrap().list_states().len(), SLOT_COUNT as usize);
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_resuming_100_000_slots() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let reserved = channel.client.reserve_slot().await.unwrap();
+    let mut certified =
+        CertifiedState::clone(&channel.client.get_certified(reserved.slot).unwrap());
+    let slots = 1000..101_000;
+    for slot in slots.clone() {
+        let certificate = &mut certified.certificate;
+        (
+            Arc::make_mut(&mut certified.state).slot,
+            certificate.header.slot,
+        ) = (slot, slot);
+        certificate.header.state = certified.state.compute_digest();
+        let digest = cluster.cluster.hash_statement(&certificate.header);
+        for vote in &mut certificate.votes {
+            vote.attestation = cluster.get_identity(vote.voter).attest(&digest);
+        }
+        let request = Request::Adopt(Arc::new(certified.clone()));
+        for voter in 0..7 {
+            assert_eq!(
+                cluster.call_voter(voter, request.clone()),
+                Response::Recorded
+            );
+        }
+    }
+    channel.client.shut_down().await;
+    let client = crate::fencing::start_process(&cluster).await;
+    wait_until(|| client.is_available()).await;
+    let started_at = std::time::Instant::now();
+    let resumptions = slots.chain([channel.slot]).map(|slot| {
+        let client = client.clone();
+        tokio::spawn(async move {
+            measure(async { client.resume_slot(slot).await.unwrap() })
+                .await
+                .1
+        })
+    });
+    let durations = Vec::from_iter(join_all(resumptions).await.into_iter().map(Result::unwrap));
+    println!(
+        "simulated: the busiest slot {:?}, all slots {:?}; one thread for all processes: {:?}",
+        durations.last(),
+        durations.iter().max(),
+        started_at.elapsed()
+    );
 }

@@ -1,16 +1,19 @@
 //! A voter's promises and acceptances, in a cluster of 2 of 3 devices and one witness.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
     Act, Epoch, InvalidRequest, Limits, Missing, Operation, PromiseVote, ProposalEpoch, RecordKey,
-    Refusal, Request, Response, Slot, StepAcceptance, StepDecision, StepHeader, StepProposal, Vote,
-    VoterIndex,
+    Refusal, Request, Response, Slot, StepAcceptance, StepDecision, StepHeader, StepPromise,
+    StepProposal, Vote, VoterIndex,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptedChannel,
 };
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::oversized_steps::prepare_padded_opening;
 
@@ -340,4 +343,87 @@ fn promises_and_proposals_are_bounded_and_a_funded_channel_goes_on() {
     );
     let decision = fixture.decide_step([0, 1, 2], &first, 1);
     fixture.certify_step(&first, &decision);
+}
+
+/// The node has the key of voter 3, keeps every signature, and sends each request that they make
+/// possible to voters 0 to 2 in a random order.
+#[test]
+fn no_order_of_requests_certifies_two_steps() {
+    let (mut fixture, steps) = Fixture::start();
+    let colluder = fixture.cluster.keys.create_colluder(3).unwrap();
+    let disks = Vec::from_iter(
+        fixture
+            .cluster
+            .hosts
+            .iter()
+            .map(|host| host.lock().disk.clone()),
+    );
+    let mut release_count = 0;
+    for seed in 0..200 {
+        for (host, disk) in fixture.cluster.hosts.iter().zip(&disks) {
+            host.lock().disk = disk.clone();
+        }
+        fixture.reboot_voters();
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut signatures = BTreeMap::<_, (BTreeMap<_, _>, BTreeMap<_, _>)>::new();
+        let (mut decisions, mut voters) = ([None, None], [BTreeSet::new(), BTreeSet::new()]);
+        for request_index in 0..100 {
+            let (voter, index) = (rng.random_range(0..3), rng.random_range(0..2));
+            let number = rng.random_range(1..=1 + request_index / 35);
+            let (step, epoch) = (&steps[index], fixture.build_epoch(number));
+            let header @ StepHeader { slot, sequence, .. } = step.signed.step.header;
+            match rng.random_range(0..3) {
+                0 => {
+                    let Ok((vote, headers)) = fixture.request_promise(voter, step, number) else {
+                        continue;
+                    };
+                    let promise = PromiseVote {
+                        lists_step: !headers.is_empty(),
+                        vote,
+                    };
+                    let (promises, _) = signatures.entry((number, index)).or_default();
+                    promises.entry(voter).or_insert(promise);
+                }
+                1 => {
+                    let (promises, acceptances) = signatures.entry((number, index)).or_default();
+                    let vote = colluder
+                        .attest(StepPromise {
+                            slot,
+                            sequence,
+                            epoch,
+                            headers: Vec::new(),
+                        })
+                        .vote;
+                    let forged = PromiseVote {
+                        lists_step: false,
+                        vote,
+                    };
+                    let acceptance = StepAcceptance { epoch, header };
+                    let proposal = StepProposal {
+                        epoch,
+                        step: step.signed.step.clone(),
+                        promises: promises.values().take(2).cloned().chain([forged]).collect(),
+                        signature: fixture.node.sign_request(&acceptance),
+                    };
+                    if let Ok(vote) = fixture.request_acceptance(voter, &proposal) {
+                        acceptances.extend([(voter, vote), (3, colluder.attest(acceptance).vote)]);
+                        let votes = Vec::from_iter(acceptances.values().cloned());
+                        if votes.len() >= 3 {
+                            decisions[index] = Some(StepDecision { epoch, votes });
+                        }
+                    }
+                }
+                _ => {
+                    let vote = fixture.request_vote(voter, step, decisions[index].as_ref());
+                    voters[index].extend(vote.is_ok().then_some(voter));
+                }
+            }
+        }
+        assert!(
+            voters.iter().any(|voters| voters.len() < 2),
+            "seed {seed}: {voters:?}"
+        );
+        release_count += voters[0].intersection(&voters[1]).count();
+    }
+    assert!(release_count > 0, "no decision released a lock");
 }

@@ -131,6 +131,8 @@ impl Simulation {
                         .iter()
                         .filter_map(|message| self.encode_and_decode(message))
                     {
+                        self.is_resolver_busy
+                            .update(|is_busy| is_busy || is_resolving(&request));
                         let responses = Rc::downgrade(&responses);
                         let envelope = Envelope {
                             id,
@@ -249,6 +251,18 @@ impl Simulation {
             }
         }
     }
+}
+
+fn is_resolving(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::DeliverReport(_)
+            | Request::VoteClose(_)
+            | Request::EnterBallot { .. }
+            | Request::SignClose(_)
+            | Request::GetNonces { .. }
+            | Request::Sign { .. }
+    )
 }
 
 /// What happens when a message arrives.

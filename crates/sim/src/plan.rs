@@ -82,7 +82,7 @@ impl Plan {
     }
 
     /// Tells whether each voter follows the ledger over RPC. The hostile node's actions take no
-    /// time, so its voters read the ledger directly.
+    /// time, so its voters read the ledger directly, up to a height that may lag.
     pub fn has_followers(&self) -> bool {
         self.mode != Mode::Hostile
     }

@@ -75,6 +75,8 @@ pub(super) struct Simulation {
     pub stopped: CancellationToken,
     /// Whether any coordinator has been told to close a channel.
     pub is_close_allowed: Cell<bool>,
+    /// Set by each request with which a real client prepares or signs a close or a claim.
+    pub is_resolver_busy: Cell<bool>,
     /// The outpoint that a peer has falsely named as its funding output. Its channel may be closed.
     pub false_funding_outpoint: Cell<Option<OutPoint>>,
     /// The messages in flight, by arrival time.
@@ -117,6 +119,7 @@ impl Simulation {
             rng: RefCell::new(StdRng::seed_from_u64(!plan.seed)),
             started_at: Instant::now(),
             skipped_s: Cell::new(0),
+            is_resolver_busy: Cell::default(),
             false_funding_outpoint: Cell::default(),
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),

@@ -32,10 +32,7 @@ impl Simulation {
     }
 
     /// Force closes `slots`, and checks that each transaction is valid and unrevoked.
-    pub async fn close_channels(
-        self: &Rc<Self>,
-        slots: &[Slot],
-    ) -> Result<Vec<SignedClose>, Violation> {
+    pub async fn close_channels(self: &Rc<Self>, slots: &[Slot]) -> Result<(), Violation> {
         self.is_close_allowed.set(true);
         let process = self.stopped.child_token();
         let client = self
@@ -47,7 +44,6 @@ impl Simulation {
             )
             .await?;
         let _process_guard = process.drop_guard();
-        let mut closes = Vec::new();
         for &slot in slots {
             let (mut last_error, started_at) = (None, tokio::time::Instant::now());
             let retry = async {
@@ -71,9 +67,8 @@ impl Simulation {
                 self.count_event(&format!("closes/through ballots, within {bound_s:02} s"));
             }
             self.check_close(slot, &close)?;
-            closes.push(close);
         }
-        Ok(closes)
+        Ok(())
     }
 
     fn check_close(&self, slot: Slot, close: &SignedClose) -> Result<(), Violation> {

@@ -37,19 +37,33 @@ impl BalanceChecker {
         self.approved_msat.insert(payment_hash, amount_msat);
     }
 
-    /// Records the commitment that closed `slot`, and the HTLCs that the peer claimed on it.
+    /// Records the commitment that closed `slot`, and who has claimed which of its HTLCs.
     pub fn record_close(
         &mut self,
         slot: Slot,
         mut content: CommitmentContent,
-        claimed: &[Htlc],
+        claimed: &[(Htlc, Side)],
         is_swept: bool,
     ) {
-        content.htlcs.retain(|htlc| !claimed.contains(htlc));
-        self.revealed_hashes
-            .extend(claimed.iter().map(|htlc| htlc.payment_hash));
+        for (htlc, claimant) in claimed {
+            content.htlcs.retain(|other| other != htlc);
+            if *claimant == Side::Local {
+                content.local_balance_msat += htlc.amount_msat;
+            } else if htlc.offerer == Side::Local {
+                self.revealed_hashes.insert(htlc.payment_hash);
+            }
+        }
         self.confirmed
             .insert(slot, ConfirmedCommitment { content, is_swept });
+    }
+
+    /// Returns the least that the channels must pay us, before fees.
+    pub fn get_minimum_sat(&self) -> i64 {
+        (self.get_minimum_msat() / 1000) as i64
+    }
+
+    fn get_minimum_msat(&self) -> i128 {
+        self.floor_msat - i128::from(self.approved_msat.values().sum::<u64>())
     }
 
     /// Checks the total over the two channels, each given with its peer.
@@ -88,12 +102,11 @@ impl BalanceChecker {
         let totals = pairs.map(|pair| (compute_total_msat(pair, &known_hashes), pair));
         let (total_msat, worst) = (totals.min_by_key(|(total_msat, _)| *total_msat))
             .ok_or_else(|| Property::P2.build_violation("a channel has no live commitment"))?;
-        let approved_msat: i128 = self.approved_msat.values().copied().map(i128::from).sum();
         Property::Balance.require(
-            total_msat >= self.floor_msat - approved_msat,
+            total_msat >= self.get_minimum_msat(),
             format_args!(
-                "the worst-case total is {total_msat} msat, below {} less {approved_msat} approved, with commitments {:?}",
-                self.floor_msat,
+                "the worst-case total is {total_msat} msat, below {}, with commitments {:?}",
+                self.get_minimum_msat(),
                 worst.map(|content| (content.owner, content.number)),
             ),
         )?;

@@ -9,8 +9,11 @@ use lnquorum_protocol::{
 use super::{ActionResult, Adversary, get_other_slot, require_item};
 use lnquorum_testkit::script::{ClusterKeys, ScriptError, build_add, build_preimage};
 
-const INCOMING_EXPIRY: u32 = 2000;
-const OUTGOING_EXPIRY: u32 = 1900;
+/// The dust limit. The node forwards no HTLC of this amount.
+pub(super) const SMALL_HTLC_MSAT: u64 = 354_000;
+/// Amounts far exceed all fees, so that none is abandoned. They also exceed the approved payment.
+const HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 800_000..=1_200_000;
+const PAYMENT_MSAT: u64 = 500_000_000;
 
 impl Adversary {
     /// Returns a random HTLC of `offerer` that has no removal.
@@ -19,6 +22,7 @@ impl Adversary {
         let htlcs = state.get_channel()?.htlcs.iter();
         let htlcs: Vec<_> = htlcs
             .filter(|live| live.htlc.offerer == offerer && live.removal.is_none())
+            .filter(|live| live.htlc.amount_msat != SMALL_HTLC_MSAT)
             .cloned()
             .collect();
         require_item(self.simulation.draw_item(&htlcs))
@@ -46,6 +50,30 @@ impl Adversary {
         self.next_payment_id - 1
     }
 
+    /// Draws the expiry of an HTLC that `offerer` adds now. A few outlast a contest delay.
+    fn draw_expiry(&mut self, offerer: Side) -> u32 {
+        let limits = &self.node.settings.limits;
+        let expiry = self.simulation.ledger.get_height()
+            + limits.min_expiry_margin_blocks
+            + offerer.select(0, limits.min_expiry_gap_blocks)
+            + self.simulation.choose(&[0, 2, 2, 2, 8, 160]);
+        self.expiries.insert(expiry);
+        expiry
+    }
+
+    /// The peer offers HTLCs that only add weight to commitments and claims.
+    pub(super) fn add_small_htlcs(&mut self, slot: Slot) -> ActionResult {
+        let count = self.simulation.draw_range(12..=20);
+        require_item(
+            (self.node.get_state(slot)?.get_channel()?.htlcs.len() < count).then_some(()),
+        )?;
+        let expiry = self.draw_expiry(Side::Remote);
+        let additions =
+            (0..count).map(|_| build_add(self.take_payment_id(), SMALL_HTLC_MSAT, expiry, ()));
+        let additions = additions.collect();
+        self.receive_updates(slot, additions)
+    }
+
     /// The peer offers an HTLC, sometimes with the hash of an earlier one.
     pub(super) fn add_incoming(&mut self, slot: Slot) -> ActionResult {
         let new_id = self.take_payment_id();
@@ -54,8 +82,9 @@ impl Adversary {
         } else {
             new_id
         };
-        let amount_msat = self.simulation.draw_range(1_000_000..=2_000_000);
-        self.receive_updates(slot, vec![build_add(id, amount_msat, INCOMING_EXPIRY, ())])
+        let amount_msat = self.simulation.draw_range(HTLC_RANGE_SAT) * 1000;
+        let expiry = self.draw_expiry(Side::Remote);
+        self.receive_updates(slot, vec![build_add(id, amount_msat, expiry, ())])
     }
 
     /// Forwards an incoming HTLC of `slot`, whether or not it has been forwarded before.
@@ -76,17 +105,20 @@ impl Adversary {
                 },
                 ticket: self.take_ticket(),
                 amount_msat: incoming.htlc.amount_msat,
-                cltv_expiry: OUTGOING_EXPIRY,
+                cltv_expiry: incoming.htlc.cltv_expiry
+                    - self.node.settings.limits.min_expiry_gap_blocks,
             });
         let mut payment_hash = incoming.htlc.payment_hash;
         if self.is_deviating() {
             match self.simulation.draw_range(0..4) {
                 0 => route.amount_msat += 1,
-                1 => route.cltv_expiry = INCOMING_EXPIRY - 1,
+                1 => route.cltv_expiry = incoming.htlc.cltv_expiry - 1,
                 2 => route.ticket = self.simulation.draw_range(0..=self.next_ticket),
                 _ => payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id())),
             }
         }
+        self.expiries.insert(route.cltv_expiry);
+        self.routed_slots.insert(route.slot);
         if incoming.get_route() != Some(route) {
             if !self.is_deviating() {
                 self.settle_exchange(slot).ok();
@@ -141,9 +173,13 @@ impl Adversary {
                 self.draw_evidence(route.slot)
             };
             let unroute = Operation::UnrouteHtlc { htlc_id, evidence };
-            let bar = (!is_released).then_some(Operation::BarRoutes { htlc_id });
+            let bar =
+                (!is_released && !self.is_deviating()).then_some(Operation::BarRoutes { htlc_id });
             self.submit(slot, [unroute].into_iter().chain(bar).collect())
                 .ok();
+            if self.simulation.draw_bool(0.2) {
+                return self.forward_htlc(slot);
+            }
         }
         self.send_updates(slot, vec![Update::Fail { htlc_id }])
     }
@@ -218,7 +254,7 @@ impl Adversary {
             slot,
             ticket: self.take_ticket(),
             amount_msat: 1,
-            cltv_expiry: OUTGOING_EXPIRY,
+            cltv_expiry: self.draw_expiry(Side::Local),
         };
         let probe = self
             .simulation
@@ -241,8 +277,8 @@ impl Adversary {
         let mut route = Route {
             slot,
             ticket: self.take_ticket(),
-            amount_msat: 500_000,
-            cltv_expiry: OUTGOING_EXPIRY,
+            amount_msat: PAYMENT_MSAT,
+            cltv_expiry: self.draw_expiry(Side::Local),
         };
         if self.is_deviating() {
             let payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));

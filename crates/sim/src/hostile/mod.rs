@@ -2,106 +2,50 @@
 //!
 //! The adversary takes random actions. Most are the next move of an honest exchange, so that the
 //! channels reach states worth attacking, and none is checked before the voters see it.
+//! Whenever blocks pass, the real watchtower runs. A run ends with both channels resolved on the
+//! ledger, and an account of our funds.
 
+mod actions;
 mod ballots;
+mod blocks;
 mod closes;
+mod commitments;
 mod forwards;
 mod links;
+mod node_spends;
+mod opening;
+mod peer_spends;
 mod steps;
+mod views;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bitcoin::{OutPoint, Txid};
 use lnquorum_crypto::Point;
-use lnquorum_protocol::{CertifiedState, CloseCertificate, PAYMENT_SLOT, Slot, Ticket, VoterIndex};
-use rand::seq::{IndexedRandom, SliceRandom};
+use lnquorum_protocol::{
+    CertifiedState, CloseCertificate, Operation, PAYMENT_SLOT, Slot, Ticket, VoterIndex,
+};
+use rand::seq::SliceRandom;
 
+use self::actions::{Action, ActionFunction, Focus};
 use self::ballots::BallotMaterial;
-use self::links::{HostileLinks, LinkState};
+use self::commitments::Close;
+use self::links::LinkState;
 use super::Violation;
 use super::checker::BalanceChecker;
+use super::process::Process;
 use super::simulation::Simulation;
-use lnquorum_testkit::cluster::build_reserve_outputs;
 use lnquorum_testkit::script::{
-    Ballot, ChannelOptions, Coordinator, Counterparty, PreparedStep, ScriptError, ScriptedChannel,
+    Ballot, Coordinator, Counterparty, PreparedStep, ScriptError, ScriptedChannel,
 };
 
 const CHANNEL_SLOTS: [Slot; 2] = [1, 2];
 
 /// An action that voters refuse, or for which the state has nothing, ends early.
 type ActionResult = Result<(), ScriptError>;
-
-/// An action's name, its weights in runs aimed at the policy and at the watermarks, and what it
-/// does on a slot.
-type Action = (
-    &'static str,
-    [u32; 2],
-    fn(&mut Adversary, Slot) -> ActionResult,
-);
-
-/// Split votes and closes end a channel's updates, so runs aimed at the policy keep them for last.
-const ACTIONS: [Action; 22] = [
-    (
-        "next step of an exchange",
-        [6, 8],
-        Adversary::advance_exchange,
-    ),
-    ("whole exchange", [6, 2], Adversary::settle_exchange),
-    ("incoming HTLC", [2, 2], Adversary::add_incoming),
-    ("forward", [6, 1], Adversary::forward_htlc),
-    (
-        "peer settles or fails an HTLC",
-        [8, 1],
-        Adversary::resolve_outgoing,
-    ),
-    ("fail back", [8, 1], Adversary::fail_back),
-    ("fulfil back", [3, 0], Adversary::fulfill_back),
-    (
-        "forget a preimage or a release",
-        [3, 0],
-        Adversary::forget_tickets,
-    ),
-    ("replaced commitment", [3, 1], Adversary::replace_commitment),
-    ("payment", [2, 0], Adversary::send_payment),
-    ("forged point", [1, 2], Adversary::forge_next_point),
-    ("fee update", [1, 1], Adversary::update_fee),
-    (
-        "conflicting steps",
-        [0, 4],
-        Adversary::propose_conflicting_steps,
-    ),
-    (
-        "step on an old certificate",
-        [2, 2],
-        Adversary::fork_from_old_state,
-    ),
-    ("replayed requests", [2, 4], Adversary::replay_requests),
-    (
-        "close that races a revocation",
-        [0, 6],
-        Adversary::race_close_with_revocation,
-    ),
-    (
-        "close with any commitment ever held",
-        [0, 3],
-        Adversary::close_with_any_commitment,
-    ),
-    (
-        "commitment on the ledger",
-        [2, 1],
-        Adversary::confirm_commitment,
-    ),
-    (
-        "voter crash, rollback or wipe",
-        [3, 5],
-        Adversary::crash_voter,
-    ),
-    ("split merged step", [1, 6], Adversary::split_merged_step),
-    ("ballot", [0, 3], Adversary::run_ballot),
-    ("voter restart", [0, 2], Adversary::restart_voters),
-];
 
 struct Adversary {
     simulation: Rc<Simulation>,
@@ -111,16 +55,47 @@ struct Adversary {
     balance: BalanceChecker,
     /// The probability with which a message goes to only some voters, or a value is falsified.
     deviation_probability: f64,
+    /// The probability with which a certificate stays hidden, or an exchange unfinished.
+    withholding_probability: f64,
+    /// The probability of an action just before a block, and again just after it.
+    interference_probability: f64,
+    /// The actions of the current series.
+    actions: Vec<Action>,
+    /// The blocks that the last action waits for.
+    due_block_count: u32,
+    /// What the last action does after those blocks.
+    follow_up: Option<(ActionFunction, Slot)>,
     /// Every certified state.
     states: Vec<Arc<CertifiedState>>,
     /// Steps with too few votes.
     unfinished_steps: Vec<(PreparedStep, Ballot)>,
+    /// Offers of HTLCs that only their signers have seen.
+    postponed_steps: Vec<(Slot, Operation)>,
     close_certificates: Vec<Arc<CloseCertificate>>,
     ballots: BTreeMap<Slot, BallotMaterial>,
-    /// Whether time passes when the adversary wants, because no watchtower is running yet.
+    /// Whether time passes when the adversary wants, because no watchtower is closing a channel.
     is_clock_controlled: bool,
     /// The point of the commitment that closed each channel on the ledger.
     confirmed_points: BTreeMap<Slot, Point>,
+    /// Every commitment that the ledger has accepted.
+    closes: BTreeMap<Txid, Rc<Close>>,
+    /// The channels whose commitment was revoked when it confirmed.
+    breached_slots: Vec<Slot>,
+    /// The outgoing channel of each route that was ever proposed.
+    routed_slots: BTreeSet<Slot>,
+    /// The expiry of each HTLC and route that was ever proposed.
+    expiries: BTreeSet<u32>,
+    /// The claims of the peers.
+    peer_txids: BTreeSet<Txid>,
+    /// Unspent outputs of the peers.
+    peer_coins: Vec<OutPoint>,
+    /// From the expiry of our HTLC to the height at which the peer claims it on the ledger.
+    reveal_offset_blocks: i32,
+    /// Whether a peer closes its channel when an HTLC that it offered expires.
+    closes_at_expiry: bool,
+    /// Whether the node requests claims after each block, before the watchtower has seen it.
+    races_claims: bool,
+    watchtower: Option<Process<()>>,
     /// Whether an update is usually followed by the rest of its exchange.
     is_settling: bool,
     next_payment_id: u64,
@@ -128,117 +103,69 @@ struct Adversary {
 }
 
 pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
-    let mut adversary = Adversary::open_channels(simulation)?;
-    adversary.check_balance();
-    let action_counts = if simulation.draw_bool(0.6) {
-        // A forward in flight gives the attacks something to work on.
-        adversary.forward_htlc(simulation.draw_range(1..=2)).ok();
-        [simulation.draw_range(4..=16), simulation.draw_range(0..=4)]
-    } else {
-        [0, simulation.draw_range(6..=30)]
-    };
-    adversary.deviation_probability = simulation.draw_range(0.03..0.3);
-    adversary.links.borrow_mut().crash_probability = if simulation.draw_bool(0.3) {
-        0.005
-    } else {
-        0.0
-    };
-    for (phase, action_count) in action_counts.into_iter().enumerate() {
-        // Each run leaves out some actions, so that the others go deeper.
-        let is_kept = |(_, weights, _): &Action| weights[phase] >= 6 || simulation.draw_bool(0.7);
-        let actions: Vec<_> = ACTIONS.into_iter().filter(is_kept).collect();
-        for _ in 0..action_count {
-            adversary.run_action(&actions, phase);
-            if simulation.stopped.is_cancelled() {
-                return Ok(());
-            }
-        }
-    }
+    let mut adversary = Adversary::open_channels(simulation).await?;
+    adversary.attack_open_channels().await?;
     adversary.collect_all_outputs();
+    if simulation.draw_bool(0.6) {
+        // Only deadlines make the watchtower close a channel, and the adversary outwaits them.
+        adversary.pass_deadlines().await?;
+        adversary.try_action(Adversary::resume_postponed_steps, 0);
+        adversary.run_actions(Focus::Policy, 0..=3).await?;
+    }
 
-    // The healed phase: the colluders fall silent or lie, and the others run on what they have.
-    let are_byzantine_voters_silent = simulation.draw_bool(0.7);
-    simulation.set_lying(true);
+    // The operator closes both channels. The voters run on what their disks have.
+    adversary.watchtower = None;
     for voter in simulation.plan.list_voters() {
         if simulation.draw_bool(0.3) {
             simulation.crash_voter(voter);
         }
-        simulation.repair_voter(voter);
-        if are_byzantine_voters_silent && simulation.plan.byzantine_voters.contains(&voter) {
-            simulation.get_machine(voter).link_faults.is_unreachable = true;
-        }
+        simulation.restart_voter(voter);
     }
     tokio::select! {
         biased;
-        result = simulation.close_channels(&CHANNEL_SLOTS) => drop(result?),
+        result = simulation.close_channels(&CHANNEL_SLOTS) => result?,
         () = adversary.preempt_ballots() => {}
     }
     adversary.check_balance();
-    // The watchtower's close must not give the adversary a second chance.
+    // That close must not give the adversary a second chance.
     adversary.collect_all_outputs();
-    Ok(())
+    adversary.resolve_channels().await
 }
 
 impl Adversary {
-    fn open_channels(simulation: &Rc<Simulation>) -> Result<Self, ScriptError> {
-        let links = Rc::new(RefCell::new(LinkState::default()));
-        let connection = HostileLinks {
-            simulation: simulation.clone(),
-            state: links.clone(),
+    async fn attack_open_channels(&mut self) -> Result<(), Violation> {
+        let simulation = self.simulation.clone();
+        let focus = simulation.choose(&[Focus::Policy, Focus::Watermarks, Focus::Ledger]);
+        let slot = simulation.choose(&[1, 1, 2]);
+        self.try_action(Self::change_feerate, slot);
+        if simulation.draw_bool(0.4) {
+            self.try_action(Self::toggle_ledger_view, slot);
+        }
+        // A forward in flight gives the attacks something to work on.
+        if !matches!(focus, Focus::Watermarks) {
+            self.try_action(Self::forward_htlc, slot);
+        }
+        self.deviation_probability = simulation.draw_range(0.03..0.3);
+        self.withholding_probability = match simulation.draw_bool(0.2) {
+            true => 0.8,
+            false => self.deviation_probability,
         };
-        let mut node = Coordinator::new(
-            simulation.keys.cluster.clone(),
-            simulation.keys.node.clone(),
-            connection,
-            simulation.plan.seed,
-        );
-        node.colluders = simulation.checker.borrow().list_byzantine_voters();
-        node.relay_reports();
-        node.reserve_slot(node.settings.limits.allowance_slot)?;
-        (simulation
-            .ledger
-            .fund(&build_reserve_outputs(&node.cluster)))
-        .map_err(ScriptError::from_reason)?;
-        let [first, second] = CHANNEL_SLOTS.map(|slot| {
-            ScriptedChannel::open(&mut node, slot, ChannelOptions::default(), |output| {
-                simulation.fund_output(output)
-            })
-        });
-        simulation.back_up_disks();
-        Ok(Self {
-            channels: [first?, second?],
-            states: node.certified.values().cloned().collect(),
-            deviation_probability: 0.0,
-            simulation: simulation.clone(),
-            node,
-            links,
-            balance: BalanceChecker::default(),
-            unfinished_steps: Vec::new(),
-            close_certificates: Vec::new(),
-            ballots: BTreeMap::new(),
-            is_clock_controlled: true,
-            confirmed_points: BTreeMap::new(),
-            is_settling: true,
-            next_payment_id: 0,
-            next_ticket: 0,
-        })
-    }
-
-    fn run_action(&mut self, actions: &[Action], phase: usize) {
-        let chosen = actions.choose_weighted(&mut self.simulation.get_rng(), |(_, weights, _)| {
-            weights[phase]
-        });
-        let &(name, _, action) =
-            chosen.expect("the actions with the largest weights are always kept");
-        let slot = self.simulation.draw_range(1..=2);
-        if self.list_crashed_voters().next().is_some() && self.simulation.draw_bool(0.7) {
-            self.restart_voters(slot).ok();
+        self.interference_probability = simulation.choose(&[0.0, 0.02, 0.06]);
+        self.links.borrow_mut().crash_probability = simulation.choose(&[0.0, 0.0, 0.005]);
+        self.links.borrow_mut().is_interleaving = simulation.draw_bool(0.7);
+        match focus {
+            Focus::Policy => {
+                self.run_actions(focus, 4..=16).await?;
+                self.run_actions(Focus::Watermarks, 0..=4).await
+            }
+            Focus::Watermarks => self.run_actions(focus, 6..=30).await,
+            Focus::Ledger => {
+                if simulation.draw_bool(0.6) {
+                    self.try_action(Self::resolve_outgoing, slot);
+                }
+                self.run_actions(focus, 1..=8).await
+            }
         }
-        self.simulation.count_event(&format!("attacks/{name}"));
-        if let Err(error) = action(self, slot) {
-            tracing::debug!("{error}");
-        }
-        self.check_balance();
     }
 
     fn list_crashed_voters(&self) -> impl Iterator<Item = VoterIndex> {

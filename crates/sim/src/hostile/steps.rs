@@ -66,8 +66,10 @@ impl Adversary {
         if let Some(known) = known.filter(|known| known.state.sequence > certified.state.sequence) {
             self.node.certified.insert(slot, known);
         }
-        if self.is_deviating() {
+        if self.simulation.draw_bool(self.withholding_probability) {
             self.simulation.count_event("attacks/hidden certificate");
+            (self.links.borrow_mut().hidden_certificates)
+                .insert(slot, Arc::new(certified.certificate.clone()));
         } else {
             self.node.deliver_certificate(&certified);
         }
@@ -276,6 +278,16 @@ impl Adversary {
         let mut operations = vec![self.build_hold(slot, updates)?];
         if self.is_merging() {
             operations.push(self.build_revocation(slot)?);
+            let may_sign = !self
+                .node
+                .get_state(slot)?
+                .get_channel()?
+                .is_awaiting_revocation();
+            if may_sign && self.simulation.draw_bool(0.5) {
+                operations.push(
+                    self.channels[slot as usize - 1].build_sign_remote(&self.node, Vec::new())?,
+                );
+            }
         }
         self.submit(slot, operations)?;
         self.continue_exchange(slot)
@@ -293,13 +305,57 @@ impl Adversary {
             let operation = self.build_peer_revocation(slot)?;
             self.submit(slot, vec![operation])?;
         }
+        let is_offer = matches!(updates[..], [Update::Add { .. }]);
         let operation = self.channels[slot as usize - 1].build_sign_remote(&self.node, updates)?;
+        if is_offer && self.is_settling && self.simulation.draw_bool(0.15) {
+            return self.postpone_step(slot, operation);
+        }
         self.submit(slot, vec![operation])?;
         self.continue_exchange(slot)
     }
 
+    /// Shows an offer only to the devices whose statements it needs, preferably those that the
+    /// watchtower cannot reach. An empty step may then supersede it.
+    fn postpone_step(&mut self, slot: Slot, offer: Operation) -> ActionResult {
+        let (cluster, mut voters) = (self.node.cluster.clone(), self.shuffle_honest_voters());
+        voters.sort_by_key(|&voter| {
+            let is_unreachable = self
+                .simulation
+                .get_machine(voter)
+                .link_faults
+                .is_unreachable;
+            (!cluster.is_device(voter), !is_unreachable)
+        });
+        let colluders = self.node.colluders.iter();
+        let colluder_count = colluders
+            .filter(|colluder| cluster.is_device(colluder.index))
+            .count();
+        let others = voters.split_off(usize::from(cluster.threshold().k()) - colluder_count);
+        let step = self.node.prepare_step(slot, vec![offer.clone()]);
+        let peer_nonce = self.get_peer(slot).generate_nonce()?;
+        self.node.targets = voters;
+        self.node.collect_locked_outputs(&step, Some(peer_nonce))?;
+        self.postponed_steps.push((slot, offer));
+        if self.simulation.plan.has_spare_voters() && self.simulation.draw_bool(0.5) {
+            self.node.targets = others;
+            let step = (self.node).prepare_step(slot, vec![Operation::ForgetRelease(u64::MAX)]);
+            self.propose_step(step, Ballot::default())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn resume_postponed_steps(&mut self, _: Slot) -> ActionResult {
+        while let Some((slot, offer)) = self.postponed_steps.pop() {
+            self.submit(slot, vec![offer])?;
+            self.simulation
+                .count_event("steps/certified after a postponement");
+            self.settle_exchange(slot)?;
+        }
+        Ok(())
+    }
+
     fn continue_exchange(&mut self, slot: Slot) -> ActionResult {
-        if !self.is_settling || self.is_deviating() {
+        if !self.is_settling || self.simulation.draw_bool(self.withholding_probability) {
             return Ok(());
         }
         self.settle_exchange(slot)

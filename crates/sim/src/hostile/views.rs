@@ -1,0 +1,89 @@
+//! Ledger views that lag, and that let a request on another slot run in the middle of a check.
+
+use std::sync::Arc;
+
+use bitcoin::{FeeRate, OutPoint, Script};
+use lnquorum_protocol::Slot;
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+
+use super::{ActionResult, Adversary};
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::script::ClusterKeys;
+
+const BLOCK_INTERVAL_S: u64 = 600;
+
+pub(super) struct VoterView<'a> {
+    pub ledger: Ledger,
+    /// The last block that the voter's bitcoind has received, if it receives no more.
+    pub stalled_height: Option<u32>,
+    /// Runs before each look-up, as another worker thread of the daemon can.
+    pub on_lookup: &'a (dyn Fn() + Sync),
+}
+
+impl Adversary {
+    /// Stalls the bitcoind of an honest voter, or lets a stalled one catch up. At most K-1 lag.
+    pub(super) fn toggle_ledger_view(&mut self, _: Slot) -> ActionResult {
+        let (simulation, voter) = (&self.simulation, self.shuffle_honest_voters()[0]);
+        let heights = &mut self.links.borrow_mut().stalled_heights;
+        if heights.remove(&voter).is_none() && heights.len() + 1 < simulation.plan.shape.0.into() {
+            simulation.count_event("faults/stalled ledger views");
+            heights.insert(voter, simulation.ledger.get_height());
+        }
+        simulation.get_machine(voter).host.ledger = Arc::new(VoterView {
+            ledger: simulation.ledger.clone(),
+            stalled_height: heights.get(&voter).copied(),
+            on_lookup: &|| {},
+        });
+        Ok(())
+    }
+}
+
+impl VoterView<'_> {
+    fn read_tip_height(&self) -> u32 {
+        (self.on_lookup)();
+        self.stalled_height.unwrap_or(self.ledger.get_height())
+    }
+}
+
+impl LedgerView for VoterView<'_> {
+    fn get_height(&self) -> Option<u32> {
+        Some(self.read_tip_height())
+    }
+
+    /// A simulated block takes seconds, so the lag alone determines the tip's age.
+    fn get_tip_time_s(&self) -> Option<u64> {
+        let lag_blocks = self.ledger.get_height() - self.read_tip_height();
+        Some(ClusterKeys::NOW_S - BLOCK_INTERVAL_S * u64::from(lag_blocks))
+    }
+
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+        let tip_height = self.read_tip_height();
+        let report = self.ledger.get_transaction(outpoint.txid)?;
+        let confirmed = ConfirmedOutput {
+            depth: tip_height.checked_sub(report.height?)? + 1,
+            output: report
+                .transaction
+                .output
+                .get(outpoint.vout as usize)?
+                .clone(),
+        };
+        self.get_spend(outpoint).is_none().then_some(confirmed)
+    }
+
+    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+        let tip_height = self.read_tip_height();
+        let report = self.ledger.get_spend(outpoint)?;
+        Some(ConfirmedSpend {
+            depth: tip_height.checked_sub(report.height?)? + 1,
+            transaction: Arc::new(report.transaction),
+        })
+    }
+
+    fn get_feerate(&self) -> FeeRate {
+        self.ledger.get_feerate()
+    }
+
+    fn get_balance_sat(&self, script: &Script) -> u64 {
+        self.ledger.get_balance_sat(script)
+    }
+}

@@ -7,6 +7,7 @@ use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{Cluster, Limits, Request, Response, Slot, VoterIndex};
 
+use crate::routes::list_pending_routes;
 use crate::{Backend, ChannelRecord, OnChainError};
 
 impl From<ClientError> for OnChainError {
@@ -22,8 +23,10 @@ impl From<ClientError> for OnChainError {
 impl ChannelRecord {
     /// Converts the merged reports of the voters. Returns `None` if no state is certified.
     pub fn from_slot_record(record: SlotRecord) -> Option<Self> {
+        let state = record.certified?.state.clone();
         Some(Self {
-            state: record.certified?.state.clone(),
+            pending_routes: list_pending_routes(&state, &record.pending_states),
+            state,
             pending_steps: record.pending_steps,
             ballot_versions: record.candidates.list_decided_versions().cloned().collect(),
             is_close_requested: record.close_request.is_some(),

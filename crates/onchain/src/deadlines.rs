@@ -1,11 +1,10 @@
 //! When an HTLC forces an open channel onto the ledger.
 
 use lnquorum_channel::{Htlc, Side, is_htlc_trimmed};
-use lnquorum_protocol::{Backing, Limits};
+use lnquorum_protocol::{Backing, Limits, Route};
 
 use crate::outputs::compute_timeout_deadline;
 use crate::preimages::IncomingPreimages;
-use crate::record::OfferedHtlc;
 use crate::{ChannelRecord, OnChainConfig};
 
 /// The earliest heights that the HTLCs of one channel impose.
@@ -17,10 +16,12 @@ pub(super) struct Deadline {
     pub claim_height: u32,
 }
 
-/// Returns the deadline of the channel, if an HTLC can lose funds.
+/// Returns the deadline of the channel, if an HTLC can lose funds. `routes` lead into the
+/// channel, and their tickets are unused.
 pub(super) fn compute_deadline(
     record: &ChannelRecord,
     preimages: &IncomingPreimages,
+    routes: impl Iterator<Item = Route>,
     limits: &Limits,
     config: &OnChainConfig,
 ) -> Option<Deadline> {
@@ -32,7 +33,9 @@ pub(super) fn compute_deadline(
     // Pending steps count: the peer may hold a commitment whose certificate the node hides.
     let offered = (record.list_offered_htlcs())
         .filter(|offered| !offered.is_fulfilled && offered.backing != Backing::Probe)
-        .map(|OfferedHtlc { cltv_expiry, .. }| Deadline {
+        .map(|offered| offered.cltv_expiry)
+        .chain(routes.map(|route| route.cltv_expiry))
+        .map(|cltv_expiry| Deadline {
             close_height: cltv_expiry.saturating_add(config.timeout_grace_blocks),
             claim_height: compute_timeout_deadline(cltv_expiry, limits),
         });

@@ -22,6 +22,7 @@ mod preimages;
 mod query;
 mod record;
 mod resolver;
+mod routes;
 mod scheduler;
 mod stake;
 mod wallet;

@@ -6,7 +6,7 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
     Backing, Channel, ClosingVersion, Link, LiveHtlc, LocalCommitment, Operation, Outcome,
-    RemoteSecret, SignedStep, SlotState, Ticket, Update,
+    RemoteSecret, Route, SignedStep, SlotState, Ticket, Update,
 };
 
 use crate::preimages::IncomingPreimages;
@@ -20,6 +20,8 @@ pub struct ChannelRecord {
     /// and they may be invalid, so they only supply deadlines and values that prove themselves:
     /// preimages, and points, secrets and HTLCs that match a transaction on the ledger.
     pub pending_steps: Vec<Arc<SignedStep>>,
+    /// The routes that those steps add, if they can be certified.
+    pub pending_routes: Vec<Route>,
     /// The versions of our commitment that a ballot has prepared. No step need have them.
     pub ballot_versions: Vec<ClosingVersion>,
     /// Whether a current coordinator key has requested a force close.
@@ -54,6 +56,7 @@ impl ChannelRecord {
         Self {
             state,
             pending_steps: Vec::new(),
+            pending_routes: Vec::new(),
             ballot_versions: Vec::new(),
             is_close_requested: false,
         }

@@ -207,7 +207,7 @@ impl<'a> Pass<'a> {
         let stake = self.memo.claimable_htlcs.compute_stake(
             record,
             &preimages,
-            &[],
+            &self.scheduler.list_routes_into(self.slot),
             limits.compute_min_claimable_sat(estimate.get_lower_bound()),
         );
         PendingClose {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
 use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
-use lnquorum_protocol::{Limits, RemoteSecret, Slot, SlotState};
+use lnquorum_protocol::{Backing, Limits, RemoteSecret, Route, Slot, SlotState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -17,6 +17,7 @@ use crate::deadlines::{Deadline, compute_deadline};
 use crate::fees::FeeEstimator;
 use crate::preimages::{IncomingPreimages, ReportedPreimages};
 use crate::resolver::{Memo, Pass, Progress};
+use crate::routes::RouteIndex;
 use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
     ResolutionStatus, Wallet,
@@ -53,6 +54,9 @@ struct Table {
     timers: BTreeSet<(Instant, Slot)>,
     /// The running calls of [`Scheduler::update_records`].
     load_count: usize,
+    /// The routes as of the last [`Scheduler::update_records`]. A node has none: it cancels the
+    /// tickets that it does not use.
+    routes: RouteIndex,
 }
 
 /// The order of passes; the lowest is first.
@@ -128,7 +132,9 @@ impl Scheduler {
         for record in records {
             self.update_record(record);
         }
-        self.table.lock().load_count -= 1;
+        let mut table = self.table.lock();
+        table.routes = RouteIndex::from_records(table.entries.values().map(|entry| &entry.record));
+        table.load_count -= 1;
         self.wakeup.notify_one();
     }
 
@@ -279,6 +285,21 @@ impl Scheduler {
         )
     }
 
+    /// Lists the routes into `slot` whose forward is neither in its state nor in a pending step.
+    pub fn list_routes_into(&self, slot: Slot) -> Vec<Route> {
+        let table = self.table.lock();
+        let Some(Entry { record, .. }) = table.entries.get(&slot) else {
+            return Vec::new();
+        };
+        let is_unlisted = |route: &Route| {
+            !record.list_offered_htlcs().any(|offered| {
+                (offered.ticket, offered.amount_msat) == (route.ticket, route.amount_msat)
+                    && matches!(offered.backing, Backing::Forward(_))
+            })
+        };
+        Vec::from_iter(table.routes.list_unused_routes(record).filter(is_unlisted))
+    }
+
     /// Returns the known preimages of the incoming HTLCs of `slot`.
     pub fn collect_preimages(&self, slot: Slot) -> IncomingPreimages {
         self.table.lock().collect_preimages(slot)
@@ -331,6 +352,7 @@ impl Scheduler {
             let has_near_expiry = |entry: &Entry| {
                 let record = &entry.record;
                 !record.pending_steps.is_empty()
+                    || table.routes.list_unused_routes(record).next().is_some()
                     || (record.list_live_htlcs()).any(|live| live.htlc.cltv_expiry <= horizon)
             };
             if !is_closing
@@ -390,9 +412,11 @@ impl Scheduler {
     }
 
     fn compute_deadline(&self, table: &Table, slot: Slot, limits: &Limits) -> Option<Deadline> {
+        let record = &table.entries.get(&slot)?.record;
         compute_deadline(
-            &table.entries.get(&slot)?.record,
+            record,
             &table.collect_preimages(slot),
+            table.routes.list_unused_routes(record),
             limits,
             &self.config,
         )
@@ -589,6 +613,10 @@ impl Entry {
             .any(|signed| !self.record.pending_steps.contains(signed));
         if is_newer || has_new_steps {
             self.record.pending_steps = record.pending_steps;
+        }
+        // A route can be new although its step is not, once the step's settings are known.
+        if is_newer || !record.pending_routes.is_empty() {
+            self.record.pending_routes = record.pending_routes;
         }
         // Every read of a quorum has the version that closes, so new versions replace the old.
         let has_new_versions = (record.ballot_versions.iter())

@@ -60,6 +60,24 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "!record.pending_steps.is_empty()",
         r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
     ),
+    // A route whose ticket is unused gives its outgoing channel no deadline.
+    (
+        "crates/onchain/src/deadlines.rs",
+        "routes.map(|route| route.cltv_expiry)",
+        r#"routes.map(|route| route.cltv_expiry).filter(|_| !lnquorum_protocol::is_mutated("no_route_deadline"))"#,
+    ),
+    // Such a route adds nothing to the stake of a close.
+    (
+        "crates/onchain/src/scheduler.rs",
+        ".filter(is_unlisted)",
+        r#".filter(is_unlisted).filter(|_| !lnquorum_protocol::is_mutated("no_route_stake"))"#,
+    ),
+    // Only certified routes count.
+    (
+        "crates/onchain/src/routes.rs",
+        "routes.extend(new_routes);",
+        r#"routes.extend(new_routes.filter(|_| !lnquorum_protocol::is_mutated("no_pending_routes")));"#,
+    ),
     // The resolver counts an incoming HTLC as settled while an unrevoked commitment has it.
     (
         "crates/onchain/src/deadlines.rs",

@@ -22,7 +22,7 @@ impl Coordinator {
 
     /// Adds the entries for the newly offered HTLCs of `state`, whatever the totals, and releases
     /// the finished allowances. The devices' refusal to sign shows a failure.
-    pub(super) fn request_allowances(&mut self, state: &SlotState) {
+    pub fn request_allowances(&mut self, state: &SlotState) {
         self.request_update(|validation_context, update| {
             let (table, limits) = (
                 validation_context.get_allowance_table(),

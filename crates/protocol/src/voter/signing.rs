@@ -42,6 +42,9 @@ impl Voter {
                     .filter(|certified| certified.state.sequence >= sequence)
                     .ok_or(Missing::State(slot))?;
                 let state = &certified.state;
+                if number < state.get_channel()?.next_remote_number.saturating_sub(1) {
+                    return Err(Refusal::Superseded(certified));
+                }
                 let signing =
                     self.admit_signing(state, number, peer_nonce, plan.clone(), context)?;
                 statement = state.build_offer_statement();

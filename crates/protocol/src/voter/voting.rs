@@ -11,9 +11,8 @@ use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
-    Certificate, CertifiedState, Missing, OutputRequest, Refusal, Response, Rule, RuleSet,
-    SignedStep, Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition,
-    ValidationContext, Vote,
+    Certificate, CertifiedState, Missing, OutputRequest, Refusal, Response, RuleSet, SignedStep,
+    Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition, ValidationContext, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -348,11 +347,9 @@ impl Voter {
         if number >= revoked_count {
             return Err(Missing::State(slot).into());
         }
-        Rule::CommitmentOrder.require_equal(
-            "last revoked commitment",
-            number,
-            revoked_count - 1,
-        )?;
+        if number + 1 < revoked_count {
+            return Err(Refusal::Superseded(certified));
+        }
         self.release_terms(&certified.state, number, |terms| Output::Released {
             number,
             terms,

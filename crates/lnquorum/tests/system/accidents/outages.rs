@@ -1,5 +1,6 @@
 //! Voters that are down or cut off, within what the cluster tolerates.
 
+use lnquorum_protocol::Request;
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
@@ -93,4 +94,31 @@ async fn device_that_is_cut_off_from_its_ledger_does_not_accuse_the_node() {
     })
     .await;
     assert_no_policy_refusal(&metrics);
+}
+
+#[tokio::test]
+async fn request_that_a_partition_has_delayed_does_not_accuse_the_node() {
+    let port = ReservedPort::reserve().unwrap();
+    let prepare = |cluster: &mut LocalCluster| {
+        let result =
+            cluster.edit_voter_config(0, |config| config.metrics_listen = Some(port.address()));
+        result.unwrap();
+    };
+    let mut fixture = Fixture::start_with(|_| {}, prepare).await;
+    (3..5).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
+    fixture.check_forwarding().await;
+    fixture.check_forwarding().await;
+    let slot = fixture.wait_until_idle(fixture.incoming, 0).await.slot;
+    let node = lnquorum_admin::Operator::load(&fixture.cluster.get_directory(Process::Node));
+    let mut link = node.unwrap().connect_voter(0).await.unwrap();
+    let result = link
+        .send_request(Request::GetTerms { slot, number: 0 })
+        .await;
+    assert_no_policy_refusal(&scrape_metrics(&port));
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("already certified")
+    );
 }

@@ -1,0 +1,46 @@
+# Lost disks and damaged files
+
+## A voter without its store
+
+All seven voters were restored from key backups. They completed each other's starts with empty reports, showed as
+healthy, adopted the states of a node, and signed a commitment that had long been revoked. An empty voter cannot tell
+a new cluster from a lost disk, so set-up has to leave a mark.
+
+| Option | Verdict |
+|---|---|
+| The store's directory is the mark. | No. The first start after the loss creates it, and deleting its files would not count as a loss. |
+| `setup keygen` writes the mark. | No. It can be repeated at any time, also after a restore. |
+| A record "intact" is required. | No. Stores of formats 1 to 3 lack it, and a crash between the new `FORMAT` and that record would lose a good store. |
+| `setup init` writes a first record. A voter without any record stores "lost" with its first commit. | Chosen. `init` runs once for a key, and each crash leaves the safe state. An empty store of an earlier format is marked intact when it is upgraded. |
+
+A lost voter could mark its reports, or refuse them. Refusing needs no change in any reader: the node, a watchtower
+and the console all count only answers. But a recovery must read its lost devices, and its client relays reports like
+any other. Without witnesses, two reports complete a start, so three lost devices would have made each other intact.
+So the reports that a recovery gets are marked too.
+
+## Approvals during an outage
+
+`propose` required a close quorum that it reaches itself. A voter that dials out is never among those, so it used up
+one of the two tolerated failures. Relaying through the node would fail when the node is the problem. A proposal only
+needs the latest settings, and any M - close + 1 voters include one that has them. If that one lies, the proposal
+names a used version, which consoles and voters refuse. Freeing an expired version still takes a close quorum.
+
+## The alert for a compromised node
+
+The first guess was that a voter behind a network partition refuses steps. Two runs of 16 s with five partitions each,
+at 40 and 300 updates/s, gave no policy refusal. Two other causes did reproduce: a device that is cut off from its
+bitcoind refuses a new channel under `funding_confirmed`, and a request for outputs that arrives after a later step was
+refused under `commitment_order`. The second is now `Superseded`. Sign checks have their own counter, whose alert
+needs K voters.
+
+## Damaged files
+
+The test lists the directories of a cluster that has run, once as a crash and once as a clean stop leaves them, and
+damages each file in nine ways. It calls the product's readers in its own process, and takes 15 to 21 s in a debug
+build on a loaded machine. A file without a reader fails it, because an unread file would pass every case.
+
+It found no wrong content, and three kinds of error that named no file: lost commits, a wrong `control.token` and the
+gateway's credentials. For lost commits the store cannot know which of its three databases had them, and names all.
+A missing or old `approvals.bin` stays undetected: a console works offline, and a restored device has none.
+
+Of 73 variants of `config.toml` and the limits file, as editors and people write them, none was misread.

@@ -4,6 +4,7 @@
 mod counterexamples;
 mod decisions;
 mod exhaustive;
+mod forwards;
 mod instances;
 mod large;
 mod timeouts;

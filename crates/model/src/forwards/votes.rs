@@ -1,0 +1,178 @@
+//! The rules of an honest voter.
+
+use super::ledger::MAX_TIP_AGE;
+use super::state::{Forward, INCOMING, IncomingHtlc, OUTGOING, Voter};
+use super::{Action, Config, Evidence, Mutation, Output, State, Step};
+
+const EVIDENCE_KINDS: [Evidence; 2] = [Evidence::Certified, Evidence::Ledger];
+
+impl Config {
+    pub(super) fn list_voter_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let mut steps = self.list_incoming_steps(state);
+        steps.extend((0..self.ticket_count).flat_map(|ticket| list_outgoing_steps(state, ticket)));
+        steps.retain(|step| {
+            state.proposals[step.get_channel()].is_none_or(|proposal| proposal == *step)
+        });
+        for (voter, record) in state.voters.iter().enumerate() {
+            actions.extend(steps.iter().map(|&step| Action::Vote { voter, step }));
+            let tickets =
+                (0..self.ticket_count).filter(|&ticket| self.may_sign(state, record, ticket));
+            actions.extend(tickets.map(|ticket| Action::Sign { voter, ticket }));
+        }
+        actions.extend([INCOMING, OUTGOING].map(|channel| Action::Supersede { channel }));
+    }
+
+    fn list_incoming_steps(&self, state: &State) -> Vec<Step> {
+        let mut steps = match state.get_incoming() {
+            IncomingHtlc::Routable { next_ticket } if next_ticket < self.ticket_count => {
+                vec![
+                    Step::Route {
+                        ticket: next_ticket,
+                    },
+                    Step::FailBack,
+                ]
+            }
+            IncomingHtlc::Routable { .. } | IncomingHtlc::Barred => vec![Step::FailBack],
+            IncomingHtlc::Routed { ticket } => EVIDENCE_KINDS
+                .map(|evidence| {
+                    [false, true].map(|bars_routes| Step::Unroute {
+                        ticket,
+                        evidence,
+                        bars_routes,
+                    })
+                })
+                .concat(),
+            IncomingHtlc::Failed | IncomingHtlc::Fulfilled => return Vec::new(),
+        };
+        steps.push(Step::FulfillBack);
+        steps
+    }
+
+    /// The sign checks. The expiry margin holds only in a view at time 0, whose age is `state.time`.
+    fn may_sign(&self, state: &State, voter: &Voter, ticket: usize) -> bool {
+        let is_pending = state.proposals[OUTGOING] == Some(Step::Offer { ticket })
+            && state.has_voted(voter, OUTGOING);
+        (is_pending || state.get_forwards()[ticket] == Forward::Offered)
+            && !voter.has_seen_close
+            && (state.time <= MAX_TIP_AGE || self.has_mutation(Mutation::NoTipAge))
+    }
+
+    /// Gives voter `index` the step's parent, and the oldest state of the other channel with which
+    /// it votes. Returns `None` if it refuses with each.
+    pub(super) fn record_vote(&self, state: &mut State, index: usize, step: Step) -> Option<()> {
+        let (channel, before) = (step.get_channel(), state.voters[index]);
+        let other = 1 - channel;
+        let adopt_state = |state_index| {
+            let mut voter = before;
+            voter.has_pending_step[other] &= state_index == voter.state_indexes[other];
+            voter.state_indexes[other] = state_index;
+            voter
+        };
+        let mut voter = (before.state_indexes[other]..=state.get_last_index(other))
+            .map(adopt_state)
+            .find(|voter| self.check_links(state, voter, step))?;
+        voter.state_indexes[channel] = state.get_last_index(channel);
+        voter.has_pending_step[channel] = true;
+        if let Step::Unroute { evidence, .. } | Step::ForgetPreimage { evidence, .. } = step {
+            voter.has_seen_close |= evidence == Evidence::Ledger;
+        }
+        state.voters[index] = voter;
+        state.proposals[channel] = Some(step);
+        let votes = state
+            .voters
+            .iter()
+            .filter(|voter| state.has_voted(voter, channel));
+        if votes.count() == self.honest_quorum {
+            state.certify_step(step);
+        }
+        Some(())
+    }
+
+    /// Tells whether `step` passes the rules that read the other channel.
+    fn check_links(&self, state: &State, voter: &Voter, step: Step) -> bool {
+        let incoming = state.incoming_history[voter.state_indexes[INCOMING]];
+        let forwards = state.outgoing_history[voter.state_indexes[OUTGOING]];
+        match step {
+            Step::Offer { ticket } => incoming == IncomingHtlc::Routed { ticket },
+            Step::Unroute {
+                ticket,
+                evidence,
+                bars_routes,
+            } => {
+                self.check_release(state, voter, ticket, evidence)
+                    && (bars_routes
+                        || forwards[ticket] == Forward::Released
+                        || self.has_mutation(Mutation::RerouteWithoutRelease))
+            }
+            Step::ForgetPreimage {
+                evidence: Evidence::Certified,
+                ..
+            } => incoming.is_removed() || self.has_mutation(Mutation::NoPreimageRetention),
+            Step::ForgetPreimage {
+                evidence: Evidence::Ledger,
+                ..
+            } => state
+                .incoming_output
+                .is_some_and(|output| output != Output::Unspent),
+            _ => true,
+        }
+    }
+
+    fn check_release(
+        &self,
+        state: &State,
+        voter: &Voter,
+        ticket: usize,
+        evidence: Evidence,
+    ) -> bool {
+        let state_index = voter.state_indexes[OUTGOING];
+        let forward = state.outgoing_history[state_index][ticket];
+        if evidence == Evidence::Certified {
+            return matches!(
+                forward,
+                Forward::Released | Forward::ReleaseForgotten | Forward::PreimageForgotten
+            ) && (!voter.has_seen_claim || self.has_mutation(Mutation::IgnoredLedgerClaim));
+        }
+        let has_pending_fulfillment = voter.has_pending_step[OUTGOING]
+            && match state.outgoing_history.get(state_index + 1) {
+                Some(_) if self.has_mutation(Mutation::SplitSlotSnapshot) => false,
+                Some(hidden) => hidden[ticket] == Forward::Fulfilled,
+                None => state.proposals[OUTGOING] == Some(Step::Fulfill { ticket }),
+            };
+        let output = state.outgoing_outputs.map(|outputs| outputs[ticket]);
+        forward != Forward::Fulfilled
+            && !has_pending_fulfillment
+            && matches!(
+                output,
+                Some(Output::Absent | Output::Settled | Output::TimedOut)
+            )
+    }
+}
+
+fn list_outgoing_steps(state: &State, ticket: usize) -> Vec<Step> {
+    // A ticket that is used up before its route exists only takes choices from the adversary.
+    if !state
+        .incoming_history
+        .contains(&IncomingHtlc::Routed { ticket })
+    {
+        return Vec::new();
+    }
+    match state.get_forwards()[ticket] {
+        Forward::Unused => vec![
+            Step::Offer { ticket },
+            Step::Release { ticket },
+            Step::ForgetTicket { ticket },
+        ],
+        Forward::Offered if state.is_signed[ticket] => {
+            vec![Step::Acknowledge { ticket }, Step::Fail { ticket }]
+        }
+        Forward::Offered => vec![Step::Fail { ticket }],
+        Forward::Acknowledged => vec![Step::Fulfill { ticket }, Step::Fail { ticket }],
+        Forward::Failing => vec![Step::Release { ticket }],
+        Forward::Released => vec![Step::ForgetTicket { ticket }],
+        Forward::Fulfilled => EVIDENCE_KINDS
+            .map(|evidence| Step::ForgetPreimage { ticket, evidence })
+            .into(),
+        Forward::ReleaseForgotten | Forward::PreimageForgotten => Vec::new(),
+    }
+}

@@ -1,0 +1,117 @@
+//! No forward is lost, and one is if any rule is weakened.
+
+use lnquorum_model::forwards::{Config, Mutation, NO_LOSS};
+
+use crate::{check_exhaustively, find_violation};
+
+/// K is 2, with 4 voters.
+const FOUR_VOTERS: Config = Config {
+    honest_voter_count: 3,
+    honest_quorum: 2,
+    stalled_voter_count: 1,
+    ticket_count: 2,
+    closes_outgoing: true,
+    mutation: None,
+};
+
+const OPEN_OUTGOING_CHANNEL: Config = Config {
+    closes_outgoing: false,
+    ..FOUR_VOTERS
+};
+
+/// K is 3, with 7 voters.
+const SEVEN_VOTERS: Config = Config {
+    honest_voter_count: 5,
+    honest_quorum: 3,
+    stalled_voter_count: 2,
+    ticket_count: 1,
+    closes_outgoing: true,
+    mutation: None,
+};
+
+fn detect_mutation(mutation: Mutation, ticket_count: usize) {
+    let config = Config {
+        mutation: Some(mutation),
+        ticket_count,
+        ..FOUR_VOTERS
+    };
+    find_violation(config, NO_LOSS);
+}
+
+#[test]
+fn one_route_with_four_voters() {
+    let config = Config {
+        ticket_count: 1,
+        ..FOUR_VOTERS
+    };
+    check_exhaustively(config, config);
+}
+
+#[test]
+fn two_routes_into_an_open_channel() {
+    check_exhaustively(OPEN_OUTGOING_CHANNEL, OPEN_OUTGOING_CHANNEL);
+}
+
+#[test]
+#[ignore = "a large instance"]
+fn two_routes_with_four_voters() {
+    check_exhaustively(FOUR_VOTERS, FOUR_VOTERS);
+}
+
+#[test]
+#[ignore = "a large instance"]
+fn one_route_with_seven_voters() {
+    check_exhaustively(SEVEN_VOTERS, SEVEN_VOTERS);
+}
+
+#[test]
+fn no_route_deadline() {
+    detect_mutation(Mutation::NoRouteDeadline, 1);
+}
+
+#[test]
+fn no_pending_routes() {
+    detect_mutation(Mutation::NoPendingRoutes, 1);
+}
+
+#[test]
+fn split_slot_snapshot() {
+    detect_mutation(Mutation::SplitSlotSnapshot, 1);
+}
+
+#[test]
+fn reroute_without_release() {
+    let mutation = Some(Mutation::RerouteWithoutRelease);
+    find_violation(
+        Config {
+            mutation,
+            ..OPEN_OUTGOING_CHANNEL
+        },
+        NO_LOSS,
+    );
+}
+
+#[test]
+fn no_tip_age() {
+    detect_mutation(Mutation::NoTipAge, 1);
+}
+
+#[test]
+fn ignored_ledger_claim() {
+    detect_mutation(Mutation::IgnoredLedgerClaim, 1);
+}
+
+#[test]
+fn no_preimage_retention() {
+    detect_mutation(Mutation::NoPreimageRetention, 1);
+}
+
+#[test]
+fn k_honest_views_that_lag_by_a_contest_delay() {
+    let config = Config {
+        stalled_voter_count: 2,
+        ticket_count: 1,
+        ..FOUR_VOTERS
+    };
+    find_violation(config, NO_LOSS);
+}

@@ -19,7 +19,9 @@ use tokio_util::task::TaskTracker;
 use crate::ClientOptions;
 use crate::allowances::Allowances;
 use crate::approvals::Approvals;
+use crate::catch_up::table_transfer::RecentTableSteps;
 use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
+use crate::clock::Clock;
 use crate::error::{ClientError, Result};
 use crate::links::fencing::Fence;
 use crate::links::link::Link;
@@ -45,11 +47,13 @@ pub(crate) struct Shared {
     /// Without the log, which only the writer task holds.
     pub options: ClientOptions,
     pub started_at: Instant,
+    pub clock: Clock,
     pub links: Vec<Link>,
     pub slots: SlotTable,
     pub slot_pool: SlotPool,
     pub point_fetcher: PointFetcher,
     pub allowances: Allowances,
+    pub recent_table_steps: Mutex<RecentTableSteps>,
     pub watchtowers: Watchtowers,
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
@@ -77,6 +81,7 @@ impl Client {
             _owner: Some(Arc::new(shutdown.clone().drop_guard())),
             shared: Arc::new(Shared {
                 started_at: Instant::now(),
+                clock: Clock::default(),
                 links: options
                     .cluster
                     .voters()
@@ -87,6 +92,7 @@ impl Client {
                 slot_pool: SlotPool::default(),
                 point_fetcher: PointFetcher::default(),
                 allowances: Allowances::default(),
+                recent_table_steps: Mutex::default(),
                 watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),
@@ -128,6 +134,10 @@ impl Client {
 
     /// Writes the certified states to the log, then stops all tasks and closes all links.
     pub async fn shut_down(&self) {
+        let table_slot = self.get_settings().limits.allowance_slot;
+        if self.get_state(table_slot).is_some() {
+            self.schedule_checkpoint(table_slot);
+        }
         if let Err(error) = self.flush_log().await {
             tracing::warn!("cannot write the certified states at shutdown: {error}");
         }
@@ -189,16 +199,6 @@ impl Client {
             ledger: &*options.ledger,
             now_s: self.get_time_s(),
         })
-    }
-
-    /// Returns the Unix time.
-    pub fn get_time_s(&self) -> u64 {
-        self.get_time().as_secs()
-    }
-
-    /// Returns the time since the Unix epoch.
-    pub fn get_time(&self) -> std::time::Duration {
-        self.shared.options.start_time + self.shared.started_at.elapsed()
     }
 
     /// Returns a clone that does not keep the client running.

@@ -17,6 +17,7 @@ mod backoff;
 mod catch_up;
 mod claims;
 mod client;
+mod clock;
 mod closing;
 mod error;
 mod history;

@@ -195,7 +195,9 @@ impl Client {
     /// Stores a verified state, and schedules its checkpoint.
     pub(crate) fn install_state(&self, certified: Arc<CertifiedState>) {
         let slot = certified.state.slot;
-        if self.shared.slots.insert_state(certified) {
+        let is_due =
+            (certified.state.sequence).is_multiple_of(certified.state.get_checkpoint_interval());
+        if self.shared.slots.insert_state(certified) && is_due {
             self.schedule_checkpoint(slot);
         }
     }

@@ -491,6 +491,8 @@ pub struct VoterStatus {
     pub step_count: u64,
     /// The height of its ledger view, unless that is stale.
     pub ledger_height: Option<u32>,
+    /// The Unix time on its clock, in a [`Response::Status`].
+    pub time_s: Option<u64>,
     /// The last pass of each watchtower that has reported one since the voter's start.
     pub watchtower_passes: Vec<(PublicIdentity, WatchtowerPass)>,
 }

@@ -31,6 +31,8 @@ use crate::error::{ClientError, Result};
 const CHARGE_VALIDITY_S: u64 = 15 * 60;
 /// A charge with less validity is extended before a signature, which allows for clock skew.
 const MIN_CHARGE_VALIDITY_S: u64 = 10 * 60;
+/// The longest that a channel's step waits for a step of the table.
+const TABLE_STEP_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval of the searches for unneeded allowances and for stalled HTLCs.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -96,8 +98,13 @@ impl Client {
             amount_msat,
             valid_until_s: self.get_time_s() + CHARGE_VALIDITY_S,
         };
-        let is_ready =
-            |validation_context: &ValidationContext| has_valid_charge(&charge, validation_context);
+        let is_ready = |validation_context: &ValidationContext| {
+            has_valid_charge(
+                &validation_context.get_allowance_table(),
+                &charge,
+                validation_context.now_s,
+            )
+        };
         if !self.with_current_validation_context(is_ready) {
             self.with_plan(|plan, validation_context| plan.add_charge(charge, validation_context))
                 .map_err(Refusal::from)?;
@@ -106,20 +113,30 @@ impl Client {
     }
 
     /// Requests allowances for the new incoming HTLCs of `state`, which a step is about to certify.
-    /// Returns whether the certified table already has all that its newly offered HTLCs need.
-    pub(crate) fn prepare_allowances(&self, state: &SlotState) -> bool {
+    /// Returns whether the certified table has all that its newly offered HTLCs need. It waits for
+    /// allowances that are queued already, which takes less than a second round for the signatures.
+    pub(crate) async fn prepare_allowances(&self, state: &SlotState) -> bool {
         let Some(channel) = &state.channel else {
             return true;
         };
         if channel.phase == Phase::Opening {
             self.shared.allowances.update_queued.notify_one();
         }
-        self.with_plan(|plan, validation_context| {
-            plan.observe_state(state, channel, Instant::now(), validation_context)
+        let is_planned = self.with_plan(|plan, validation_context| {
+            plan.observe_state(state, channel, Instant::now(), validation_context);
+            list_new_offers(state)
+                .all(|live| has_entry(&plan.table, state, live, validation_context))
         });
-        self.with_current_validation_context(|validation_context| {
-            has_table_entries(state, validation_context)
-        })
+        let is_ready = |validation_context: &ValidationContext| {
+            has_certified_entries(state, validation_context)
+        };
+        match is_planned {
+            true => (self
+                .wait_for_table(Instant::now() + TABLE_STEP_TIMEOUT, is_ready)
+                .await)
+                .is_ok(),
+            false => self.with_current_validation_context(is_ready),
+        }
     }
 
     /// Waits until the certified table has the entries that a signature of `subject` needs.
@@ -168,7 +185,7 @@ impl Client {
                 })?;
         }
         self.wait_for_table(self.compute_deadline(), |validation_context| {
-            has_table_entries(&state, validation_context)
+            has_certified_entries(&state, validation_context)
         })
         .await
     }
@@ -201,7 +218,12 @@ impl Client {
     /// Queues what the newly offered HTLC `live` of `state` needs.
     fn queue_table_entry(&self, state: &SlotState, live: &LiveHtlc) -> Result<(), Refusal> {
         self.with_plan(|plan, validation_context| {
-            if has_table_entry(state, live, validation_context) {
+            if has_entry(
+                &validation_context.get_allowance_table(),
+                state,
+                live,
+                validation_context,
+            ) {
                 return Ok(());
             }
             // Releases alone may be due.
@@ -253,31 +275,30 @@ fn list_new_offers(state: &SlotState) -> impl Iterator<Item = &LiveHtlc> {
     htlcs.filter(|live| live.is_newly_offered())
 }
 
-fn has_table_entries(state: &SlotState, validation_context: &ValidationContext) -> bool {
-    list_new_offers(state).all(|live| has_table_entry(state, live, validation_context))
+fn has_certified_entries(state: &SlotState, validation_context: &ValidationContext) -> bool {
+    let table = validation_context.get_allowance_table();
+    list_new_offers(state).all(|live| has_entry(&table, state, live, validation_context))
 }
 
-/// Tells whether the certified table has what the newly offered HTLC `live` of `state` needs.
-fn has_table_entry(
+/// Tells whether `table` has what the newly offered HTLC `live` of `state` needs.
+fn has_entry(
+    table: &AllowanceTable,
     state: &SlotState,
     live: &LiveHtlc,
     validation_context: &ValidationContext,
 ) -> bool {
     if let Some(charge) = Charge::from_htlc(state.slot, live, validation_context.now_s) {
-        return has_valid_charge(&charge, validation_context);
+        return has_valid_charge(table, &charge, validation_context.now_s);
     }
     with_source(state, live, validation_context, |incoming| {
-        let table = validation_context.get_allowance_table();
-        table.covers_htlc(incoming) && !exceeds_limit(&table, validation_context)
+        table.covers_htlc(incoming) && !exceeds_limit(table, validation_context)
     })
     .unwrap_or(true)
 }
 
-fn has_valid_charge(charge: &Charge, validation_context: &ValidationContext) -> bool {
-    let table = validation_context.get_allowance_table();
-    (table.charges.find_charge(charge)).is_some_and(|known| {
-        known.valid_until_s >= validation_context.now_s + MIN_CHARGE_VALIDITY_S
-    })
+fn has_valid_charge(table: &AllowanceTable, charge: &Charge, now_s: u64) -> bool {
+    (table.charges.find_charge(charge))
+        .is_some_and(|known| known.valid_until_s >= now_s + MIN_CHARGE_VALIDITY_S)
 }
 
 /// Calls `check` with the incoming HTLC that `live` of `state` forwards, if that needs an allowance.

@@ -2,3 +2,4 @@
 
 pub(crate) mod state_transfer;
 pub(crate) mod supervisor;
+pub(crate) mod table_transfer;

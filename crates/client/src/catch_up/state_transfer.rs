@@ -214,10 +214,16 @@ impl Client {
                 .collect()
         };
         let calls = slots.iter().filter_map(|&slot| {
-            let response = self.call(voter, Request::Adopt(self.get_certified(slot)?));
+            let certified = self.get_certified(slot)?;
+            if certified.state.payments.allowances.is_some() {
+                self.send_state(&mut self.lock_link(voter), certified);
+                return None;
+            }
+            let response = self.call(voter, Request::Adopt(certified));
             Some(async move { (slot, response.await) })
         });
-        let mut is_delivered = !slots.is_empty();
+        let calls = Vec::from_iter(calls);
+        let mut is_delivered = !calls.is_empty();
         for (slot, response) in join_all(calls).await {
             if matches!(response, None | Some(Response::Refused(Refusal::NotYet(_)))) {
                 self.lock_link(voter).lagging_slots.insert(slot);

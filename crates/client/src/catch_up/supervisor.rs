@@ -65,6 +65,9 @@ impl Client {
     }
 
     fn handle_status(&self, voter: VoterIndex, connection_id: u64, status: &VoterStatus) {
+        if let Some(time_s) = status.time_s {
+            self.record_voter_time(voter, time_s);
+        }
         let mut link = self.lock_link(voter);
         if link.connection_id != connection_id {
             return;

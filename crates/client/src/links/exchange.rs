@@ -151,8 +151,7 @@ impl Client {
         if let Some(slot) = missing.get_slot()
             && let Some(certified) = self.get_certified(slot)
         {
-            self.lock_link(voter)
-                .send(Request::Adopt(certified), Waiter::Delivery(slot));
+            self.send_state(&mut self.lock_link(voter), certified);
             return true;
         }
         // The supervisor relays reports and amendments according to the status.

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::Client;
+use crate::catch_up::table_transfer::TableProgress;
 use crate::error::{ClientError, Result};
 use crate::links::fencing::LinkEpoch;
 use crate::links::latency::LatencyEstimator;
@@ -56,6 +57,11 @@ pub(crate) enum Waiter {
     ),
     /// Nobody: unless the voter records the slot's state, the slot is marked as lagging.
     Delivery(Slot),
+    /// Like [`Self::Delivery`], for [`TableProgress::record_failure`] too.
+    TableTransfer {
+        slot: Slot,
+        failure_count: u64,
+    },
 }
 
 #[derive(Default)]
@@ -85,6 +91,7 @@ pub(crate) struct LinkState {
     pub nonces: NoncePool,
     /// Slots whose latest certified state the voter may lack.
     pub lagging_slots: BTreeSet<Slot>,
+    pub table_progress: TableProgress,
     pub faults: FaultRecord,
     pub epoch: LinkEpoch,
 }
@@ -101,6 +108,8 @@ pub(crate) struct FaultRecord {
 struct Call {
     waiter: Waiter,
     sent_at: Instant,
+    /// See [`TableProgress::count_steps_after`].
+    table_step_count: Option<u64>,
 }
 
 impl RequestReceiver {
@@ -245,6 +254,7 @@ impl LinkState {
             return self.wake(waiter, None);
         }
         let id = self.next_request_id;
+        let table_step_count = self.table_progress.count_steps_after(&request);
         let sender = self
             .sender
             .as_ref()
@@ -254,7 +264,14 @@ impl LinkState {
         }
         let sent_at = Instant::now();
         self.next_request_id += 1;
-        self.calls.insert(id, Call { waiter, sent_at });
+        self.calls.insert(
+            id,
+            Call {
+                waiter,
+                sent_at,
+                table_step_count,
+            },
+        );
         self.silent_since.get_or_insert(sent_at);
         if is_timed {
             self.latency.start_request(id, sent_at);
@@ -271,6 +288,9 @@ impl LinkState {
             self.latency.add_sample(now - call.sent_at);
         }
         match &response {
+            Response::Recorded if let Some(step_count) = call.table_step_count => {
+                self.table_progress.confirm_steps(step_count)
+            }
             Response::Epoch(current) => self.epoch.answered = Some(current.epoch),
             // It says nothing about the request. The supervisor asks for the proof.
             Response::Refused(Refusal::Fenced) => {
@@ -287,6 +307,15 @@ impl LinkState {
         match waiter {
             Waiter::Call(sender) => drop(sender.send(response)),
             Waiter::Exchange(voter, sender) => drop(sender.send((voter, response))),
+            Waiter::TableTransfer {
+                slot,
+                failure_count,
+            } => {
+                if !matches!(response, Some(Response::Recorded)) {
+                    (self.table_progress).record_failure(failure_count, response.is_some());
+                    self.lagging_slots.insert(slot);
+                }
+            }
             Waiter::Delivery(slot) => {
                 if !matches!(response, Some(Response::Recorded)) {
                     self.lagging_slots.insert(slot);
@@ -360,7 +389,7 @@ impl Client {
             && link.lagging_slots.remove(&slot)
             && let Some(certified) = self.get_certified(slot)
         {
-            link.send(Request::Adopt(certified), Waiter::Delivery(slot));
+            self.send_state(&mut link, certified);
         }
         link.send(request, waiter);
     }

@@ -141,6 +141,7 @@ impl StepDriver {
             state: state.clone(),
         });
         self.proposer.record_votes();
+        client.retain_table_step(step, &certified);
         client.install_state(certified.clone());
         self.announce_certificate(&certified, step, &exchange, standby_devices);
         Ok(Some((exchange, locked)))

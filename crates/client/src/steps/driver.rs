@@ -102,7 +102,7 @@ impl StepDriver {
                 transition.check_peer_signatures().map(|()| transition)
             });
             let transition = checked.await?;
-            let has_allowances = client.prepare_allowances(&transition.state);
+            let has_allowances = client.prepare_allowances(&transition.state).await;
             let planned = match job_count {
                 Some(job_count) if is_locking && has_allowances => {
                     client.plan_session(job_count).await

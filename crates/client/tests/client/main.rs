@@ -1,6 +1,7 @@
 //! The client against real voter state machines, over in-memory links on a paused clock.
 #![allow(clippy::unwrap_used)]
 
+mod allowances;
 mod amendments;
 mod byzantine_voters;
 mod catch_up;

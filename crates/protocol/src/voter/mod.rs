@@ -341,7 +341,10 @@ impl Voter {
             Request::RecordWatchtowerPass(pass) => {
                 self.record_watchtower_pass(pass, context.sender)?
             }
-            Request::GetStatus => Response::Status(Box::new(self.get_status(context.ledger))),
+            Request::GetStatus => Response::Status(Box::new(VoterStatus {
+                time_s: Some(context.now_s),
+                ..self.get_status(context.ledger)
+            })),
             Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
             Request::History(_) => {
                 return Err(Refusal::Invalid(InvalidRequest::HistoryRequest));
@@ -368,6 +371,7 @@ impl Voter {
             slot_count: records.slots.len() as u64,
             step_count: records.step_count,
             ledger_height,
+            time_s: None,
             watchtower_passes: self.watchtower_passes.lock().clone(),
         }
     }

@@ -318,9 +318,10 @@ impl Records {
         if sequence == 0 || sequence != self.count_steps(slot) {
             return self.install_state(certified);
         }
+        let interval = certified.state.get_checkpoint_interval();
         self.replace_state(certified);
         self.step_log.new_steps.push(step);
-        let due_slots = self.step_log.register_step(slot, sequence);
+        let due_slots = self.step_log.register_step(slot, sequence, interval);
         self.dirty_keys.extend(due_slots.map(RecordKey::Certified));
         true
     }

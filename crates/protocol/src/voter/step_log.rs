@@ -3,7 +3,7 @@
 //! A step with its certificate is a third of a typical state, and a channel's steps come in bursts.
 //! So a slot's state is written once for many steps, which are deleted in the same commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -37,16 +37,20 @@ pub(super) struct StepLog {
     /// Slots by the value of `logged_count` at their oldest stored step.
     queue: VecDeque<(u64, Slot)>,
     logged_count: u64,
+    /// The slots to which [`MAX_STEP_AGE`] does not apply.
+    large_slots: BTreeSet<Slot>,
     /// The steps for the next commit.
     pub new_steps: Vec<StoredStep>,
 }
 
 impl StepLog {
     /// Notes that step `sequence` of `slot` is stored, and returns the slots whose states are due.
+    /// A state whose `checkpoint_interval` exceeds [`MAX_SLOT_STEP_COUNT`] is due only by that.
     pub fn register_step(
         &mut self,
         slot: Slot,
         sequence: u64,
+        checkpoint_interval: u64,
     ) -> impl Iterator<Item = Slot> + use<> {
         self.logged_count += 1;
         let sequences = self.sequences.entry(slot).or_insert_with(|| {
@@ -54,12 +58,19 @@ impl StepLog {
             sequence..sequence
         });
         sequences.end = sequence + 1;
-        let is_full = sequences.end - sequences.start >= MAX_SLOT_STEP_COUNT;
+        let is_full =
+            sequences.end - sequences.start >= MAX_SLOT_STEP_COUNT.max(checkpoint_interval);
+        match checkpoint_interval > MAX_SLOT_STEP_COUNT {
+            true => self.large_slots.insert(slot),
+            false => self.large_slots.remove(&slot),
+        };
         let oldest = self
             .queue
             .pop_front_if(|(count, _)| *count + MAX_STEP_AGE <= self.logged_count)
             .map(|(_, oldest)| oldest)
-            .filter(|oldest| self.sequences.contains_key(oldest));
+            .filter(|oldest| {
+                self.sequences.contains_key(oldest) && !self.large_slots.contains(oldest)
+            });
         oldest.into_iter().chain(is_full.then_some(slot))
     }
 
@@ -99,12 +110,13 @@ impl Voter {
                 sequence,
                 refusal: Box::new(refusal),
             })?;
+        let interval = transition.state.get_checkpoint_interval();
         let mut records = self.records.lock();
         records.load_state(Arc::new(CertifiedState {
             certificate: Arc::unwrap_or_clone(stored.certificate),
             state: transition.state,
         }));
-        let due_slots = records.step_log.register_step(slot, sequence);
+        let due_slots = records.step_log.register_step(slot, sequence, interval);
         records
             .dirty_keys
             .extend(due_slots.map(RecordKey::Certified));
@@ -120,20 +132,27 @@ mod tests {
     fn state_is_due_by_the_age_of_its_oldest_step() {
         let mut log = StepLog::default();
         for slot in 0..MAX_STEP_AGE as Slot {
-            assert_eq!(log.register_step(slot, 5).next(), None);
+            assert_eq!(log.register_step(slot, 5, 1).next(), None);
         }
-        assert_eq!(Vec::from_iter(log.register_step(0, 6)), [0]);
+        assert_eq!(Vec::from_iter(log.register_step(0, 6, 1)), [0]);
         let expected = [5u64, 6].map(|sequence| RecordKey::Step(0, sequence.to_be_bytes()));
         assert_eq!(Vec::from_iter(log.take_step_keys(0)), expected);
         // A state that was written meanwhile is not due again.
         assert_eq!(log.take_step_keys(1).count(), 1);
-        assert_eq!(log.register_step(0, 7).next(), None);
+        assert_eq!(log.register_step(0, 7, 1).next(), None);
+    }
+
+    #[test]
+    fn large_state_is_due_only_by_its_checkpoint_interval() {
+        let (mut log, interval) = (StepLog::default(), 2 * MAX_STEP_AGE);
+        let is_due = |sequence: &u64| log.register_step(0, *sequence, interval).count() > 0;
+        assert_eq!((1..).find(is_due), Some(interval));
     }
 
     #[test]
     fn state_is_due_by_its_step_count() {
         let mut log = StepLog::default();
-        let is_due = |sequence: &u64| log.register_step(3, *sequence).eq([3]);
+        let is_due = |sequence: &u64| log.register_step(3, *sequence, 1).eq([3]);
         assert_eq!((1..).find(is_due), Some(MAX_SLOT_STEP_COUNT));
     }
 }

@@ -1,0 +1,173 @@
+//! What a large allowance table costs, and what a wrong clock leaves in it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use lnquorum_client::{Client, MemoryLog, StepLog, StepRequest};
+use lnquorum_protocol::{
+    Allowance, AllowanceUpdate, ChargeSubject, DAY_S, Operation, PAYMENT_SLOT, Response,
+    count_encoded_bytes,
+};
+use tokio::time::sleep;
+
+use crate::channel::{TestChannel, build_offer, start_with_channel};
+use crate::cluster::{HEIGHT, NOW_S, TestCluster, wait_until};
+
+const ALLOWANCE_COUNT: u32 = 16_000;
+const TABLE_BYTES: usize = 26 * ALLOWANCE_COUNT as usize;
+
+async fn grant_allowances(client: &Client, slots: std::ops::Range<u32>) {
+    let build_allowance = |slot| Allowance {
+        slot,
+        first_htlc_id: client.get_state(PAYMENT_SLOT).unwrap().sequence,
+        htlc_count: 1,
+        amount_msat: 1000,
+        cltv_expiry: HEIGHT + 100,
+    };
+    submit_update(client, slots.map(build_allowance).collect()).await;
+}
+
+async fn submit_update(client: &Client, granted: BTreeSet<Allowance>) {
+    let update = AllowanceUpdate {
+        granted,
+        ..AllowanceUpdate::default()
+    };
+    let request = StepRequest {
+        slot: PAYMENT_SLOT,
+        operations: vec![Operation::UpdateAllowances(Box::new(update))],
+        note: Vec::new(),
+        peer_nonce: None,
+    };
+    client.submit(request).await.unwrap();
+}
+
+async fn make_small_steps(client: &Client, step_count: u32) {
+    for slot in 0..step_count {
+        grant_allowances(client, slot..slot + 1).await;
+    }
+}
+
+async fn start_with_large_table() -> (TestCluster, Arc<MemoryLog>, Client) {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    grant_allowances(&channel.client, 0..ALLOWANCE_COUNT).await;
+    make_small_steps(&channel.client, 1).await;
+    sleep(Duration::from_secs(2)).await;
+    (cluster, log, channel.client)
+}
+
+fn count_received_bytes(cluster: &TestCluster, voter: u8) -> Arc<AtomicUsize> {
+    let byte_count = Arc::new(AtomicUsize::new(0));
+    let counter = byte_count.clone();
+    cluster.set_hook(voter, move |request, response| {
+        counter.fetch_add(count_encoded_bytes(request), Ordering::Relaxed);
+        Some(response)
+    });
+    byte_count
+}
+
+async fn wait_for_table(cluster: &TestCluster, client: &Client, voter: u8) {
+    let sequence = client.get_state(PAYMENT_SLOT).unwrap().sequence;
+    wait_until(|| cluster.get_sequence(voter, PAYMENT_SLOT) == Some(sequence)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn returning_voter_receives_the_missed_steps_and_not_the_table() {
+    let (cluster, _, client) = start_with_large_table().await;
+    drop(client.connect_voter(4));
+    make_small_steps(&client, 10).await;
+    let byte_count = count_received_bytes(&cluster, 4);
+    cluster.lock_host(4).round_trip = Duration::from_millis(300);
+    cluster.connect_node(&client, 4);
+    make_small_steps(&client, 40).await;
+    wait_for_table(&cluster, &client, 4).await;
+    let byte_count = byte_count.load(Ordering::Relaxed);
+    assert!(byte_count < TABLE_BYTES / 2, "{byte_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_voter_that_has_missed_too_many_steps_receives_the_table_once() {
+    let (cluster, _, client) = start_with_large_table().await;
+    drop(client.connect_voter(4));
+    for _ in 0..2 {
+        let granted = (client.get_allowance_table().allowances.iter().copied()).collect();
+        submit_update(&client, granted).await;
+    }
+    let byte_count = count_received_bytes(&cluster, 4);
+    cluster.lock_host(4).round_trip = Duration::from_millis(300);
+    cluster.connect_node(&client, 4);
+    make_small_steps(&client, 40).await;
+    wait_for_table(&cluster, &client, 4).await;
+    assert_eq!(byte_count.load(Ordering::Relaxed) / TABLE_BYTES, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_steps_do_not_write_the_table_and_survive_a_crash() {
+    let (cluster, log, client) = start_with_large_table().await;
+    let list_large_values = async || {
+        let mut values = log.load().try_concat().await.unwrap();
+        values.extend(cluster.lock_host(0).disk.values().cloned());
+        values.retain(|value| value.len() >= TABLE_BYTES);
+        values
+    };
+    let initial_values = list_large_values().await;
+    make_small_steps(&client, 130).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(list_large_values().await == initial_values);
+
+    let state = client.get_state(PAYMENT_SLOT).unwrap();
+    cluster.crash_voter(0, true);
+    assert_eq!(cluster.get_sequence(0, PAYMENT_SLOT), Some(state.sequence));
+    let log = Arc::new(log.take_snapshot());
+    drop(client);
+    let client = cluster.start_node(&log).await;
+    assert_eq!(
+        client.finish_steps(PAYMENT_SLOT).await.unwrap().state,
+        state
+    );
+}
+
+/// The first process makes a charge that has lapsed on the second one's clock, if that is ahead.
+#[tokio::test(start_paused = true)]
+async fn wrong_clock_of_the_node_and_of_two_voters_leaves_nothing_in_the_table() {
+    for wrong_time_s in [NOW_S + 2 * DAY_S, NOW_S - DAY_S / 2] {
+        let (cluster, log, TestChannel { client, slot }) = start_with_channel(2).await;
+        (client.obtain_charge(ChargeSubject::Funding(1), 1).await).unwrap();
+        client.shut_down().await;
+        for voter in 0..2 {
+            cluster.set_hook(voter, move |_, mut response| {
+                if let Response::Status(status) = &mut response {
+                    status.time_s = Some(wrong_time_s);
+                }
+                Some(response)
+            });
+        }
+
+        let mut options = cluster.build_options(&cluster.node_key, Some(log.clone()));
+        options.start_time = Duration::from_secs(wrong_time_s);
+        let client = cluster.start_client(options).await;
+        wait_until(|| client.is_available()).await;
+        let subject = ChargeSubject::Funding(2);
+        client.obtain_charge(subject, 1).await.unwrap();
+        client.shut_down().await;
+
+        let client = cluster.start_node(&log).await;
+        let table = client.get_allowance_table();
+        let channel = TestChannel { client, slot };
+        (channel
+            .sign_remote(vec![build_offer(100, HEIGHT + 100)])
+            .await)
+            .unwrap();
+        let charge = table
+            .charges
+            .iter()
+            .find(|charge| charge.subject == subject);
+        let valid_until_s = charge.unwrap().valid_until_s;
+        assert!(
+            (NOW_S..NOW_S + 3600).contains(&valid_until_s),
+            "{valid_until_s}"
+        );
+    }
+}

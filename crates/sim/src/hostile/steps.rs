@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use lnquorum_channel::Side;
 use lnquorum_crypto::PointId;
-use lnquorum_protocol::{LocalUpdate, Operation, RemoteSecret, RemoteUpdate, Slot, Stage, Update};
+use lnquorum_protocol::{
+    Epoch, LocalUpdate, Operation, ProposalEpoch, Refusal, RemoteSecret, RemoteUpdate, Slot, Stage,
+    Update,
+};
 
 use super::{ActionResult, Adversary, require_item};
 use lnquorum_testkit::script::{Ballot, PointForgery, PreparedStep, ScriptError};
@@ -29,7 +32,12 @@ impl Adversary {
 
     /// Collects the targets' votes. With a quorum, it gets the outputs, and shows the certificate to
     /// the voters that it chooses.
-    pub(super) fn propose_step(&mut self, step: PreparedStep, mut ballot: Ballot) -> ActionResult {
+    pub(super) fn propose_step(
+        &mut self,
+        mut step: PreparedStep,
+        mut ballot: Ballot,
+    ) -> ActionResult {
+        self.decide_contested_step(&mut step, &ballot);
         let (slot, operations) = (step.signed.step.header.slot, &step.signed.step.operations);
         let is_signing = operations
             .iter()
@@ -84,6 +92,36 @@ impl Adversary {
         }
         self.check_balance();
         Ok(())
+    }
+
+    /// Sometimes seeks a decision for a `step` that has a sibling, which releases the locks on that.
+    /// `ballot` has the earlier responses to `step`.
+    fn decide_contested_step(&mut self, step: &mut PreparedStep, ballot: &Ballot) {
+        let header = step.signed.step.header;
+        let is_contested = (ballot.refusals.iter())
+            .any(|(_, refusal)| *refusal == Refusal::Conflict)
+            || (self.unfinished_steps.iter())
+                .any(|(other, _)| other.signed.step.header.slot == header.slot)
+            || (self.node.get_state(header.slot))
+                .is_ok_and(|state| state.sequence == header.sequence);
+        if !is_contested || self.simulation.draw_bool(0.6) {
+            return;
+        }
+        let epoch = ProposalEpoch {
+            key_version: 0,
+            epoch: Epoch {
+                number: self.simulation.draw_range(1..=3),
+                process_id: [0; 32],
+            },
+        };
+        let voters = self.shuffle_honest_voters();
+        let targets = std::mem::replace(&mut self.node.targets, voters);
+        self.simulation
+            .count_event(match self.node.decide_step(step, epoch) {
+                true => "attacks/decision on a contested step",
+                false => "attacks/decision refused",
+            });
+        self.node.targets = targets;
     }
 
     /// Gets `step` certified by the targets, and shows the certificate to no voter.

@@ -7,8 +7,8 @@ use lnquorum_crypto::{Digest, GroupKeys, IdentityKey};
 use lnquorum_protocol::{
     Certificate, CertifiedState, Cluster, CoordinatorSignature, Missing, Operation, OutputRequest,
     RecoveryPlan, Refusal, Request, Reservation, Response, Settings, SignedStep, Slot, SlotState,
-    SlotStatement, StateSource, Statement, Step, StepHeader, StepVote, Transition, Vote,
-    VoterIndex, hash_operations,
+    SlotStatement, StateSource, Statement, Step, StepDecision, StepHeader, StepVote, Transition,
+    Vote, VoterIndex, hash_operations,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -56,6 +56,8 @@ pub struct PreparedStep {
     /// The signatures on the offer statement that the step requires: the colluders', and those
     /// that came with shares.
     pub statements: Arc<Vec<Vote>>,
+    /// The result of [`Coordinator::decide_step`].
+    pub decision: Option<Arc<StepDecision>>,
 }
 
 /// The answers to a proposal.
@@ -232,6 +234,7 @@ impl Coordinator {
             votes.into_values().collect()
         });
         PreparedStep {
+            decision: None,
             statements: Arc::new(statements.unwrap_or_default()),
             signed: Arc::new(SignedStep {
                 signature: self.sign_request(&header),
@@ -262,7 +265,7 @@ impl Coordinator {
                 step: step.signed.clone(),
                 outputs: get_outputs(voter),
                 statements: step.statements.clone(),
-                decision: None,
+                decision: step.decision.clone(),
             };
             match self.call(voter, request) {
                 Some(Response::StepVote(vote)) => {

@@ -11,6 +11,7 @@ mod channel;
 mod colluder;
 mod coordinator;
 mod counterparty;
+mod decisions;
 mod disk;
 mod in_process;
 mod outputs;

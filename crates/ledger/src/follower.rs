@@ -223,6 +223,11 @@ impl LedgerView for Follower {
         self.shared.is_fresh(&state).then_some(state.tip_time_s)
     }
 
+    fn get_fee_estimate(&self) -> Option<FeeRate> {
+        let fees = self.shared.state.read().fee_estimate;
+        fees.estimate.map(|_| fees.get_feerate())
+    }
+
     fn get_feerate(&self) -> FeeRate {
         self.shared.state.read().fee_estimate.get_feerate()
     }

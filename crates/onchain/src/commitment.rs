@@ -10,7 +10,7 @@ use crate::OnChainError;
 use crate::broadcast::Broadcaster;
 use crate::fee_payment::FeePayment;
 use crate::fees::{compute_fee_sat, compute_package_feerate};
-use crate::mempool::find_spender;
+use crate::mempool::{find_spender, find_transaction};
 use crate::stake::Stake;
 
 /// A close whose commitment is in no block.
@@ -52,6 +52,20 @@ impl Broadcaster<'_> {
                 claim,
             }],
         })
+    }
+
+    /// Tells whether the mempool's `txid` is a commitment, and no mutual close.
+    pub async fn is_commitment(&self, txid: Txid) -> bool {
+        let transaction = find_transaction(self.rpc, txid).await;
+        (self.record.state.channel.as_ref().zip(transaction)).is_some_and(
+            |(channel, transaction)| {
+                (channel
+                    .setup
+                    .context
+                    .extract_commitment_number(&transaction))
+                .is_some()
+            },
+        )
     }
 
     /// Asks the ledger, because the view may lack the block that took a commitment out of the mempool.

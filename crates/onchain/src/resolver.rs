@@ -182,8 +182,8 @@ impl<'a> Pass<'a> {
             (Some(anchor), _) => {
                 (broadcaster.confirm_commitment(&signed.transaction, anchor, close)).await?
             }
-            (None, Some(txid)) => return Ok(txid),
-            (None, None) => rpc.send_transaction(&signed.transaction).await?,
+            (None, Some(txid)) if broadcaster.is_commitment(txid).await => return Ok(txid),
+            (None, _) => rpc.send_transaction(&signed.transaction).await?,
         }
         let spender = find_spender(rpc, funding_outpoint).await;
         Ok(spender.unwrap_or_else(|| signed.transaction.compute_txid()))

@@ -60,7 +60,8 @@ impl ClaimableHtlcs {
     ) -> Stake {
         let is_worth_claiming = |amount_msat: &u64| amount_msat / 1000 >= min_htlc_sat;
         let channel = record.state.channel.as_ref();
-        let mut balance_msat = channel.map_or(0, |channel| channel.local_balance_msat);
+        let gross_balance_msat = channel.map_or(0, |channel| channel.local_balance_msat);
+        let mut balance_msat = gross_balance_msat;
         let mut incoming_msat = 0u64;
         for live in record.list_live_htlcs() {
             match live.htlc.offerer {
@@ -83,11 +84,15 @@ impl ClaimableHtlcs {
             .chain(routes.iter().map(|route| (route.amount_msat, true)));
         // Pending steps and routes can name any amount, but our balance pays for every real offer.
         let offered = Vec::from_iter(offered.filter(|(amount_msat, _)| {
-            is_worth_claiming(amount_msat) && *amount_msat <= balance_msat + incoming_msat
+            is_worth_claiming(amount_msat) && *amount_msat <= gross_balance_msat + incoming_msat
         }));
         let forward_msat = (offered.iter().filter(|(_, is_forward)| *is_forward))
             .map(|(amount_msat, _)| *amount_msat)
             .fold(incoming_msat, u64::saturating_add);
+        // Small HTLCs of replaced versions reduce `balance_msat`, but not what a large one is worth.
+        let offered_msat =
+            (offered.iter().map(|(amount_msat, _)| *amount_msat)).fold(0, u64::saturating_add);
+        let balance_msat = balance_msat.max(offered_msat.min(gross_balance_msat));
         let total_sat = (balance_msat + incoming_msat) / 1000;
         Stake {
             total_sat,

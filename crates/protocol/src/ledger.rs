@@ -53,9 +53,14 @@ pub trait LedgerView: Send + Sync {
         true
     }
 
-    /// Returns the estimated feerate for the next block.
+    /// Returns the estimated feerate for the next block, if the ledger has an estimate.
+    fn get_fee_estimate(&self) -> Option<FeeRate> {
+        None
+    }
+
+    /// Returns the feerate to pay for the next block, also without an estimate.
     fn get_feerate(&self) -> FeeRate {
-        FALLBACK_FEERATE
+        self.get_fee_estimate().unwrap_or(FALLBACK_FEERATE)
     }
 
     /// Returns false while [`Self::get_balance_sat`] is only a lower bound.

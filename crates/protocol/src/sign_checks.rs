@@ -111,6 +111,7 @@ fn check_source(
             .into(),
     )?;
     check_funding(channel, validation_context)?;
+    check_unclaimable_forwards(channel, live.htlc.amount_msat, validation_context)?;
     check_allowance(
         source.slot,
         channel,
@@ -118,6 +119,30 @@ fn check_source(
         outgoing,
         validation_context,
     )
+}
+
+/// Bounds the forwards of the `incoming` channel that are not worth claiming at this device's
+/// estimate, if a new one of `amount_msat` is among them. A close loses them like dust.
+fn check_unclaimable_forwards(
+    incoming: &Channel,
+    amount_msat: u64,
+    validation_context: &ValidationContext,
+) -> Result<(), Refusal> {
+    let limits = &validation_context.settings.limits;
+    let min_claimable_sat = (validation_context.ledger.get_fee_estimate())
+        .map_or(0, |feerate| limits.compute_min_claimable_sat(feerate));
+    // The node applies the whole threshold, so that a higher estimate here rarely refuses its forward.
+    let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < min_claimable_sat / 3 * 2;
+    if !is_unclaimable(&amount_msat) {
+        return Ok(());
+    }
+    let routes = incoming.htlcs.iter().filter_map(LiveHtlc::get_route);
+    let amounts = routes.map(|route| route.amount_msat).filter(is_unclaimable);
+    Ok(Rule::DustExposure.require_at_most(
+        "sat of forwards that are not worth claiming",
+        amounts.sum::<u64>().div_ceil(1000),
+        limits.max_dust_exposure_sat,
+    )?)
 }
 
 fn check_payment(live: &LiveHtlc, validation_context: &ValidationContext) -> Result<(), Refusal> {

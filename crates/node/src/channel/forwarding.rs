@@ -109,7 +109,9 @@ impl ChannelTask {
     /// one of `amount_msat`. A close loses them like dust.
     fn check_unclaimable_forwards(&self, amount_msat: u64) -> Result<(), &'static str> {
         let limits = &self.node.client.get_settings().limits;
-        let min_claimable_sat = limits.compute_min_claimable_sat(self.node.follower.get_feerate());
+        let estimate = self.node.follower.get_fee_estimate();
+        let min_claimable_sat =
+            estimate.map_or(0, |feerate| limits.compute_min_claimable_sat(feerate));
         let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < min_claimable_sat;
         let routes = self.routes.values().filter_map(|entry| entry.route);
         let amounts = routes.map(|route| route.amount_msat).filter(is_unclaimable);

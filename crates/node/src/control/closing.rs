@@ -73,16 +73,6 @@ async fn attempt_force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid
     {
         connection.send_error(handle.id, reason);
     }
-    let outpoint = handle.setup.context.parameters().funding_outpoint;
-    if let Some(spend) = node.follower.get_spend(&outpoint) {
-        return Ok(spend.transaction.compute_txid());
-    }
-    // The resolver reports no error if its fee cap is too low to replace another spend.
-    if let Err(error) = node.follower.get_rpc().get_transaction(txid).await {
-        return Err(OnChainError::Unavailable(format!(
-            "the ledger has not accepted commitment {txid}: {error}"
-        )));
-    }
     Ok(txid)
 }
 

@@ -79,8 +79,8 @@ impl LedgerView for VoterView<'_> {
         })
     }
 
-    fn get_feerate(&self) -> FeeRate {
-        self.ledger.get_feerate()
+    fn get_fee_estimate(&self) -> Option<FeeRate> {
+        self.ledger.get_fee_estimate()
     }
 
     fn get_balance_sat(&self, script: &Script) -> u64 {

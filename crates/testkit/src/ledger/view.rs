@@ -37,8 +37,8 @@ impl LedgerView for Ledger {
         Some(self.state.read().chain.get_tip().block.header.time.into())
     }
 
-    fn get_feerate(&self) -> FeeRate {
-        self.state.read().get_mining_feerate()
+    fn get_fee_estimate(&self) -> Option<FeeRate> {
+        Some(self.state.read().get_mining_feerate())
     }
 
     fn is_history_known(&self, _: &OutPoint) -> bool {

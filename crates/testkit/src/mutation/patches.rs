@@ -31,6 +31,13 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "if is_satisfied {",
         "if is_satisfied || crate::is_mutated(self.name()) {",
     ),
+    // A `fee_reserve_sat` of 0 turns the rule off.
+    (
+        "crates/protocol/src/fee_reserve.rs",
+        "validation_context.check_allowance_total(incoming.counted_msat)?;",
+        r#"if crate::is_mutated("no_fee_reserve") { return Ok(()); }
+    validation_context.check_allowance_total(incoming.counted_msat)?;"#,
+    ),
     // Any K voters form a quorum.
     (
         "crates/protocol/src/quorum.rs",
@@ -247,7 +254,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "        attempts\n",
         r#"attempts.sort_by_key(|attempt| attempt.source != FeeSource::Wallet && lnquorum_protocol::is_mutated("unbounded_fee_inputs")); attempts"#,
     ),
-    // The node accepts any number of forwards that are not worth claiming.
+    // The devices and the node accept any number of forwards that are not worth claiming.
+    (
+        "crates/protocol/src/sign_checks.rs",
+        "if !is_unclaimable(&amount_msat)",
+        r#"if !is_unclaimable(&amount_msat) || crate::is_mutated("no_small_forward_limit")"#,
+    ),
     (
         "crates/node/src/channel/forwarding.rs",
         "if is_unclaimable(&amount_msat)",

@@ -13,10 +13,8 @@ async fn set_min_feerate(fixture: &Fixture, sat_per_kwu: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn force_close_keeps_mutual_closes_that_can_confirm_even_after_a_restart() {
-    let mut fixture = Fixture::start().await;
-    // With funds for anchor spends, our commitments could replace the mutual closes.
-    fixture.deposit_to_wallet(100_000).await;
-    fixture.deposit_to_wallet(100_000).await;
+    // With a watchtower's anchor spends, our commitments could replace the mutual closes.
+    let mut fixture = Fixture::start_with(|options| options.starts_watchtower = true, |_| {}).await;
     let directory = fixture.cluster.directory().to_owned();
     let sort_lines = |text: String| {
         let mut lines = Vec::from_iter(text.lines().map(str::to_owned));
@@ -41,20 +39,21 @@ async fn force_close_keeps_mutual_closes_that_can_confirm_even_after_a_restart()
     // A force close would leave both balances behind the contest delay.
     assert_eq!(
         fixture.confirm_wallet_balance().await,
-        200_000 + 2 * PUSH_SAT - fee_sat
+        2 * PUSH_SAT - fee_sat
     );
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn force_close_replaces_a_mutual_close_that_pays_too_little() {
-    let fixture = Fixture::start().await;
-    fixture.deposit_to_wallet(100_000).await;
+    let mut fixture = Fixture::start().await;
+    fixture.cluster.kill(Process::Watchtower);
     let (directory, channel_id) = (fixture.cluster.directory(), fixture.outgoing);
     let close = format!("channel close --dir . {channel_id}");
     run_command(directory, &close).await.assert_status(0, "");
     let mutual_txid = fixture.wait_for_closing(channel_id).await.txid;
     set_min_feerate(&fixture, 2_500).await;
-    (run_command(directory, &format!("{close} --force")).await).assert_status(0, "closed by");
+    (run_command(directory, &format!("{close} --force")).await).assert_status(3, "keeps closing");
+    fixture.cluster.start(Process::Watchtower).unwrap();
     wait_until("our commitment replaces the mutual close", async || {
         (fixture.wait_for_closing(channel_id).await.txid != mutual_txid).then_some(())
     })

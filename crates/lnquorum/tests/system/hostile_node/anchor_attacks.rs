@@ -175,10 +175,10 @@ fn anchor_fees_of_peer_funded_channels_are_bounded() {
     assert_eq!(testbed.get_balances_sat(), INITIAL_BALANCES_SAT);
 }
 
-/// Requests the close of slot 1, and requires that it costs nothing while blocks take 50 sat/vB.
-fn close_without_fee(testbed: &mut Testbed) {
+/// Requests the close of slot 1, and requires that it costs nothing while blocks take `sat_per_vb`.
+fn close_without_fee(testbed: &mut Testbed, sat_per_vb: u64) {
     testbed.node.force_close(1).unwrap();
-    testbed.run_watchtower_until_expiry(50);
+    testbed.run_watchtower_until_expiry(sat_per_vb);
     testbed.mine(1);
     let closing = testbed.get_spend(testbed.get_funding_outpoint(1)).unwrap();
     assert!(closing.height.is_some());
@@ -189,7 +189,7 @@ fn close_without_fee(testbed: &mut Testbed) {
 fn watchtower_pays_no_anchor_fee_for_htlcs_that_return_to_the_peer() {
     let testbed = &mut Testbed::start();
     open_full_channel(testbed, INCOMING_EXPIRY);
-    close_without_fee(testbed);
+    close_without_fee(testbed, 50);
 }
 
 #[test]
@@ -202,10 +202,44 @@ fn watchtower_pays_no_anchor_fee_for_a_preimage_that_arrives_after_the_expiry() 
         sequence: testbed.node.get_state(1).unwrap().sequence,
         preimages: vec![build_preimage(0)],
     });
-    close_without_fee(testbed);
+    close_without_fee(testbed, 50);
     // The watchtower has the preimage, and claims the HTLC once the commitment is confirmed.
     testbed.wait_for_watchtower_pass();
     assert!(testbed.get_spend(testbed.reserve.outpoint).is_some());
+}
+
+/// At 20 sat/vB the claim of a forward of 5,000 sat costs more than half of it.
+#[test]
+fn forwards_that_are_not_worth_claiming_are_bounded_and_get_no_anchor_fee() {
+    let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.set_feerate(20);
+    // A device reads the estimate when it starts.
+    for device in HONEST_DEVICES {
+        testbed.cluster.restart(Process::Voter(device)).unwrap();
+    }
+    testbed.relay_reports();
+    testbed.open_channel(1, build_terms(0)).unwrap();
+    testbed.open_channel(2, ChannelOptions::default()).unwrap();
+    let mut paid_sat = 0;
+    let result = (0..30).try_for_each(|htlc_id| {
+        let route = Route {
+            ticket: htlc_id,
+            amount_msat: 5_000_000,
+            ..build_route(2)
+        };
+        testbed.receive_update(
+            1,
+            build_add(htlc_id, route.amount_msat, INCOMING_EXPIRY, ()),
+        )?;
+        testbed.submit(1, Operation::RouteHtlc { htlc_id, route })?;
+        testbed.send_update(2, build_forward(htlc_id, route))?;
+        paid_sat += route.amount_msat / 1000;
+        testbed.receive_update(2, build_fulfill(htlc_id))
+    });
+    assert_eq!(paid_sat, testbed.node.settings.limits.max_dust_exposure_sat);
+    assert_eq!(result.unwrap_err().get_rule(), Some(Rule::DustExposure));
+    close_without_fee(testbed, 20);
 }
 
 /// The node holds our commitments n and n+1, which both have the incoming HTLC of a paid forward, and

@@ -245,6 +245,7 @@ async fn resume_running_cluster(format: u8) {
     let opening_id = ChannelId(expected.opening_channel_id);
     fixture.confirm_channel(opening_id).await;
 
+    fixture.cluster.start(Process::Watchtower).unwrap();
     let block_count = expected.closing_expiry - ledger.mine(0).await.unwrap();
     ledger.mine(block_count).await.unwrap();
     let htlc_outpoint = find_output(&commitment, FORWARD_MSAT / 1000);

@@ -65,7 +65,7 @@ the first build passed `failover.toml`, but its slowest takeover took 4.8 s.
 - Split votes are rarer, not impossible. A liar can hide or show an old lock, and a voter that restarts
   locks on both steps that it is told of. One of 3,000 seeds (1387 at `343be0c`: two failovers, two liars
   and several voter crashes within a second) ends in a split vote and a force close. Releasing locks
-  safely needs votes that name their epoch, and a new model check.
+  safely needs votes that name their epoch, and a new model check. (That was wrong: see `step-decisions.md`.)
 - A process that crashed during its claim with a clock far ahead can leave a minority of voters that
   refuse the next one, until that one restarts.
 - A channel whose funding transaction only the replaced node has stays unfunded.

@@ -33,7 +33,7 @@ impl Config {
                         .map(|result| Action::SpendOutgoing { ticket, result }),
                 );
             }
-        } else if self.closes_outgoing {
+        } else if self.has_timeouts {
             for &first in state.list_live_outputs(0) {
                 let seconds = state.list_live_outputs(1).iter();
                 actions.extend(seconds.map(|&second| Action::CloseOutgoing([first, second])));
@@ -48,7 +48,7 @@ impl Config {
         let is_watchtower_due = (state.time >= TIMEOUT_DEADLINE
             && self.has_unresolved_forward(state))
             || (state.time + 1 == INCOMING_EXPIRY && state.has_unclaimed_incoming());
-        if state.time < INCOMING_EXPIRY && !is_watchtower_due {
+        if self.has_timeouts && state.time < INCOMING_EXPIRY && !is_watchtower_due {
             actions.push(Action::AdvanceTime);
         }
     }

@@ -16,7 +16,7 @@ mod votes;
 use stateright::Property;
 
 pub use self::state::{Evidence, Output, State, Step};
-use self::state::{Forward, IncomingHtlc};
+use self::state::{Forward, IncomingHtlc, OUTGOING};
 
 /// We pay for at most one forward, and only if we keep the incoming HTLC.
 pub const NO_LOSS: &str = "the incoming HTLC pays for every paid forward";
@@ -33,8 +33,8 @@ pub struct Config {
     pub stalled_voter_count: usize,
     /// The most routes that the incoming HTLC gets, one after the other: 1 or 2.
     pub ticket_count: usize,
-    /// Whether the outgoing channel can close.
-    pub closes_outgoing: bool,
+    /// Whether time passes and the outgoing channel can close.
+    pub has_timeouts: bool,
     /// The rule violation to inject, if any.
     pub mutation: Option<Mutation>,
 }
@@ -64,8 +64,8 @@ pub enum Mutation {
 pub enum Action {
     /// An honest voter votes. The last vote of a quorum certifies the step, which no voter learns.
     Vote { voter: usize, step: Step },
-    /// An empty step supersedes the uncertified one of the channel.
-    Supersede { channel: usize },
+    /// An empty step supersedes an uncertified offer.
+    SupersedeOffer,
     /// An honest device states that the forward passes its sign checks, and signs it.
     Sign { voter: usize, ticket: usize },
     /// A commitment of the incoming channel confirms.
@@ -112,7 +112,7 @@ impl stateright::Model for Config {
         let mut next = state.clone();
         match action {
             Action::Vote { voter, step } => self.record_vote(&mut next, voter, step)?,
-            Action::Supersede { channel } => next.drop_proposal(channel),
+            Action::SupersedeOffer => next.drop_proposal(OUTGOING),
             Action::Sign { ticket, .. } => next.is_signed[ticket] = true,
             Action::CloseIncoming(output) | Action::SpendIncoming(output) => {
                 next.incoming_output = Some(output);
@@ -141,7 +141,7 @@ impl stateright::Model for Config {
                 },
             ),
         ];
-        if self.closes_outgoing {
+        if self.has_timeouts {
             properties.extend([
                 Property::sometimes(
                     "both HTLCs are claimed on the ledger",

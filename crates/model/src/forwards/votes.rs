@@ -19,7 +19,11 @@ impl Config {
                 (0..self.ticket_count).filter(|&ticket| self.may_sign(state, record, ticket));
             actions.extend(tickets.map(|ticket| Action::Sign { voter, ticket }));
         }
-        actions.extend([INCOMING, OUTGOING].map(|channel| Action::Supersede { channel }));
+        // Of the votes on a step that is never certified, only a statement has any use.
+        if matches!(state.proposals[OUTGOING], Some(Step::Offer { ticket }) if state.is_signed[ticket])
+        {
+            actions.push(Action::SupersedeOffer);
+        }
     }
 
     fn list_incoming_steps(&self, state: &State) -> Vec<Step> {

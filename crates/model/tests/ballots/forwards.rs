@@ -10,12 +10,12 @@ const FOUR_VOTERS: Config = Config {
     honest_quorum: 2,
     stalled_voter_count: 1,
     ticket_count: 2,
-    closes_outgoing: true,
+    has_timeouts: true,
     mutation: None,
 };
 
-const OPEN_OUTGOING_CHANNEL: Config = Config {
-    closes_outgoing: false,
+const WITHOUT_TIMEOUTS: Config = Config {
+    has_timeouts: false,
     ..FOUR_VOTERS
 };
 
@@ -25,7 +25,7 @@ const SEVEN_VOTERS: Config = Config {
     honest_quorum: 3,
     stalled_voter_count: 2,
     ticket_count: 1,
-    closes_outgoing: true,
+    has_timeouts: true,
     mutation: None,
 };
 
@@ -48,8 +48,8 @@ fn one_route_with_four_voters() {
 }
 
 #[test]
-fn two_routes_into_an_open_channel() {
-    check_exhaustively(OPEN_OUTGOING_CHANNEL, OPEN_OUTGOING_CHANNEL);
+fn two_routes_without_timeouts() {
+    check_exhaustively(WITHOUT_TIMEOUTS, WITHOUT_TIMEOUTS);
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn reroute_without_release() {
     find_violation(
         Config {
             mutation,
-            ..OPEN_OUTGOING_CHANNEL
+            ..WITHOUT_TIMEOUTS
         },
         NO_LOSS,
     );

@@ -60,6 +60,7 @@ impl Client {
             )?;
             Ok::<_, Refusal>(live.htlc)
         })?;
+        self.check_watchtowers().map_err(Refusal::from)?;
         self.request_allowance(&state, &htlc)
     }
 

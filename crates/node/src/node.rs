@@ -67,6 +67,9 @@ impl Node {
 
     /// Tells whether new forwards and payments must be refused for now.
     pub fn find_htlc_overload(&self) -> Option<&'static str> {
+        if self.client.check_watchtowers().is_err() {
+            return Some("no watchtower has completed a recent pass");
+        }
         let is_congested = self.step_load.is_congested();
         self.find_overload()
             .or(is_congested.then_some("steps take longer than max_mean_step_ms"))

@@ -217,6 +217,11 @@ impl Service {
     async fn check_offers(&self, state: &SlotState) -> CallResult<()> {
         check_new_offers(state.get_channel()?)
             .map_err(|(ticket, violation)| CallError::from(violation).with_ticket(Some(ticket)))?;
+        if let Err(violation) = self.client.check_watchtowers() {
+            let offered = (state.get_channel()?.htlcs.iter()).find(|live| live.is_newly_offered());
+            let ticket = offered.and_then(|live| Some(live.get_backing()?.0));
+            return Err(CallError::from(violation).with_ticket(ticket));
+        }
         if self.client.check_offers(state).is_ok() {
             return Ok(());
         }

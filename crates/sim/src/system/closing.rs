@@ -59,6 +59,7 @@ impl System {
         if simulation.draw_bool(0.5) {
             self.start_last_updates().await;
         }
+        self.nodes.stop_watchtower();
         let has_node = defender == NodeAndWatchtower;
         if !has_node {
             self.nodes.crash_all_nodes();

@@ -59,6 +59,7 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
         payments: RefCell::default(),
         account: RefCell::new(account),
     });
+    system.nodes.restart_watchtower().await?;
     system.open_channels().await?;
     simulation.back_up_disks();
     system.send_traffic_under_faults().await?;

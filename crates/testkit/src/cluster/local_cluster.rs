@@ -22,6 +22,7 @@ use rustix::process::Signal;
 
 use super::child::POLL_INTERVAL;
 use super::directory::{LOG_DIRECTORY, SNAPSHOT_DIRECTORY, claim_directory, remove_directory};
+use super::pass_reporter::PassReporter;
 use super::provision::provision_participants;
 use super::{Child, ClusterError, ClusterOptions, Process, ReservedPort, copy_directory};
 
@@ -39,6 +40,7 @@ pub struct LocalCluster {
     ports: BTreeMap<Process, ReservedPort>,
     peer_port: ReservedPort,
     arguments: BTreeMap<Process, Vec<OsString>>,
+    pass_reporter: Option<PassReporter>,
     _lock: File,
 }
 
@@ -70,6 +72,7 @@ impl LocalCluster {
             ports,
             peer_port: ReservedPort::reserve()?,
             arguments: BTreeMap::new(),
+            pass_reporter: None,
         };
         let voters: Vec<_> = (0..voter_count)
             .map(|index| {
@@ -116,7 +119,9 @@ impl LocalCluster {
                 .iter()
                 .try_for_each(|&process| self.wait_until_listening(process))?;
         }
-        if is_ledger_new && self.options.starts_watchtower {
+        if !self.options.starts_watchtower {
+            self.pass_reporter = Some(PassReporter::start(self)?);
+        } else if is_ledger_new {
             self.wait_for_first_pass()?;
         }
         if self.options.starts_node {

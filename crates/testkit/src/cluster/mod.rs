@@ -11,6 +11,7 @@ mod child;
 mod directory;
 mod local_cluster;
 mod pass_observer;
+mod pass_reporter;
 mod port;
 mod provision;
 mod reserve;
@@ -49,7 +50,8 @@ pub struct ClusterOptions {
     pub funds_fee_reserve: bool,
     /// Whether [`LocalCluster::start_all`] starts the node.
     pub starts_node: bool,
-    /// Whether [`LocalCluster::start_all`] starts the first watchtower.
+    /// Whether [`LocalCluster::start_all`] starts the first watchtower. Without one, it reports passes
+    /// in place of the second.
     pub starts_watchtower: bool,
     /// Whether it starts the second.
     pub starts_second_watchtower: bool,

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::admin::run_command;
+use crate::node::fixture::wait_until;
 use crate::onchain::preimages::{DEPOSIT_SAT, ExpectedClaim};
 
 /// Returns an offer of [`AMOUNT_MSAT`] under the daily limit.
@@ -148,6 +149,45 @@ async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
     fixture.ledger.fund(&[deposit]).await.unwrap();
     fixture.ledger.mine(1).await.unwrap();
     call_twice!(fixture, request_allowance, request).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_htlcs_are_refused_while_all_watchtowers_lag() {
+    let mut fixture = Fixture::start_with(|options| {
+        options.limits.daily_spending_limit_sat = AMOUNT_MSAT / 1000;
+        options.starts_watchtower = true;
+    })
+    .await;
+    fixture.open_channel().await;
+    receive_htlc(&mut fixture, PREIMAGE).await;
+    let request = proto::RequestAllowanceRequest {
+        slot: fixture.slot,
+        htlc_id: 0,
+    };
+    call_twice!(fixture, request_allowance, request).unwrap();
+    fixture.cluster.kill(Process::Watchtower);
+    let height = fixture
+        .ledger
+        .mine(lnquorum_protocol::WATCHTOWER_LAG_BLOCKS)
+        .await
+        .unwrap();
+    let refused_allowance = wait_until("a refusal", async || {
+        fixture
+            .signer
+            .clone()
+            .request_allowance(request)
+            .await
+            .err()
+    })
+    .await;
+    let request = fixture
+        .build_signing(vec![build_offer(0, height + 100)])
+        .await;
+    let refused_offer = call_twice!(fixture, sign_counterparty_commitment, request).unwrap_err();
+    for status in [refused_allowance, refused_offer] {
+        assert_eq!(status.code(), Code::FailedPrecondition);
+        assert!(status.message().contains("a watchtower's pass"), "{status}");
+    }
 }
 
 /// The peer goes offline while it owes a revocation, and the node then learns the preimage.

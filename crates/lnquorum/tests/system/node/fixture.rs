@@ -296,6 +296,7 @@ impl Fixture {
 
     /// Checks that both channels are idle and usable, and then fulfill a forward.
     pub async fn check_forwarding(&self) {
+        self.wait_for_watchtower_state(true).await;
         self.wait_until_both_idle(0).await;
         assert_eq!(
             self.wait_for_outcome(self.send_forward(Resolution::Fulfill).await)
@@ -311,6 +312,15 @@ impl Fixture {
             2 * PUSH_SAT * 1000,
             "forwards changed our total"
         );
+    }
+
+    /// Waits until the node does or does not count a watchtower as current.
+    pub async fn wait_for_watchtower_state(&self, is_current: bool) {
+        wait_until("the node's view of the watchtowers", async || {
+            let health = self.control.get_info().await.ok()?.health;
+            (health["has_current_watchtower"] == is_current).then_some(())
+        })
+        .await;
     }
 
     pub async fn wait_for_event<T>(

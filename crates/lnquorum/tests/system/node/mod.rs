@@ -14,3 +14,4 @@ pub mod proxy;
 pub mod raw_peer;
 mod reestablish;
 mod stalled_routes;
+mod watchtower_lag;

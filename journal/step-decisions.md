@@ -52,8 +52,9 @@ adopted both steps. One unreported lock and two crashed voters were enough.
 All pass. Twelve weakened rules fail alone, and five with ballots. The instances have one sequence number. Old
 disks, replaced keys, steps of format 2 and the repeated claim are tested, but not modelled.
 
-800 seeds pass with the fault phase changed to 6 to 14 faults, three quarters of them forced to be node crashes or
-failovers. Ten defects, put into the voter and the client one at a time, each fail a test.
+800 seeds, 425 of them with the real node, pass with the fault phase changed to 6 to 14 faults, three quarters of
+them forced to start a node: 2,325 crashes and 2,162 starts of a second process.
+Ten defects, put into the voter and the client one at a time, each fail a test.
 
 `measure_resuming_100_000_slots` resumes all slots at once with a quorum round trip of 30 ms, in simulated time,
 which has no CPU or disk costs. The busiest slot takes 30 ms although it is requested last, and all take 3.4 s.

@@ -30,6 +30,7 @@ mod quorum;
 mod refusal;
 mod rule;
 mod settings;
+mod settings_version;
 mod sign_checks;
 mod size;
 pub mod spend;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::ChannelError;
 use lnquorum_crypto::CryptoError;
 
-use crate::{CertifiedState, InvalidRequest, Rule, Slot, Violation};
+use crate::{CertifiedState, InvalidRequest, LiveHtlc, Rule, Slot, Violation};
 
 /// A voter's refusal. Only [`Refusal::NotYet`] can go away for the same request.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -89,6 +89,19 @@ pub enum Missing {
     /// Room in its queues.
     #[error("the voter is overloaded")]
     Capacity,
+}
+
+impl Refusal {
+    /// Turns a violation into the failed sign check of the offered HTLC `live`.
+    pub(crate) fn attribute_to_htlc(self, live: &LiveHtlc) -> Self {
+        match self {
+            Self::Policy(violation) => Self::SignCheck {
+                htlc_id: live.htlc.id,
+                violation,
+            },
+            other => other,
+        }
+    }
 }
 
 impl From<Missing> for Refusal {

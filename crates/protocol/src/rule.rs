@@ -96,6 +96,8 @@ define_rules! {
     FeeExposure = "fee_exposure",
     /// The small forwards that are failed back in one day while they can be paid fit the daily limit.
     DailyWriteOffLimit = "daily_write_off_limit",
+    /// Sign check: no new HTLC or channel rests on a limit that an amendment has tightened.
+    SettingsVersion = "settings_version",
 }
 
 /// A broken rule, with its limit and the actual value.

@@ -104,7 +104,9 @@ impl StepDriver {
             let transition = checked.await?;
             let has_allowances = client.prepare_allowances(&transition.state).await;
             let planned = match job_count {
-                Some(job_count) if is_locking && has_allowances => {
+                Some(job_count)
+                    if is_locking && has_allowances && !transition.state.has_new_payment() =>
+                {
                     client.plan_session(job_count).await
                 }
                 _ => None,

@@ -21,16 +21,28 @@ async fn update_takes_three_rounds_and_five_without_locked_outputs() {
         let client = cluster
             .start_client(ClientOptions {
                 vote_locked_outputs,
+                // The updates need 175 nonces, and a refill would add a round.
+                nonce_pool_size: 256,
                 ..options
             })
             .await;
         sleep(Duration::from_secs(1)).await;
         let channel = TestChannel::open(&cluster, &client).await;
+        // A payment is signed only once it is certified.
+        let payment_round_count = round_count + u32::from(vote_locked_outputs);
         for _ in 0..10 {
             assert_eq!(
                 measure(channel.run_update()).await.1,
-                ROUND_TRIP * round_count
+                ROUND_TRIP * payment_round_count
             );
+        }
+        for _ in 0..10 {
+            let update = async {
+                channel.sign_remote(Vec::new()).await.unwrap();
+                channel.store_secret_and_hold().await;
+                channel.revoke_local().await.unwrap();
+            };
+            assert_eq!(measure(update).await.1, ROUND_TRIP * round_count);
         }
     }
 }

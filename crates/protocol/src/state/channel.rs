@@ -10,7 +10,9 @@ use lnquorum_crypto::{
     Digest, MusigContext, PartialSignature, Point, PublicNonce, SchnorrSignature, hash_tagged,
 };
 
-use super::{Generation, Link, LiveHtlc, Outcome, Route, Slot, SlotState, Source, Stage, Ticket};
+use super::{
+    Backing, Generation, Link, LiveHtlc, Outcome, Route, Slot, SlotState, Source, Stage, Ticket,
+};
 use crate::history::HistoryHead;
 use crate::{CommitmentId, RemoteSecret};
 
@@ -356,6 +358,18 @@ impl Channel {
 }
 
 impl SlotState {
+    /// Tells whether devices sign the peer's newest commitment only once it is certified. A payment
+    /// has no route that a watchtower reads, so its shares and statements would stay usable for good.
+    pub fn has_new_payment(&self) -> bool {
+        (self.channel.iter().flat_map(|channel| &channel.htlcs)).any(|live| {
+            live.is_newly_offered()
+                && matches!(
+                    live.get_backing(),
+                    Some((_, Backing::Payment | Backing::Allowance))
+                )
+        })
+    }
+
     /// Lists the incoming HTLCs that have a route, each with that route.
     pub fn list_routes(&self) -> impl Iterator<Item = (&LiveHtlc, Route)> {
         (self.channel.iter())

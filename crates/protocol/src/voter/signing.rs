@@ -5,6 +5,7 @@ use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
 use rayon::prelude::*;
 
 use super::{Context, Reply, Voter};
+use crate::settings_version::{check_funded_terms, check_settings_versions};
 use crate::{
     Charge, InvalidRequest, Missing, Refusal, Response, SigningPlan, SlotState, StateSource,
     Subject, run_sign_checks,
@@ -46,7 +47,7 @@ impl Voter {
                     return Err(Refusal::Superseded(certified));
                 }
                 let signing =
-                    self.admit_signing(state, number, peer_nonce, plan.clone(), context)?;
+                    self.admit_checked_signing(state, number, peer_nonce, plan.clone(), context)?;
                 statement = state.build_offer_statement();
                 self.compute_shares(state, signing)
             }
@@ -70,6 +71,7 @@ impl Voter {
                         request.check_node_claim(validation_context)?;
                     }
                     let prepared = request.prepare(validation_context)?;
+                    check_funded_terms(request, validation_context)?;
                     if let Some(charge) =
                         Charge::from_spend(request, validation_context, validation_context.now_s)?
                     {
@@ -89,8 +91,23 @@ impl Voter {
         })
     }
 
-    /// Runs the sign checks on the peer's commitment `number`, and takes the nonces.
+    /// Admits the signing of the peer's commitment `number` in a `state` that is not certified yet.
     pub(super) fn admit_signing(
+        &self,
+        state: &SlotState,
+        number: u64,
+        peer_nonce: PublicNonce,
+        plan: SigningPlan,
+        context: &Context,
+    ) -> Result<AdmittedSigning, Refusal> {
+        if state.has_new_payment() {
+            return Err(Missing::State(state.slot).into());
+        }
+        self.admit_checked_signing(state, number, peer_nonce, plan, context)
+    }
+
+    /// Runs the sign checks on the peer's commitment `number`, and takes the nonces.
+    fn admit_checked_signing(
         &self,
         state: &SlotState,
         number: u64,
@@ -102,6 +119,9 @@ impl Voter {
         self.with_validation_context(context, |validation_context| {
             run_sign_checks(state, validation_context, |live| {
                 self.check_daily_limit(state.slot, live, validation_context)
+            })?;
+            check_settings_versions(state, validation_context, |version| {
+                self.records.lock().administration.get_settings(version)
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;

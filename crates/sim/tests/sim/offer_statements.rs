@@ -7,7 +7,8 @@ use k256::elliptic_curve::ops::Reduce;
 use k256::{FieldBytes, Scalar};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::{
-    Act, Backing, Operation, Refusal, Request, Route, Rule, SignatureProof, SlotState, Source,
+    Act, Backing, Limits, Operation, Refusal, Request, Route, Rule, SignatureProof, SlotState,
+    Source,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
@@ -129,6 +130,16 @@ fn assert_refused(
     );
 }
 
+fn suspend_htlcs(cluster: &InProcessCluster, node: &mut Coordinator) {
+    let mut settings = node.settings.clone();
+    (settings.version, settings.suspended) = (1, true);
+    let approval =
+        Arc::new((cluster.keys).approve_act(Act::Amend(settings), ClusterKeys::NOW_S + 60));
+    for voter in 0..7 {
+        node.call(voter, Request::SubmitApproval(approval.clone()));
+    }
+}
+
 fn is_proof_missing(refusal: &Refusal) -> bool {
     matches!(refusal, Refusal::Policy(violation) if violation.rule == Rule::SignatureProof)
 }
@@ -138,13 +149,7 @@ fn signature_proof_cannot_be_built_from_public_data() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
     let mut channel = offer_forward(&cluster, node);
-    let mut settings = node.settings.clone();
-    (settings.version, settings.suspended) = (1, true);
-    let approval =
-        Arc::new((cluster.keys).approve_act(Act::Amend(settings), ClusterKeys::NOW_S + 60));
-    for voter in 0..7 {
-        node.call(voter, Request::SubmitApproval(approval.clone()));
-    }
+    suspend_htlcs(&cluster, node);
     let refusal = channel.send_signatures(node).unwrap_err();
     assert_eq!(refusal.get_rule(), Some(Rule::Suspended));
 
@@ -214,4 +219,31 @@ fn statements_do_not_carry_over_to_a_version_with_another_backing() {
     assert_refused(node, &step, |refusal| {
         matches!(refusal, Refusal::Invalid(_))
     });
+}
+
+/// With two colluders, the node needs one honest statement. It asks a device for that with a step
+/// that no other voter gets, and certifies the step during a suspension.
+#[test]
+fn payment_that_was_proposed_before_a_suspension_is_not_completed_during_it() {
+    let limits = Limits {
+        daily_spending_limit_sat: AMOUNT_MSAT / 1000,
+        ..build_test_limits()
+    };
+    let cluster = InProcessCluster::start(ClusterKeys::generate((3, 5, 2), limits, 1).unwrap());
+    let node = &mut cluster.connect_node();
+    let mut channel = open_channel(&cluster, node, 1);
+    let colluders = [3, 4].map(|voter| Arc::new(cluster.keys.create_colluder(voter).unwrap()));
+    (node.colluders, node.targets) = (colluders.into(), vec![0, 1, 2, 5, 6]);
+    let update = build_add(0, AMOUNT_MSAT, 300, (0, Backing::Allowance));
+    let operations = vec![channel.build_sign_remote(node, vec![update]).unwrap()];
+    let step = node.prepare_step(1, operations.clone());
+    node.request_allowances(step.state.as_ref().unwrap());
+    let honest_voters = std::mem::replace(&mut node.targets, vec![0]);
+    let peer_nonce = channel.peer.generate_nonce().ok();
+    node.collect_locked_outputs(&step, peer_nonce).unwrap();
+
+    node.targets = honest_voters;
+    suspend_htlcs(&cluster, node);
+    node.submit(1, operations).unwrap();
+    assert_refused(node, &prepare_revocation(node, &channel), is_proof_missing);
 }

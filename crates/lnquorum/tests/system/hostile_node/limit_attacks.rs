@@ -9,6 +9,7 @@ use lnquorum_protocol::{
 };
 
 use super::AttackResult;
+use super::channel_attacks::trim_balance_as_dust;
 use super::testbed::*;
 
 /// Gives the voters `limits` as `version`, and returns those settings.
@@ -49,4 +50,16 @@ pub fn write_off_above_daily_limit(testbed: &mut Testbed) -> AttackResult {
     testbed.node.submit(1, operations)?;
     testbed.send_update(1, Update::Fail { htlc_id })?;
     testbed.fulfill_forward()
+}
+
+/// Version 1 allows a dust limit above our balance, and version 2 restores the default.
+pub fn open_under_older_settings(testbed: &mut Testbed) -> AttackResult {
+    let limits = testbed.node.settings.limits.clone();
+    let loose_limits = Limits {
+        max_dust_limit_sat: 2 * AMOUNT_SAT,
+        ..limits.clone()
+    };
+    testbed.node.settings = amend_limits(testbed, 1, loose_limits);
+    amend_limits(testbed, 2, limits);
+    trim_balance_as_dust(testbed)
 }

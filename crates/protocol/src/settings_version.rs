@@ -1,0 +1,128 @@
+//! The sign check on the version of the settings.
+//!
+//! A vote is judged under the version that its step names, or an amendment would split it. A hostile
+//! node could so keep the limits of an older version. Devices therefore sign nothing that puts
+//! funds at risk on the strength of a limit that has been tightened since.
+
+use std::sync::Arc;
+
+use crate::spend::{Purpose, SpendRequest};
+use crate::transition::check_dust_exposure;
+use crate::{
+    Backing, Channel, Limits, LiveHtlc, Missing, OpeningParameters, Refusal, Rule, Settings,
+    SlotState, ValidationContext, Violation,
+};
+
+/// Checks the peer's newest commitment in `state`. `get_settings` returns any version.
+pub(crate) fn check_settings_versions(
+    state: &SlotState,
+    validation_context: &ValidationContext,
+    get_settings: impl Fn(u32) -> Result<Arc<Settings>, Missing>,
+) -> Result<(), Refusal> {
+    let (channel, current) = (state.get_channel()?, validation_context.settings);
+    if current.version == 0 {
+        return Ok(());
+    }
+    if channel.next_remote_number == 1 {
+        check_opening_terms(channel, current)?;
+    }
+    let check_version = |version: u32| {
+        if version != current.version
+            && let Some(name) =
+                find_tightened_limit(&get_settings(version)?.limits, &current.limits)
+        {
+            Rule::SettingsVersion.require(
+                version > current.version,
+                format_args!(
+                    "settings version {}, which tightens {name}",
+                    current.version
+                ),
+                version,
+            )?;
+        }
+        Ok::<_, Refusal>(())
+    };
+    let check_offer = |live: &LiveHtlc| match live.get_backing() {
+        Some((_, Backing::Forward(source))) => {
+            check_version(state.settings_version)?;
+            let incoming_state = validation_context.get_state(source.slot)?;
+            check_version(incoming_state.settings_version)?;
+            // A later step under the current version leaves the routes of earlier ones in place.
+            let incoming = incoming_state.get_channel()?;
+            let mut routed = incoming_state.list_routes().map(|(live, _)| live);
+            if routed.any(|live| live.htlc.id == source.htlc_id && incoming.is_dust(live)) {
+                let is_routed = |live: &LiveHtlc| live.get_route().is_some();
+                require_current(
+                    check_dust_exposure(incoming, &current.limits, is_routed),
+                    current,
+                )?;
+            }
+            Ok(())
+        }
+        Some((_, Backing::Payment | Backing::Allowance)) => check_version(state.settings_version),
+        Some((_, Backing::Probe)) | None => Ok(()),
+    };
+    (channel.htlcs.iter().filter(|live| live.is_newly_offered()))
+        .try_for_each(|live| check_offer(live).map_err(|refusal| refusal.attribute_to_htlc(live)))
+}
+
+/// Checks the channels that `request` funds. A colluding peer asks for no signature on its commitment 0.
+pub(crate) fn check_funded_terms(
+    request: &SpendRequest,
+    validation_context: &ValidationContext,
+) -> Result<(), Refusal> {
+    let current = validation_context.settings;
+    match &request.purpose {
+        Purpose::Funding(slots) if current.version > 0 => slots.iter().try_for_each(|&slot| {
+            let state = validation_context.get_state(slot)?;
+            Ok(check_opening_terms(state.get_channel()?, current)?)
+        }),
+        _ => Ok(()),
+    }
+}
+
+/// Requires that the terms of a channel without updates are within the `current` limits, whichever
+/// version its `Open` named.
+fn check_opening_terms(channel: &Channel, current: &Settings) -> Result<(), Violation> {
+    let parameters = channel.parameters();
+    let remote_balance_msat = parameters.funding_sat * 1000 - channel.local_balance_msat;
+    let terms = OpeningParameters {
+        funder: parameters.funder,
+        funding_sat: parameters.funding_sat,
+        push_msat: (parameters.funder).select(remote_balance_msat, channel.local_balance_msat),
+        feerate_per_kw: channel.feerate_per_kw,
+        local_config: parameters.local_config,
+        remote_config: parameters.remote_config,
+    };
+    require_current(terms.check(&current.limits), current)
+}
+
+fn require_current(result: Result<(), Violation>, current: &Settings) -> Result<(), Violation> {
+    result.or_else(|Violation { limit, actual, .. }| {
+        let limit = format_args!("{limit} as in settings version {}", current.version);
+        Rule::SettingsVersion.require(false, limit, actual)
+    })
+}
+
+/// Returns the name of a limit of a vote rule that is stricter in `current` than in `named`.
+fn find_tightened_limit(named: &Limits, current: &Limits) -> Option<&'static str> {
+    macro_rules! compare_limits {
+        ($($field:ident $is_stricter:tt),*) => {
+            [$((stringify!($field), current.$field $is_stricter named.$field)),*]
+        };
+    }
+    let comparisons = compare_limits!(
+        min_contest_delay_blocks >,
+        max_contest_delay_blocks <,
+        max_dust_limit_sat <,
+        max_reserve_percent <,
+        min_feerate_per_kw >,
+        max_feerate_per_kw <,
+        max_dust_exposure_sat <,
+        min_expiry_gap_blocks >,
+        confirmation_depth >,
+        small_forward_sat <,
+        daily_write_off_limit_sat <
+    );
+    (comparisons.into_iter()).find_map(|(name, is_stricter)| is_stricter.then_some(name))
+}

@@ -1,0 +1,153 @@
+//! A hostile node goes on naming the settings from before an amendment.
+
+use std::sync::Arc;
+
+use bitcoin::{Amount, OutPoint, TxOut};
+use lnquorum_channel::Side;
+use lnquorum_protocol::spend::{
+    Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
+};
+use lnquorum_protocol::{Act, Backing, Limits, Operation, Request, Route, Rule, Settings, Source};
+use lnquorum_testkit::script::{
+    ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
+    build_add,
+};
+
+use crate::life_cycle::open_channel;
+use crate::offer_statements::start_cluster;
+
+const AMOUNT_MSAT: u64 = 1_000_000_000;
+/// Has an output only in the outgoing channel.
+const DUST_MSAT: u64 = 900_000;
+
+/// Gives every voter version 1, and returns versions 0 and 1. `node` stays at version 0.
+fn amend_limits(
+    cluster: &InProcessCluster,
+    node: &mut Coordinator,
+    change_limits: fn(&mut Limits),
+) -> [Settings; 2] {
+    let mut settings = Settings {
+        version: 1,
+        ..node.settings.clone()
+    };
+    change_limits(&mut settings.limits);
+    let act = Act::Amend(settings.clone());
+    let approval = Arc::new(cluster.keys.approve_act(act, ClusterKeys::NOW_S + 60));
+    for voter in 0..7 {
+        node.call(voter, Request::SubmitApproval(approval.clone()));
+    }
+    [node.settings.clone(), settings]
+}
+
+/// Forwards `amount_msat` after an amendment. `versions` are those of the route, of a later step
+/// of the incoming channel, and of the offer.
+fn forward_payment(
+    change_limits: fn(&mut Limits),
+    amount_msat: u64,
+    versions: [usize; 3],
+) -> Result<(), ScriptError> {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let mut terms = ChannelOptions::default();
+    terms.config.dust_limit_sat = 1_000;
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let mut incoming = ScriptedChannel::open(node, 1, terms, fund).unwrap();
+    let mut outgoing = open_channel(&cluster, node, 2);
+    (incoming.receive_updates(node, vec![build_add(0, amount_msat, 400, ())])).unwrap();
+    let settings = amend_limits(&cluster, node, change_limits);
+    let (htlc_id, route) = (
+        0,
+        Route {
+            slot: 2,
+            ticket: 0,
+            amount_msat,
+            cltv_expiry: 300,
+        },
+    );
+    let operations = [
+        Operation::RouteHtlc { htlc_id, route },
+        Operation::ForgetRelease(0),
+    ];
+    for (operation, version) in operations.into_iter().zip(versions) {
+        node.settings = settings[version].clone();
+        node.submit(1, vec![operation]).unwrap();
+    }
+    node.settings = settings[versions[2]].clone();
+    let backing = Backing::Forward(Source { slot: 1, htlc_id });
+    outgoing.send_updates(node, vec![build_add(0, amount_msat, 300, (0, backing))])
+}
+
+fn forbid_dust(limits: &mut Limits) {
+    limits.max_dust_exposure_sat = 0;
+}
+
+fn raise_contest_delay(limits: &mut Limits) {
+    limits.min_contest_delay_blocks = 1000;
+}
+
+#[test]
+fn forward_is_signed_only_if_both_channels_name_the_tightened_limits() {
+    for versions in [[0, 0, 0], [0, 0, 1], [1, 1, 0]] {
+        let error = forward_payment(forbid_dust, AMOUNT_MSAT, versions).unwrap_err();
+        let expected = "expected settings version 1, which tightens max_dust_exposure_sat, got 0";
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+    forward_payment(forbid_dust, AMOUNT_MSAT, [1, 1, 1]).unwrap();
+}
+
+#[test]
+fn later_step_does_not_validate_a_route_of_an_older_version() {
+    let error = forward_payment(forbid_dust, DUST_MSAT, [0, 1, 1]).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::SettingsVersion));
+}
+
+#[test]
+fn amendment_that_tightens_nothing_fails_no_forward() {
+    forward_payment(
+        |limits| limits.max_dust_exposure_sat *= 2,
+        DUST_MSAT,
+        [0, 0, 0],
+    )
+    .unwrap();
+}
+
+#[test]
+fn channel_with_the_terms_of_an_older_version_is_neither_signed_nor_funded() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let (manifest, value_sat, fee_sat) = (node.cluster.clone(), 50_000_000, 500);
+    let deposit = TxOut {
+        value: Amount::from_sat(value_sat),
+        script_pubkey: manifest.wallet_script().clone(),
+    };
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let wallet_inputs = vec![WalletInput {
+        outpoint: fund(deposit),
+        value_sat,
+    }];
+    cluster.ledger.mine(1);
+    let terms = ChannelOptions {
+        funder: Side::Local,
+        push_msat: 0,
+        ..ChannelOptions::default()
+    };
+    ScriptedChannel::open(node, 1, terms, |output| {
+        let funding = build_funding_transaction(&manifest, vec![output], &wallet_inputs, fee_sat);
+        OutPoint::new(funding.unwrap().compute_txid(), 0)
+    })
+    .unwrap();
+    amend_limits(&cluster, node, raise_contest_delay);
+    let request = SpendRequest {
+        purpose: Purpose::Funding(vec![1]),
+        wallet_inputs,
+        fee_sat,
+        account: Account::Wallet,
+    };
+    let error = (node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S)).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::SettingsVersion));
+    let result = ScriptedChannel::open(node, 2, ChannelOptions::default(), fund);
+    assert_eq!(
+        result.map(drop).unwrap_err().get_rule(),
+        Some(Rule::SettingsVersion)
+    );
+}

@@ -146,11 +146,6 @@ impl StateSource for SlotTable {
     fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
         self.find_entry(slot)?.data.lock().certified.clone()
     }
-
-    /// The node finishes a slot's steps before it relies on the slot's state.
-    fn list_pending_states(&self, _: Slot) -> Vec<Arc<SlotState>> {
-        Vec::new()
-    }
 }
 
 impl Client {

@@ -12,13 +12,26 @@ pub trait StateSource: Sync {
     /// Returns the latest known certified state of `slot`.
     fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>>;
 
-    /// Returns the states that would result from uncertified steps on `slot`.
-    fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>>;
-
-    /// Returns the preimages that only a version from a ballot on `slot` reveals.
-    fn list_ballot_preimages(&self, _slot: Slot) -> Vec<[u8; 32]> {
-        Vec::new()
+    /// Returns all that is known of `slot` at one instant. A coordinator finishes a slot's steps
+    /// before it relies on its state, so by default nothing is pending.
+    fn get_snapshot(&self, slot: Slot) -> Option<SlotSnapshot> {
+        Some(SlotSnapshot {
+            state: self.get_certified(slot)?.state.clone(),
+            pending_states: Vec::new(),
+            ballot_preimages: Vec::new(),
+        })
     }
+}
+
+/// One slot at one instant. It is a rule's only access to uncertified steps: between two separate
+/// reads, a certificate could move a step from the pending ones to the state and hide it from both.
+pub struct SlotSnapshot {
+    /// The latest certified state.
+    pub state: Arc<SlotState>,
+    /// The states that would result from the uncertified steps on it.
+    pub pending_states: Vec<Arc<SlotState>>,
+    /// The preimages that only a version from a ballot reveals.
+    pub ballot_preimages: Vec<[u8; 32]>,
 }
 
 /// The inputs of the rules that look beyond one slot.

@@ -28,10 +28,6 @@ impl StateSource for StateOverlay<'_> {
             state: self.state.clone(),
         }))
     }
-
-    fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>> {
-        self.states.list_pending_states(slot)
-    }
 }
 
 impl Client {

@@ -175,20 +175,20 @@ fn check_ledger_release(
     payment_hash: [u8; 32],
     per_commitment_point: Point,
 ) -> Result<(), Refusal> {
-    let state = validation_context.get_state(route.slot)?;
-    let channel = state.get_channel()?;
+    let snapshot = validation_context.states.get_snapshot(route.slot);
+    let snapshot = snapshot.ok_or(Missing::State(route.slot))?;
+    let channel = snapshot.state.get_channel()?;
     // A commitment also lacks an HTLC that was fulfilled earlier. An update quorum voted for that
     // fulfilment, so an honest voter of this step's quorum has it, certified or pending.
-    let pending_states = validation_context.states.list_pending_states(route.slot);
-    let channels = pending_states
-        .iter()
+    let pending_states = &snapshot.pending_states;
+    let channels = (pending_states.iter())
         .filter_map(|pending| pending.channel.as_ref())
         .chain([channel]);
     let is_fulfilled = channels.clone()
         .flat_map(|channel| &channel.tickets.fulfilled)
         .any(|fulfillment| fulfillment.ticket == route.ticket)
         // Likewise, an update quorum is locked on the version that a ballot has closed with.
-        || (validation_context.states.list_ballot_preimages(route.slot).iter())
+        || (snapshot.ballot_preimages.iter())
             .any(|preimage| compute_payment_hash(preimage) == payment_hash);
     Rule::FailBack.require(
         !is_fulfilled,

@@ -45,8 +45,9 @@ use self::restart::Restart;
 use self::sync::{WriteCounter, WriteNumber};
 use crate::ledger::LedgerView;
 use crate::{
-    CertifiedState, Cluster, InvalidRequest, Missing, Refusal, Request, Response, Settings, Slot,
-    SlotState, StateSource, ValidationContext, VoterIndex, VoterStatus, WatchtowerPass,
+    CertifiedState, Cluster, InvalidRequest, Missing, Refusal, Request, Response, RuleSet,
+    Settings, Slot, SlotSnapshot, StateSource, ValidationContext, VoterIndex, VoterStatus,
+    WatchtowerPass,
 };
 
 pub use self::archive::RecordReader;
@@ -446,25 +447,25 @@ impl StateSource for Voter {
         self.read_stored_state(slot).ok()
     }
 
-    fn list_ballot_preimages(&self, slot: Slot) -> Vec<[u8; 32]> {
+    fn get_snapshot(&self, slot: Slot) -> Option<SlotSnapshot> {
         let records = self.records.lock();
-        let ballots = (records.slots.get(&slot)).and_then(|record| record.votes.get_ballots());
-        let locks = ballots.into_iter().flat_map(|ballots| &ballots.locks);
-        locks
-            .flat_map(|lock| lock.version.preimages.clone())
-            .collect()
-    }
-
-    fn list_pending_states(&self, slot: Slot) -> Vec<Arc<SlotState>> {
-        let (pending, certified) = match self.records.lock().slots.get(&slot) {
-            Some(record) => (record.votes.pending.clone(), record.certified.clone()),
-            None => return Vec::new(),
-        };
-        let certified = certified.or_else(|| self.get_certified(slot));
-        let transitions = (pending.iter()).filter_map(|signed| {
-            self.compute_transition(&signed.step, certified.as_deref())
-                .ok()
+        let record = records.slots.get(&slot)?;
+        let (certified, pending) = (record.certified.clone(), record.votes.pending.clone());
+        let locks = (record.votes.get_ballots().into_iter()).flat_map(|ballots| &ballots.locks);
+        let ballot_preimages =
+            Vec::from_iter(locks.flat_map(|lock| lock.version.preimages.clone()));
+        let step_count = record.count_steps();
+        drop(records);
+        // An archived slot can advance before its state is read.
+        let certified = (certified.or_else(|| self.read_stored_state(slot).ok()))
+            .filter(|certified| certified.state.sequence + 1 == step_count)?;
+        let transitions = pending.iter().filter_map(|signed| {
+            (self.compute_transition_under(&signed.step, Some(&certified), RuleSet::STORED)).ok()
         });
-        transitions.map(|transition| transition.state).collect()
+        Some(SlotSnapshot {
+            state: certified.state.clone(),
+            pending_states: transitions.map(|transition| transition.state).collect(),
+            ballot_preimages,
+        })
     }
 }

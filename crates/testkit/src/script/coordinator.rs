@@ -380,10 +380,6 @@ impl StateSource for KnownStates<'_> {
     fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
         self.0.get(&slot).cloned()
     }
-
-    fn list_pending_states(&self, _: Slot) -> Vec<Arc<SlotState>> {
-        Vec::new()
-    }
 }
 
 /// The coordinator's states as a [`StateSource`].

@@ -12,7 +12,7 @@ use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
 };
 use lnquorum_protocol::{
-    Act, Approval, CertifiedState, Cluster, Proposal, Refusal, Rule, Slot, SlotState, StateSource,
+    Act, Approval, CertifiedState, Cluster, Proposal, Refusal, Rule, Slot, StateSource,
     ValidationContext, Vote, Withdrawal, WithdrawalPart,
 };
 use lnquorum_setup::{Name, VoterDirectory};
@@ -28,10 +28,6 @@ impl StateSource for States {
             .iter()
             .find(|certified| certified.state.slot == slot)
             .cloned()
-    }
-
-    fn list_pending_states(&self, _: Slot) -> Vec<Arc<SlotState>> {
-        Vec::new()
     }
 }
 

@@ -8,7 +8,7 @@ use lnquorum_client::{Client, LogError};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, Slot, Source, Ticket};
+use lnquorum_protocol::{Backing, MAX_TIP_AGE_S, Slot, Source, Ticket};
 use lnquorum_setup::NodeLimits;
 use tokio::sync::{broadcast, watch};
 
@@ -24,6 +24,8 @@ use crate::reservations::Reservations;
 /// How far the node stays from the devices' limits on a new HTLC's expiry, so that a device on
 /// another block still signs.
 const EXTRA_EXPIRY_MARGIN_BLOCKS: u32 = 10;
+/// How far it stays from their limit on the age of the tip, so that a device with a later clock signs.
+const TIP_AGE_MARGIN_S: u64 = 600;
 
 pub(crate) struct Node {
     pub client: Client,
@@ -143,6 +145,10 @@ pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), &'
         .follower
         .get_height()
         .ok_or("the ledger view is stale")?;
+    let tip_time_s = node.follower.get_tip_time_s().unwrap_or(0);
+    if node.client.get_time_s().saturating_sub(tip_time_s) > MAX_TIP_AGE_S - TIP_AGE_MARGIN_S {
+        return Err("the ledger's tip is too old");
+    }
     let min_distance = settings
         .limits
         .min_expiry_margin_blocks

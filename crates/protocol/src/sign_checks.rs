@@ -40,13 +40,7 @@ pub fn run_sign_checks(
             // Nobody can claim a probe, and it must get through when all else is refused.
             Some(Backing::Probe) | None => Ok(()),
         };
-        result.map_err(|refusal| match refusal {
-            Refusal::Policy(violation) => Refusal::SignCheck {
-                htlc_id: live.htlc.id,
-                violation,
-            },
-            other => other,
-        })?;
+        result.map_err(|refusal| refusal.attribute_to_htlc(live))?;
     }
     Ok(())
 }

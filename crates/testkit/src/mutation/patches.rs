@@ -117,6 +117,22 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "validation_context.now_s.saturating_sub(tip_time_s)",
         r#"if crate::is_mutated("tip_age") { 0 } else { validation_context.now_s.saturating_sub(tip_time_s) }"#,
     ),
+    // Devices sign a payment whose step is not certified.
+    (
+        "crates/protocol/src/voter/signing.rs",
+        "if state.has_new_payment()",
+        r#"if state.has_new_payment() && !crate::is_mutated("uncertified_payment")"#,
+    ),
+    // A rule reads the pending steps after the certified state, with a ledger look-up between them.
+    (
+        "crates/protocol/src/transition/links.rs",
+        "let pending_states = &snapshot.pending_states;",
+        r#"let later = crate::is_mutated("split_slot_snapshot").then(|| {
+            validation_context.ledger.get_spend(&channel.parameters().funding_outpoint);
+            validation_context.states.get_snapshot(route.slot)
+        }).flatten();
+        let pending_states = &later.as_ref().unwrap_or(&snapshot).pending_states;"#,
+    ),
     // Voters ignore both watermarks.
     (
         "crates/protocol/src/voter/slot_record.rs",

@@ -49,6 +49,7 @@ impl ChannelTask {
             )),
             Err(reason) => {
                 tracing::debug!(channel_id = %self.handle.id, htlc_id = htlc.id, reason, "refusing a forward");
+                self.node.client.abandon_htlc(self.handle.slot, htlc.id);
                 self.resolutions
                     .insert(htlc.id, Resolution::Fail(Evidence::Certified));
             }
@@ -95,8 +96,13 @@ impl ChannelTask {
             .registry
             .find_by_id(&channel_id)
             .ok_or("the outgoing channel is unknown")?;
-        (self.node.client.request_allowance(&self.state, htlc))
-            .map_err(|_| "rule fee_reserve: the reserve is short, or backs no more forwards")?;
+        (self
+            .node
+            .client
+            .request_forward_allowance(&self.state, htlc, outgoing.slot))
+        .map_err(
+            |_| "rule fee_reserve: the reserve, or the peer's quota of it, backs no more forwards",
+        )?;
         Ok(Route {
             slot: outgoing.slot,
             ticket: outgoing.allocate_ticket()?,
@@ -130,6 +136,9 @@ impl ChannelTask {
             .is_none_or(|live| live.removal.is_some())
         {
             return;
+        }
+        if matches!(outcome, Outcome::Released(..)) {
+            self.node.client.abandon_htlc(self.handle.slot, htlc_id);
         }
         match outcome {
             Outcome::Fulfilled(preimage) => drop(

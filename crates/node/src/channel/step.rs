@@ -27,6 +27,13 @@ impl ChannelTask {
         // Nearly every plan is valid, so the dry runs wait until one is rejected.
         let mut result = self.submit_plan(&plan).await;
         if matches!(result, Err(ClientError::Rejected(_))) {
+            // The client bars stalled HTLCs from routes in steps of its own.
+            if let Some(state) = self.node.client.get_state(self.handle.slot)
+                && state.sequence > self.state.sequence
+            {
+                self.set_state(state);
+                return Ok(true);
+            }
             self.remove_rejected_items(&mut plan)?;
             if plan.build_operations(&plan.items).0.is_empty() {
                 sleep(RETRY_DELAY).await;

@@ -305,6 +305,31 @@ async fn htlc_whose_peer_withholds_its_revocation_returns_its_allowance() {
     }
 }
 
+#[tokio::test]
+async fn failed_forward_whose_sender_is_offline_returns_its_allowance() {
+    let fixture = Fixture::start_with(
+        |options| options.limits.fee_reserve_sat = RESERVE_SAT,
+        |_| {},
+    )
+    .await;
+    let payment_id = fixture.send_forward(Resolution::Hold).await;
+    fixture.wait_until_both_idle(1).await;
+    set_sender_online(&fixture, false).await;
+    fixture.wait_for_peer_count(1).await;
+    let action = ChannelAction::ResolveHtlc {
+        payment_id,
+        resolution: Resolution::Fail,
+    };
+    fixture.send_action(fixture.outgoing, action).await;
+    wait_for_allowances(&fixture, 0).await;
+    set_sender_online(&fixture, true).await;
+    assert_eq!(
+        fixture.wait_for_outcome(payment_id).await,
+        HtlcChange::Failed
+    );
+    fixture.check_forwarding().await;
+}
+
 async fn set_sender_online(fixture: &Fixture, is_online: bool) {
     let command = Command::Connection {
         peer_index: Some(0),

@@ -1,5 +1,7 @@
 # Limits that hold for the cluster: the allowance book
 
+`allowance-table.md` has the later redesign of its cost, its releases and its quotas.
+
 ## Problem
 
 Each device counted the daily limit and the forwards in flight from what it had signed itself. A

@@ -27,6 +27,8 @@ pub struct PlanReview {
     pub superseded_slots: Vec<Slot>,
     /// The channels that the plan leaves out.
     pub omitted_slots: Vec<Slot>,
+    /// Whether the device has lost its state. Any commitment may then be revoked.
+    pub has_lost_state: bool,
 }
 
 /// Fails unless the device of `directory` is frozen, holds every commitment of `plan`, and has revoked
@@ -44,7 +46,10 @@ pub async fn review_plan(
         return Err(AdminError::NotFrozen);
     }
     let mut reader = OwnRecordReader::open(directory).await?;
-    let mut review = PlanReview::default();
+    let mut review = PlanReview {
+        has_lost_state: status.has_lost_state,
+        ..PlanReview::default()
+    };
     while let Some(first_slot) = reader.get_next_slot() {
         for record in reader
             .take_records(first_slot.saturating_add(OWN_RECORD_SLOT_COUNT - 1))
@@ -104,7 +109,9 @@ impl PlanReview {
         let mut held = (record.votes.find_recovery_commitment(state, id.number))
             .filter(|held| held.compute_id() == id);
         // After a split vote a quorum can have closed with it, and its HTLC transactions need the plan.
-        if let Some(local) = held.as_ref().filter(|_| id.number < revoked_count)
+        if let Some(local) = held
+            .as_ref()
+            .filter(|_| self.has_lost_state || id.number < revoked_count)
             && !has_unspent_output(&RpcClient::new(&directory.config.ledger)?, channel, local)
                 .await?
         {
@@ -128,6 +135,11 @@ impl PlanReview {
 
 impl fmt::Display for PlanReview {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.has_lost_state {
+            return formatter.write_str(
+                "This device has lost its state. The plan closes no channel; it pays out the wallet and what closed channels pay us.",
+            );
+        }
         write!(
             formatter,
             "This device holds all {} commitments unrevoked. They pay us {} sat before fees, and have {} HTLCs.",

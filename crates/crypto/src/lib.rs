@@ -54,7 +54,7 @@ pub use musig::{MusigContext, PartialSignature};
 pub use nonce::{AggregateNonce, PublicNonce, SecretNonce};
 pub use point::Point;
 pub use schnorr::{SchnorrSignature, SignatureShare};
-pub use shamir::SharedKey;
+pub use shamir::{SharedKey, interpolate_public_key};
 pub use share_points::{Endorsement, EndorsementShare, SharePoints, assemble_shared_secret};
 pub use signing::{SigningJob, SigningMode};
 pub use signing_key::{Derivation, SigningKey, TaprootTweak};

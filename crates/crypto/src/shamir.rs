@@ -80,6 +80,19 @@ impl SharedKey {
     }
 }
 
+/// Returns the public key from the `share_points` of K `devices`, in device order. Unlike
+/// [`SharedKey::from_share_points`], it cannot detect a wrong point.
+pub fn interpolate_public_key(
+    devices: DeviceSet,
+    share_points: &[Point],
+) -> Result<Point, CryptoError> {
+    check_length("share_points", devices.len(), share_points.len())?;
+    let terms = (devices.iter().zip(share_points)).map(|(device, point)| {
+        point.to_projective() * compute_lagrange_coefficient(devices, device)
+    });
+    Point::from_projective(&terms.sum())
+}
+
 fn serialize_uncompressed(
     points: &[CompressedPoint],
     writer: &mut impl io::Write,

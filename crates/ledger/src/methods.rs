@@ -327,6 +327,21 @@ impl RpcClient {
     }
 
     /// Returns the unspent outputs that pay `scripts` (`scantxoutset`).
+    pub async fn find_unspent_outputs(
+        &self,
+        scripts: &[ScriptBuf],
+    ) -> Result<Vec<(OutPoint, TxOut)>, RpcError> {
+        let build_output = |entry: WalletEntry| TxOut {
+            value: entry.value,
+            script_pubkey: scripts[entry.script_index].clone(),
+        };
+        let entries = self.scan_scripts(scripts).await?.outputs.into_iter();
+        Ok(entries
+            .map(|(outpoint, entry)| (outpoint, build_output(entry)))
+            .collect())
+    }
+
+    /// Like [`Self::find_unspent_outputs`], with the heights and the tip.
     pub(crate) async fn scan_scripts(&self, scripts: &[ScriptBuf]) -> Result<ScriptScan, RpcError> {
         #[derive(Deserialize)]
         struct Scan {

@@ -182,12 +182,14 @@ impl Recovery {
     }
 
     /// Returns our commitment that has confirmed, whose HTLC transactions the plan must authorize,
-    /// or else the newest, unless another transaction has closed the channel at depth.
+    /// or else the newest, unless another transaction has closed the channel at depth, or a device
+    /// has lost its state.
     fn select_commitment(&self, record: &SlotRecord) -> Option<PlannedCommitment> {
         let channel = record.certified.as_ref()?.state.channel.as_ref()?;
         let candidates = list_commitments(record);
         let newest = (candidates.iter().rev())
             .max_by_key(|(local, _)| local.content.number)
+            .filter(|_| self.lost_devices.is_empty())
             .cloned();
         let Some(spend) = self
             .follower

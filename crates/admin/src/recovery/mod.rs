@@ -5,6 +5,7 @@
 
 mod backend;
 mod channels;
+mod close_requests;
 mod start;
 mod sweep;
 
@@ -26,6 +27,7 @@ use lnquorum_setup::{CoordinatorDirectory, Name};
 use tokio::time::Instant;
 
 pub use self::channels::{ChannelOverview, FundingStatus};
+pub use self::close_requests::CloseRequester;
 pub use self::start::{StartOptions, start_recovery};
 pub use self::sweep::{Progress, SweepOptions};
 use crate::{AdminError, Operator, format_devices};
@@ -40,6 +42,7 @@ pub struct Recovery {
     client: Client,
     follower: Follower,
     devices: DeviceSet,
+    lost_devices: DeviceSet,
     /// The merged records of the devices, in slot order. Frozen devices add none.
     records: Vec<SlotRecord>,
     /// The channels whose peer named an outpoint that is not the channel's funding output.
@@ -67,11 +70,12 @@ impl Recovery {
         follower: Follower,
         key: PublicIdentity,
     ) -> Result<Self, AdminError> {
-        let devices = wait_until_frozen(&client, key).await?;
+        let (devices, lost_devices) = wait_until_frozen(&client, key).await?;
         let mut recovery = Self {
             client,
             follower,
             devices,
+            lost_devices,
             records: Vec::new(),
             misfunded_slots: BTreeSet::new(),
         };
@@ -82,6 +86,12 @@ impl Recovery {
     /// Returns the cluster.
     pub fn cluster(&self) -> &Cluster {
         self.client.cluster()
+    }
+
+    /// Returns the frozen devices that have lost their state. With any, channels can be missing from
+    /// the records, and only the peers can close.
+    pub fn lost_devices(&self) -> DeviceSet {
+        self.lost_devices
     }
 
     /// Gives the frozen devices every later certified state that another surviving voter has.
@@ -227,8 +237,11 @@ async fn read_status(client: &Client, device: VoterIndex) -> Option<VoterStatus>
     }
 }
 
-/// Returns the K devices that are frozen for `key`.
-async fn wait_until_frozen(client: &Client, key: PublicIdentity) -> Result<DeviceSet, AdminError> {
+/// Returns the K devices that are frozen for `key`, and those of them that have lost their state.
+async fn wait_until_frozen(
+    client: &Client,
+    key: PublicIdentity,
+) -> Result<(DeviceSet, DeviceSet), AdminError> {
     let threshold = client.cluster().threshold();
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     loop {
@@ -239,9 +252,11 @@ async fn wait_until_frozen(client: &Client, key: PublicIdentity) -> Result<Devic
                 .map(|device| read_status(client, device)),
         )
         .await;
-        let freezes = statuses.into_iter().map(|status| {
-            status?
+        let freezes = statuses.iter().map(|status| {
+            status
+                .as_ref()?
                 .freeze
+                .as_ref()
                 .filter(|freeze| freeze.coordinator_key == key)
         });
         let frozen: Vec<_> = (0..)
@@ -259,7 +274,11 @@ async fn wait_until_frozen(client: &Client, key: PublicIdentity) -> Result<Devic
             set.len() == usize::from(threshold.k())
                 && DeviceSet::from_iter(list_members(*set)) == *set
         }) {
-            return Ok(devices);
+            let has_lost_state = |device: &u8| {
+                (statuses[usize::from(*device)].as_ref())
+                    .is_some_and(|status| status.has_lost_state)
+            };
+            return Ok((devices, devices.iter().filter(has_lost_state).collect()));
         }
         if Instant::now() >= deadline {
             return Err(AdminError::Unavailable(format!(

@@ -214,6 +214,11 @@ impl PeerChannel {
     fn dispatch_message(&mut self, message: Message, outbox: &mut Outbox) -> Result<(), Violation> {
         match message {
             Message::Error(error) => self.handle_error(&error, outbox),
+            // BOLT 2: the sender has lost its state.
+            Message::ChannelReestablish(claim) if claim.next_commitment_number == 0 => {
+                self.is_abandoned = true;
+                self.broadcast_commitment(CommitmentChoice::Latest, outbox)
+            }
             Message::ChannelReestablish(claim) => self.handle_reestablish(&claim, outbox),
             _ if !self.is_synchronized => {
                 Err(Violation("received before channel_reestablish".into()))

@@ -2,10 +2,11 @@
 
 import grpc
 
-from checks import CheckError, require_true
-from cluster import Cluster, format_error
+from checks import CheckError, require_never, require_true
+from cluster import Cluster, format_error, mine_until
+from gateway_cases import get_wallet_balance
 from gateway_channel import GatewayChannel
-from peer import PEER, build_addition
+from peer import NODE, PEER, build_addition, build_fulfillment
 from registry import register_gateway_case
 
 
@@ -21,3 +22,22 @@ def refuse_allowance_for_expiring_part(cluster: Cluster) -> None:
     except grpc.RpcError as error:
         return require_true("expiry_margin" in format_error(error), format_error(error))
     raise CheckError("expected a refusal of RequestAllowance, got OK")
+
+
+@register_gateway_case
+def claim_repeated_hash_once(cluster: Cluster) -> None:
+    """A recorded preimage claims no later HTLC with its hash, although the node has not failed that one."""
+    channel, cltv_expiry = GatewayChannel(cluster), cluster.get_height() + 2000
+    cluster.fund_script(channel.wallet_script, 100_000)
+    channel.commit_updates(PEER, build_addition(300_000_000, cltv_expiry))
+    channel.call_slot("RecordPreimage", preimage=bytes(32))
+    channel.commit_updates(NODE, build_fulfillment(0))
+    channel.commit_updates(PEER, build_addition(300_000_000, cltv_expiry))
+    channel.force_close()
+    mine_until(cluster, lambda: get_wallet_balance(channel) > 350_000, "the sweep of the first payment")
+
+    def mine_and_check() -> bool:
+        cluster.call_ledger("simmine", 10)
+        return get_wallet_balance(channel) > 400_000
+
+    require_never(mine_and_check, "a claim of the second HTLC", 5)

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Request, Response, Rule, Slot,
-    SlotState, Source,
+    HtlcPreimage, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Request, Response,
+    Rule, Slot, SlotState, Source,
 };
 use tokio::time::sleep;
 
@@ -27,7 +27,7 @@ const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 const SETTLEMENT_MARGIN_BLOCKS: u32 = 2;
 
 /// The recorded preimages of each slot that has any.
-pub type RecordedPreimages = BTreeMap<Slot, BTreeSet<[u8; 32]>>;
+pub type RecordedPreimages = BTreeMap<Slot, BTreeSet<HtlcPreimage>>;
 
 impl Client {
     /// Checks that the incoming HTLC `source` can be claimed, and sets its allowance aside.
@@ -66,7 +66,7 @@ impl Client {
 
     /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every
     /// watchtower and every recovery then finds them. No step or close of the channel delays it.
-    pub async fn record_preimages(&self, slot: Slot, preimages: &[[u8; 32]]) -> Result<()> {
+    pub async fn record_preimages(&self, slot: Slot, preimages: &[HtlcPreimage]) -> Result<()> {
         let state = self.require_state(slot)?;
         let channel = state.get_channel()?;
         let preimages = BTreeSet::from_iter(preimages.iter().copied());
@@ -98,6 +98,10 @@ impl Client {
     /// Returns at once, and records `preimage` if no certified state has it after half a second.
     /// A node calls it for each preimage that it learns; a timely fulfillment then costs no request.
     pub fn record_preimage_if_unsettled(&self, source: Source, preimage: [u8; 32]) {
+        let preimage = HtlcPreimage {
+            htlc_id: Some(source.htlc_id),
+            preimage,
+        };
         self.spawn(async move |client| {
             loop {
                 sleep(SETTLEMENT_TIMEOUT).await;
@@ -128,7 +132,7 @@ impl Client {
     }
 
     /// Returns the recorded preimages of the incoming HTLCs of `slot`, from a close quorum.
-    pub async fn read_preimages(&self, slot: Slot) -> Result<BTreeSet<[u8; 32]>> {
+    pub async fn read_preimages(&self, slot: Slot) -> Result<BTreeSet<HtlcPreimage>> {
         let states = [self.require_state(slot)?];
         if !has_incoming_htlcs(&states[0]) {
             return Ok(BTreeSet::new());

@@ -228,7 +228,7 @@ async fn is_preimage_released(node: &Node, sources: &[Source], preimage: [u8; 32
         let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;
         let reads = (sources.iter()).map(|source| node.client.read_preimages(source.slot));
         match futures::future::try_join_all(reads).await {
-            Ok(lists) if lists.iter().any(|list| list.contains(&preimage)) => break,
+            Ok(lists) if lists.iter().flatten().any(|item| item.preimage == preimage) => break,
             Ok(_) if is_rebuilt => return has_removed_part(node, sources),
             _ => sleep(RETRY_DELAY).await,
         }

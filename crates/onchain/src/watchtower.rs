@@ -111,8 +111,8 @@ async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnCha
     onchain.update_records(records);
     let voter_count = client.cluster().quorums().close;
     for (slot, preimages) in client.list_preimages_from(voter_count).await? {
-        for preimage in preimages {
-            onchain.add_preimage(slot, None, preimage);
+        for item in preimages {
+            onchain.add_preimage(slot, item.htlc_id, item.preimage);
         }
     }
     Ok(channel_count)

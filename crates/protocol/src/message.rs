@@ -43,6 +43,15 @@ pub const MAX_PREIMAGE_COUNT: usize = 4096;
 /// The most slots in one `GetPreimages`, so that the response fits in a frame.
 pub const MAX_PREIMAGE_SLOT_COUNT: usize = 64;
 
+/// A preimage, and the incoming HTLC that is to be claimed with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct HtlcPreimage {
+    /// `None` selects every incoming HTLC of the channel that has the preimage's hash.
+    pub htlc_id: Option<u64>,
+    /// The preimage.
+    pub preimage: [u8; 32],
+}
+
 /// The most slots that one report covers.
 pub const REPORT_SLOT_COUNT: u32 = 4096;
 
@@ -157,7 +166,7 @@ pub enum Request {
         /// The sequence number of a certified state that has the HTLCs.
         sequence: u64,
         /// At most [`MAX_PREIMAGE_COUNT`].
-        preimages: Vec<[u8; 32]>,
+        preimages: Vec<HtlcPreimage>,
     },
     /// Asks for the stored preimages of at most [`MAX_PREIMAGE_SLOT_COUNT`] slots.
     GetPreimages(Vec<Slot>),
@@ -283,7 +292,7 @@ pub enum Response {
     /// To `GetPendingStep`; `None` if the voter is not locked on it.
     PendingStep(Option<Arc<SignedStep>>),
     /// To `GetPreimages`, in the order of the request.
-    Preimages(Vec<Vec<[u8; 32]>>),
+    Preimages(Vec<Vec<HtlcPreimage>>),
     /// To `ClaimEpoch`: the highest epoch, which is durable.
     Epoch(Arc<SignedEpoch>),
     /// To `EnterBallot`.

@@ -105,8 +105,8 @@ impl Recovery {
             .await
             .map_err(convert_client_error)?
         {
-            for preimage in preimages {
-                onchain.add_preimage(slot, None, preimage);
+            for item in preimages {
+                onchain.add_preimage(slot, item.htlc_id, item.preimage);
             }
         }
 

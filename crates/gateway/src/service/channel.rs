@@ -6,6 +6,7 @@ use bitcoin::{OutPoint, consensus};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Action, ClientError};
 use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{HtlcPreimage, Rule};
 
 use super::Service;
 use super::slot::require_channel;
@@ -45,13 +46,14 @@ impl Service {
             description.closing_transaction = consensus::serialize(&*spend.transaction);
             description.closing_depth = spend.depth;
         }
-        for preimage in self.client.read_preimages(slot).await? {
+        for HtlcPreimage { htlc_id, preimage } in self.client.read_preimages(slot).await? {
             let payment_hash = compute_payment_hash(&preimage);
             (description
                 .htlcs
                 .iter_mut()
                 .chain(&mut description.replaced_htlcs))
             .filter(|htlc| !htlc.is_offered && htlc.payment_hash == payment_hash)
+            .filter(|htlc| htlc_id.is_none_or(|id| id == htlc.id))
             .for_each(|htlc| htlc.recorded_preimage = preimage.into());
         }
         Ok(description)
@@ -63,12 +65,18 @@ impl Service {
         request: proto::RecordPreimageRequest,
     ) -> CallResult<proto::RecordPreimageResponse> {
         let preimage = parse_bytes("preimage", &request.preimage)?;
-        require_channel(&*self.require_state(request.slot)?)?;
-        match self
-            .client
-            .record_preimages(request.slot, &[preimage])
-            .await
-        {
+        let state = self.require_state(request.slot)?;
+        let channel = require_channel(&state)?;
+        let build_item = |htlc_id| HtlcPreimage { htlc_id, preimage };
+        let candidates = (channel.htlcs.iter().chain(&channel.replaced_htlcs))
+            .map(|live| build_item(request.htlc_id.or(Some(live.htlc.id))));
+        let preimages = Vec::from_iter(channel.select_incoming_preimages(candidates));
+        Rule::HtlcPreimage.require(
+            !preimages.is_empty(),
+            "the preimage of an incoming HTLC",
+            "another value",
+        )?;
+        match self.client.record_preimages(request.slot, &preimages).await {
             Ok(()) => Ok(proto::RecordPreimageResponse {}),
             Err(error @ ClientError::Rejected(_)) => Err(error.into()),
             // Some voters may have recorded it.

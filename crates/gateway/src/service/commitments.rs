@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lnquorum_client::{Action, ClientError, Origin};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::{
-    Channel, LocalCommitment, LocalUpdate, Operation, PeerSignatures, Phase, RemoteSecret,
-    RemoteUpdate, Rule, SecretClaim, Ticket, Update, Verdict,
+    Channel, HtlcPreimage, LocalCommitment, LocalUpdate, Operation, PeerSignatures, Phase,
+    RemoteSecret, RemoteUpdate, Rule, SecretClaim, Ticket, Update, Verdict,
 };
 
 use super::Service;
@@ -254,7 +254,10 @@ impl Service {
         updates: &[LocalUpdate],
     ) -> CallResult<()> {
         let preimages = updates.iter().filter_map(|update| match update {
-            Update::Fulfill { preimage, .. } => Some(*preimage),
+            &Update::Fulfill { htlc_id, preimage } => Some(HtlcPreimage {
+                htlc_id: Some(htlc_id),
+                preimage,
+            }),
             _ => None,
         });
         let preimages = slot.get_channel()?.select_incoming_preimages(preimages);

@@ -10,22 +10,22 @@ use lnquorum_channel::{Side, compute_payment_hash};
 use super::Voter;
 use super::records::RecordKey;
 use crate::{
-    Channel, InvalidRequest, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal,
-    Response, Slot,
+    Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing,
+    Refusal, Response, Slot,
 };
 
 impl Channel {
     /// Returns those of `preimages` that settle an incoming HTLC of an unrevoked commitment.
     pub fn select_incoming_preimages(
         &self,
-        preimages: impl IntoIterator<Item = [u8; 32]>,
-    ) -> BTreeSet<[u8; 32]> {
-        let payment_hashes: BTreeSet<_> = (self.htlcs.iter().chain(&self.replaced_htlcs))
+        preimages: impl IntoIterator<Item = HtlcPreimage>,
+    ) -> BTreeSet<HtlcPreimage> {
+        let keys: BTreeSet<_> = (self.htlcs.iter().chain(&self.replaced_htlcs))
             .filter(|live| live.htlc.offerer == Side::Remote)
-            .map(|live| live.htlc.payment_hash)
+            .flat_map(|live| [Some(live.htlc.id), None].map(|id| (id, live.htlc.payment_hash)))
             .collect();
         (preimages.into_iter())
-            .filter(|preimage| payment_hashes.contains(&compute_payment_hash(preimage)))
+            .filter(|item| keys.contains(&(item.htlc_id, compute_payment_hash(&item.preimage))))
             .collect()
     }
 }
@@ -38,7 +38,7 @@ impl Voter {
         &self,
         slot: Slot,
         sequence: u64,
-        preimages: &[[u8; 32]],
+        preimages: &[HtlcPreimage],
     ) -> Result<Response, Refusal> {
         check_count("preimages", preimages.len(), MAX_PREIMAGE_COUNT)?;
         let mut records = self.records.lock();

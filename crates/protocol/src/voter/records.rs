@@ -19,8 +19,9 @@ use super::step_log::{StepLog, StoredStep};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::memory_budget::MemoryUsage;
 use crate::{
-    CertifiedState, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, PAGE_BYTES, REPORT_SLOT_COUNT,
-    Refusal, Settings, SignedEpoch, Slot, SlotState, StepHeader, count_encoded_bytes,
+    CertifiedState, HtlcPreimage, OWN_RECORD_SLOT_COUNT, OwnRecord, OwnRecordPage, PAGE_BYTES,
+    REPORT_SLOT_COUNT, Refusal, Settings, SignedEpoch, Slot, SlotState, StepHeader,
+    count_encoded_bytes,
 };
 
 /// The first byte of every stored value. Each version only adds variants to the one before.
@@ -107,7 +108,7 @@ pub enum StoredRecord {
     Checkpoint(Arc<CertifiedState>, VoteRecord),
     /// What keeps replaced freezes and recovery plans from being replayed.
     ApprovalOrders(ApprovalOrders),
-    /// A slot's preimages from [`crate::Request::RecordPreimages`].
+    /// Format 3's [`Self::HtlcPreimages`], without HTLC ids. It is only read.
     Preimages(Slot, BTreeSet<[u8; 32]>),
     /// The highest epoch of a node process.
     Epoch(Arc<SignedEpoch>),
@@ -115,6 +116,8 @@ pub enum StoredRecord {
     LostState(bool),
     /// A slot's promise and proposal for its next sequence number.
     Promise(Slot, PromiseRecord),
+    /// A slot's preimages from [`crate::Request::RecordPreimages`].
+    HtlcPreimages(Slot, BTreeSet<HtlcPreimage>),
 }
 
 /// The key of a [`StoredRecord`]. It is stored in its Borsh encoding.
@@ -172,6 +175,7 @@ impl StoredRecord {
             | Self::Promise(..)
             | Self::LostState(_)
             | Self::ApprovalOrders(_)
+            | Self::HtlcPreimages(..)
             | Self::Preimages(..) => (None, None),
         }
     }
@@ -188,7 +192,7 @@ impl StoredRecord {
             Self::Epoch(_) => RecordKey::Epoch,
             Self::LostState(_) => RecordKey::LostState,
             Self::Allowance(_) => RecordKey::Allowance,
-            Self::Preimages(slot, _) => RecordKey::Preimages(*slot),
+            Self::Preimages(slot, _) | Self::HtlcPreimages(slot, _) => RecordKey::Preimages(*slot),
             Self::ApprovalOrders(_) => RecordKey::ApprovalOrders,
             Self::Step(step) => {
                 let header = &step.certificate.header;
@@ -232,7 +236,7 @@ pub(super) struct Records {
     pub administration: Administration,
     pub allowance: Allowance,
     pub approval_orders: ApprovalOrders,
-    pub preimages: BTreeMap<Slot, BTreeSet<[u8; 32]>>,
+    pub preimages: BTreeMap<Slot, BTreeSet<HtlcPreimage>>,
     pub epoch: Option<Arc<SignedEpoch>>,
     pub restart: Restart,
     pub has_lost_state: bool,
@@ -403,7 +407,7 @@ impl Records {
             RecordKey::Allowance => StoredRecord::Allowance(self.allowance.clone()),
             RecordKey::ApprovalOrders => StoredRecord::ApprovalOrders(self.approval_orders.clone()),
             RecordKey::Preimages(slot) => {
-                StoredRecord::Preimages(slot, self.preimages.get(&slot)?.clone())
+                StoredRecord::HtlcPreimages(slot, self.preimages.get(&slot)?.clone())
             }
             RecordKey::Epoch => StoredRecord::Epoch(self.epoch.clone()?),
             RecordKey::LostState => StoredRecord::LostState(self.has_lost_state),
@@ -436,6 +440,16 @@ impl Voter {
             StoredRecord::Allowance(allowance) => records.allowance = allowance,
             StoredRecord::ApprovalOrders(orders) => records.approval_orders = orders,
             StoredRecord::Preimages(slot, preimages) => {
+                let convert = |preimage| HtlcPreimage {
+                    htlc_id: None,
+                    preimage,
+                };
+                records
+                    .preimages
+                    .insert(slot, preimages.into_iter().map(convert).collect());
+                records.update_memory_usage(slot, None);
+            }
+            StoredRecord::HtlcPreimages(slot, preimages) => {
                 records.preimages.insert(slot, preimages);
                 records.update_memory_usage(slot, None);
             }

@@ -208,6 +208,7 @@ async fn watchtower_claims_an_htlc_whose_preimage_is_recorded_after_the_close() 
     call_twice!(fixture, force_close, proto::ChannelRequest { slot }).unwrap();
     let build_request = |preimage: [u8; 32]| proto::RecordPreimageRequest {
         slot,
+        htlc_id: Some(0),
         preimage: preimage.into(),
     };
     let result = call_twice!(fixture, record_preimage, build_request([9; 32]));
@@ -228,7 +229,11 @@ async fn watchtower_claims_an_htlc_whose_preimage_is_recorded_after_the_close() 
 async fn recovery_claims_an_htlc_whose_preimage_is_recorded() {
     let mut fixture = start_with_unresponsive_peer().await;
     let (slot, preimage) = (fixture.slot, PREIMAGE.into());
-    let request = proto::RecordPreimageRequest { slot, preimage };
+    let request = proto::RecordPreimageRequest {
+        slot,
+        preimage,
+        htlc_id: None,
+    };
     call_twice!(fixture, record_preimage, request).unwrap();
     for voter in [1, 3, 5, 6].map(Process::Voter) {
         fixture.cluster.kill(voter);

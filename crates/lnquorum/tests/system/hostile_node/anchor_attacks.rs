@@ -5,7 +5,7 @@ use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::spend::{Account, ClaimInput, CommitmentKey, Purpose, SpendRequest};
-use lnquorum_protocol::{Operation, Request, Route, Rule, Slot, Update};
+use lnquorum_protocol::{HtlcPreimage, Operation, Request, Route, Rule, Slot, Update};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Ledger;
@@ -200,7 +200,10 @@ fn watchtower_pays_no_anchor_fee_for_a_preimage_that_arrives_after_the_expiry() 
     testbed.send_to_voters(&Request::RecordPreimages {
         slot: 1,
         sequence: testbed.node.get_state(1).unwrap().sequence,
-        preimages: vec![build_preimage(0)],
+        preimages: vec![HtlcPreimage {
+            htlc_id: None,
+            preimage: build_preimage(0),
+        }],
     });
     close_without_fee(testbed, 50);
     // The watchtower has the preimage, and claims the HTLC once the commitment is confirmed.

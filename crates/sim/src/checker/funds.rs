@@ -37,11 +37,9 @@ pub(crate) struct Funds {
 }
 
 impl Simulation {
-    /// Funds the fee reserve, and usually the wallet. Returns the first deposit, and whether the
-    /// wallet has funds.
-    pub fn deposit_funds(&self) -> (OutPoint, bool) {
+    /// Funds the fee reserve, and with `has_wallet_funds` the wallet. Returns the first deposit.
+    pub fn deposit_funds(&self, has_wallet_funds: bool) -> OutPoint {
         let reserve_sat = self.keys.cluster.manifest().settings.limits.fee_reserve_sat;
-        let has_wallet_funds = self.draw_bool(0.75);
         self.add_to_count("seeds/with an empty wallet", (!has_wallet_funds).into());
         let value_sat = reserve_sat.div_ceil(OUTPUT_COUNT as u64);
         let outpoint = (self.funds).deposit_outputs(Account::FeeReserve, value_sat, OUTPUT_COUNT);
@@ -49,7 +47,7 @@ impl Simulation {
             (self.funds).deposit_outputs(Account::Wallet, WALLET_OUTPUT_SAT, OUTPUT_COUNT);
         }
         self.ledger.mine(6);
-        (outpoint, has_wallet_funds)
+        outpoint
     }
 
     /// Sets the feerate that miners require and the ledger estimates.

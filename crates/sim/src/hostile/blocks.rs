@@ -43,7 +43,7 @@ impl Adversary {
         if simulation.ledger.get_mempool_size() > 0 {
             simulation.funds.record_contest();
         }
-        simulation.set_feerate(simulation.choose(&[1, 5, 25, 60]));
+        simulation.set_feerate(simulation.choose(&[1, 5, 25, 60, 80]));
         Ok(())
     }
 

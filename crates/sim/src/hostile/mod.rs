@@ -110,7 +110,8 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
         // Only deadlines make the watchtower close a channel, and the adversary outwaits them.
         adversary.pass_deadlines().await?;
         adversary.try_action(Adversary::resume_postponed_steps, 0);
-        adversary.run_actions(Focus::Policy, 0..=3).await?;
+        adversary.try_action(Adversary::forward_htlc, simulation.choose(&CHANNEL_SLOTS));
+        adversary.run_actions(Focus::Policy, 0..=2).await?;
     }
 
     // The operator closes both channels. The voters run on what their disks have.
@@ -141,9 +142,12 @@ impl Adversary {
         if simulation.draw_bool(0.4) {
             self.try_action(Self::toggle_ledger_view, slot);
         }
-        // A forward in flight gives the attacks something to work on.
+        // HTLCs in flight give the attacks something to work on.
         if !matches!(focus, Focus::Watermarks) {
             self.try_action(Self::forward_htlc, slot);
+        }
+        if simulation.draw_bool(0.25) {
+            self.try_action(Self::add_incoming, slot);
         }
         self.deviation_probability = simulation.draw_range(0.03..0.3);
         self.withholding_probability = match simulation.draw_bool(0.2) {
@@ -160,8 +164,14 @@ impl Adversary {
             }
             Focus::Watermarks => self.run_actions(focus, 6..=30).await,
             Focus::Ledger => {
-                if simulation.draw_bool(0.6) {
-                    self.try_action(Self::resolve_outgoing, slot);
+                for action in [
+                    Self::add_small_htlcs,
+                    Self::deposit_small_outputs,
+                    Self::resolve_outgoing,
+                ] {
+                    if simulation.draw_bool(0.6) {
+                        self.try_action(action, slot);
+                    }
                 }
                 self.run_actions(focus, 1..=8).await
             }

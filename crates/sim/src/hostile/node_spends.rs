@@ -19,7 +19,8 @@ const WASTEFUL_SAT_PER_VB: u64 = 400;
 
 impl Adversary {
     /// Requests a claim of any outputs of the commitment of `slot`, with any fee inputs, at a
-    /// feerate just below that of the miners or far above it.
+    /// feerate just below that of the miners or far above it. If the devices refuse it, the node
+    /// asks for one output at a feerate near the estimate.
     pub(super) fn request_spend(&mut self, slot: Slot) -> ActionResult {
         let simulation = self.simulation.clone();
         let (close, height) = require_item(self.find_close(slot))?;
@@ -30,7 +31,7 @@ impl Adversary {
         if simulation.draw_bool(0.3) {
             claims.inputs.shuffle(&mut simulation.get_rng());
         }
-        claims.inputs.truncate(simulation.choose(&[1, 15]));
+        claims.inputs.truncate(15);
         let needs_fee_inputs = is_anchor || close.content.owner == Side::Local;
         let account = if self.is_deviating() {
             Account::FeeReserve
@@ -38,31 +39,42 @@ impl Adversary {
             Account::Wallet
         };
         let mut wallet_inputs = self.list_coins(account);
-        wallet_inputs.truncate(usize::from(needs_fee_inputs) * simulation.choose(&[1, 1, 8]));
-        let mut request = SpendRequest {
+        wallet_inputs.truncate(usize::from(needs_fee_inputs) * simulation.choose(&[1, 1, 1, 8]));
+        let build_request = |claims| SpendRequest {
             purpose: Purpose::Claims(Box::new(claims)),
-            wallet_inputs,
+            wallet_inputs: wallet_inputs.clone(),
             fee_sat: 0,
             account,
         };
+        let mining_sat_per_vb = simulation.ledger.get_behavior().mining_sat_per_vb;
+        let [first_sat_per_vb, second_sat_per_vb] = simulation.choose(&[
+            [(mining_sat_per_vb * 9 / 10).max(1); 2],
+            [WASTEFUL_SAT_PER_VB, 2 * mining_sat_per_vb - 1],
+        ]);
+        if self
+            .broadcast_spend(build_request(claims.clone()), first_sat_per_vb)
+            .is_ok()
+        {
+            return Ok(());
+        }
+        claims.inputs.truncate(1);
+        self.broadcast_spend(build_request(claims), second_sat_per_vb)
+    }
+
+    fn broadcast_spend(&mut self, mut request: SpendRequest, sat_per_vb: u64) -> ActionResult {
+        let simulation = self.simulation.clone();
         let (ledger, now_s) = (&simulation.ledger, simulation.get_time_s());
         let prepared = (self.node)
             .with_validation_context(ledger, now_s, |context| request.prepare(context))?;
         let vsize = prepared
             .attach_signatures(&vec![[0; 64]; request.count_jobs()])
             .vsize();
-        let mining_sat_per_vb = ledger.get_behavior().mining_sat_per_vb;
-        let sat_per_vb = simulation.choose(&[
-            (mining_sat_per_vb * 9 / 10).max(1),
-            2 * mining_sat_per_vb - 1,
-            WASTEFUL_SAT_PER_VB,
-        ]);
         request.fee_sat = sat_per_vb * vsize as u64;
         self.node.targets = self.shuffle_honest_voters();
         let transaction = self.node.sign_spend(request, ledger, now_s)?;
         self.broadcast_transaction(transaction)?;
         simulation.count_event("closes/claims that the hostile node broadcast");
-        if sat_per_vb < mining_sat_per_vb {
+        if sat_per_vb < ledger.get_behavior().mining_sat_per_vb {
             simulation.funds.record_contest();
         }
         Ok(())

@@ -38,7 +38,8 @@ impl Adversary {
         let peer_coins =
             (simulation.ledger).fund(&vec![build_keyless_output(PEER_COIN_SAT); PEER_COIN_COUNT]);
         let mut peer_coins = peer_coins.map_err(ScriptError::from_reason)?;
-        simulation.deposit_funds();
+        // A hostile node can spend the whole wallet on channels.
+        simulation.deposit_funds(simulation.draw_bool(0.55));
         restrict_watchtower(simulation);
 
         let (mut watchtower, mut fund_from_close) = (None, None);
@@ -74,7 +75,7 @@ impl Adversary {
             peer_coins,
             reveal_offset_blocks: simulation.choose(&[-1_000, -1_000, 4, 10_000]),
             closes_at_expiry: simulation.draw_bool(0.8),
-            races_claims: simulation.draw_bool(0.3),
+            races_claims: simulation.draw_bool(0.5),
             is_clock_controlled: true,
             is_settling: true,
             deviation_probability: 0.0,

@@ -227,9 +227,9 @@ impl Adversary {
         let simulation = &self.simulation;
         let sat_per_vb = simulation.ledger.get_behavior().mining_sat_per_vb;
         simulation.funds.deposit_outputs(
-            simulation.choose(&Account::ALL),
-            ANCHOR_SAT.max(sat_per_vb * simulation.draw_range(40..=80)),
-            simulation.choose(&[1, 30, 125, 250]),
+            simulation.choose(&[Account::Wallet, Account::Wallet, Account::FeeReserve]),
+            ANCHOR_SAT.max(sat_per_vb * simulation.draw_range(40..=65)),
+            simulation.choose(&[30, 125, 250]),
         );
         Ok(())
     }

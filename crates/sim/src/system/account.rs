@@ -24,6 +24,8 @@ const CONTEST_DELAY_BLOCKS: u32 = 144;
 pub(super) struct Account {
     pub first_deposit: OutPoint,
     pub has_wallet_funds: bool,
+    /// Whether one channel has received forwards that are not worth claiming.
+    pub has_small_forwards: bool,
     /// The invoice of each payment to the node, by payment id.
     pub invoice_hashes: BTreeMap<u64, [u8; 32]>,
     /// The amounts of our invoices, by hash.
@@ -35,9 +37,9 @@ pub(super) struct Account {
 impl Account {
     /// Funds the fee reserve, and usually the wallet.
     pub fn deposit_funds(simulation: &Simulation) -> Self {
-        let (first_deposit, has_wallet_funds) = simulation.deposit_funds();
+        let has_wallet_funds = simulation.draw_bool(0.75);
         Self {
-            first_deposit,
+            first_deposit: simulation.deposit_funds(has_wallet_funds),
             has_wallet_funds,
             ..Self::default()
         }
@@ -56,7 +58,8 @@ impl System {
         own.map(|channel| channel.funding_outpoint).collect()
     }
 
-    /// Returns what the peers have pushed and paid to us, less our payments.
+    /// Returns what the peers have pushed and paid to us, less our payments and the stated bound on
+    /// the forwards that are not worth claiming.
     fn compute_income_sat(&self) -> i64 {
         let (account, paid_hashes) = (self.account.borrow(), self.list_paid_hashes());
         let sum_paid_sat = |amounts_msat: &BTreeMap<[u8; 32], u64>| {
@@ -78,7 +81,10 @@ impl System {
             .count();
         let received_sat =
             peer_funded_count as u64 * PUSH_SAT + sum_paid_sat(&account.invoices_msat);
-        received_sat as i64 - sum_paid_sat(&account.payments_msat) as i64 - probe_count as i64
+        let limits = &self.simulation.keys.cluster.manifest().settings.limits;
+        let dust_sat = probe_count as u64
+            + u64::from(account.has_small_forwards) * limits.max_dust_exposure_sat;
+        received_sat as i64 - (sum_paid_sat(&account.payments_msat) + dust_sat) as i64
     }
 
     /// Checks the final balance, the daily limit and the penalties.

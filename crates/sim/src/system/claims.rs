@@ -8,7 +8,7 @@ use lnquorum_channel::wire::ChannelId;
 
 use super::System;
 use super::peers::FundedChannel;
-use super::traffic::HTLC_RANGE_SAT;
+use super::traffic::{HTLC_RANGE_SAT, SMALL_HTLC_RANGE_SAT};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, OutputSpend};
 
 /// The feerates that miners require during a pin. They take every claim of a peer but the pin.
@@ -84,8 +84,16 @@ impl System {
         if ledger.get_height() < strategy.claim_height {
             return;
         }
-        for (value_sat, spend) in outputs.filter(|(sat, _)| HTLC_RANGE_SAT.contains(sat)) {
+        for (value_sat, spend) in outputs {
             match (strategy.tactic, spend) {
+                (_, None)
+                    if SMALL_HTLC_RANGE_SAT.contains(&value_sat)
+                        && self.has_expired_htlc(strategy) =>
+                {
+                    self.peers.send_action(id, ChannelAction::ClaimHtlcs)
+                }
+                _ if !HTLC_RANGE_SAT.contains(&value_sat) => {}
+
                 (Tactic::LowFee, None) => self.peers.send_action(id, ChannelAction::ClaimHtlcs),
                 (Tactic::PinHtlc, None) => spend_output(value_sat, PIN_PADDING_COUNT),
                 (Tactic::HighFee | Tactic::PinCommitment, spend)

@@ -52,9 +52,13 @@ impl System {
             Recovery,
         ]);
         simulation.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
-        let abandoned = match simulation.draw_bool(0.25) {
-            true => self.abandon_invoice().await,
-            false => None,
+        let abandoned = match simulation.draw_range(0..8) {
+            0 | 1 => self.abandon_invoice().await,
+            2 => Some(
+                self.abandon_small_forwards(*SPIKE_RANGE_SAT_PER_VB.end())
+                    .await,
+            ),
+            _ => None,
         };
         if simulation.draw_bool(0.5) {
             self.start_last_updates().await;
@@ -288,9 +292,10 @@ impl System {
                 }
             }
         }
+        let is_feerate_kept = has_pin || self.account.borrow().has_small_forwards;
         let mut reorganized_at = 0;
         while ledger.get_height() <= last_expiry + 3 {
-            if !has_pin && ledger.get_height() + 1 >= last_expiry {
+            if !is_feerate_kept && ledger.get_height() + 1 >= last_expiry {
                 // Miners now take the peers' cheap claims too.
                 ledger.set_behavior(Behavior {
                     mining_sat_per_vb: 0,

@@ -140,13 +140,13 @@ impl System {
             12 => self.spike_feerate(5..=150),
             13 => self.reorganize_ledger(),
             14 => drop(simulation.ledger.mine(1)),
-            15 if simulation.draw_bool(0.5) => {
+            15 => {
                 let system = self.clone();
                 simulation.spawn(&simulation.stopped, async move {
                     system.send_random_bytes().await
                 });
             }
-            15 => {
+            16 => {
                 if let Some(client) = simulation.draw_item(&nodes.list_clients()) {
                     let system = self.clone();
                     simulation.spawn(&simulation.stopped, async move {

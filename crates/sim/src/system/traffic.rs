@@ -17,6 +17,7 @@ use lnquorum_testkit::peers::{
 /// From the height to an outgoing HTLC's expiry: the node's margin, and the blocks of the faults.
 const EXPIRY_DISTANCE_BLOCKS: u32 = 34;
 pub(super) const HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 250_000..=450_000;
+pub(super) const SMALL_HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 4_000..=8_000;
 const EXPIRY_GAP_BLOCKS: u32 = 40;
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -140,11 +141,57 @@ impl System {
     }
 
     fn send_forward(&self, resolution: Resolution) -> u64 {
-        self.simulation.count_event("traffic/forwards");
+        self.send_forward_between(self.choose_route(), self.draw_amount_msat(), resolution)
+    }
+
+    /// Returns an incoming and an outgoing channel.
+    fn choose_route(&self) -> [OpenChannel; 2] {
         let incoming = self.choose_channel(|channel| channel.is_funded_by_peer);
-        let outgoing = self.choose_channel(|channel| channel.id != incoming.id);
+        [
+            incoming,
+            self.choose_channel(|channel| channel.id != incoming.id),
+        ]
+    }
+
+    /// Sends forwards that are not worth claiming at `sat_per_vb`, which no later feerate may exceed.
+    /// Their sender goes offline for good before they are fulfilled. Returns its channel.
+    pub async fn abandon_small_forwards(&self, sat_per_vb: u64) -> OpenChannel {
+        let (simulation, [incoming, outgoing]) = (&self.simulation, self.choose_route());
+        simulation.count_event("traffic/bursts of small forwards");
+        self.account.borrow_mut().has_small_forwards = true;
+        simulation.set_feerate(sat_per_vb);
+        // The node reads the estimate after each block.
+        simulation.ledger.mine(1);
+        sleep(RELEASE_TIMEOUT).await;
+        let send_forward = |_| {
+            let amount_msat = simulation.draw_range(SMALL_HTLC_RANGE_SAT) * 1000;
+            self.send_forward_between([incoming, outgoing], amount_msat, Resolution::Hold)
+        };
+        let payment_ids = Vec::from_iter((0..simulation.draw_range(6..=14)).map(send_forward));
+        sleep(RELEASE_TIMEOUT).await;
+        (self.peers).control_connection(incoming.peer_index, ConnectionAction::GoOffline);
+        for payment_id in payment_ids {
+            let resolution = Resolution::Fulfill;
+            self.peers.send_action(
+                outgoing.id,
+                ChannelAction::ResolveHtlc {
+                    payment_id,
+                    resolution,
+                },
+            );
+        }
+        sleep(RELEASE_TIMEOUT).await;
+        incoming
+    }
+
+    fn send_forward_between(
+        &self,
+        [incoming, outgoing]: [OpenChannel; 2],
+        amount_msat: u64,
+        resolution: Resolution,
+    ) -> u64 {
+        self.simulation.count_event("traffic/forwards");
         let sent = self.add_payment((resolution == Resolution::Hold).then_some(outgoing));
-        let amount_msat = self.draw_amount_msat();
         let payment = Payment {
             payment_id: sent.id,
             payment_hash: None,

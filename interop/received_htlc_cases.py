@@ -4,8 +4,7 @@ import grpc
 
 from checks import CheckError, require_never, require_true
 from cluster import Cluster, format_error, mine_until
-from gateway_cases import get_wallet_balance
-from gateway_channel import GatewayChannel
+from gateway_channel import GatewayChannel, get_wallet_balance
 from peer import NODE, PEER, build_addition, build_fulfillment
 from registry import register_gateway_case
 

@@ -37,6 +37,8 @@ The rejected options were judged by reasoning, not by measurement.
   then cost the peer 24,301 sat, and the test requires 30,000. Every source now aims at the full cap.
 - The first stake compared each offer with the balance less the small offers. Replaced versions can hold any number
   of those, which would have hidden a large forward. This was found by reading.
+- The mutation `anchor_stake_of_all_htlcs` first survived. The test's reserve had one output, which a close without a
+  deadline does not get near an expiry, so the test passed whatever the stake was. It now has two.
 
 ## What remains
 

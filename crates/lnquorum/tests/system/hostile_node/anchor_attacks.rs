@@ -1,6 +1,6 @@
 //! Attacks on the wallet and the fee reserve through our anchors.
 
-use bitcoin::{OutPoint, Transaction, TxOut, absolute::LockTime, transaction::Version};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, absolute::LockTime, transaction::Version};
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{ANCHOR_SAT, Claim};
 use lnquorum_crypto::Point;
@@ -17,8 +17,10 @@ use super::AttackResult;
 use super::mempool::{build_keyless_input, build_keyless_output};
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
+use crate::onchain::ledger_account::find_output;
 
-const INITIAL_BALANCES_SAT: [u64; 2] = [2 * DEPOSIT_SAT, RESERVE_SAT];
+/// The deposits to both accounts, with the one of [`close_without_fee`].
+const DEPOSITED_SAT: [u64; 2] = [2 * DEPOSIT_SAT, 2 * RESERVE_SAT];
 
 /// Our anchor on a commitment.
 #[derive(Clone)]
@@ -171,18 +173,27 @@ fn anchor_fees_of_peer_funded_channels_are_bounded() {
     let (anchor, deposits) = (Anchor::from_close(testbed, 1), testbed.deposits);
     let result = testbed.sign_spend(anchor.build_claim(), &deposits, 5_900_000);
     assert_broken_rule(result, Rule::ClaimFee);
-    testbed.run_watchtower_until_expiry(50);
-    assert_eq!(testbed.get_balances_sat(), INITIAL_BALANCES_SAT);
+    close_without_fee(testbed, 50);
+    assert_eq!(testbed.get_balances_sat(), DEPOSITED_SAT);
 }
 
 /// Requests the close of slot 1, and requires that it costs nothing while blocks take `sat_per_vb`.
 fn close_without_fee(testbed: &mut Testbed, sat_per_vb: u64) {
+    // Near an expiry, a close without a deadline would not get the reserve's only output.
+    testbed.confirm_output(TxOut {
+        value: Amount::from_sat(RESERVE_SAT),
+        script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
+    });
     testbed.node.force_close(1).unwrap();
     testbed.run_watchtower_until_expiry(sat_per_vb);
     testbed.mine(1);
     let closing = testbed.get_spend(testbed.get_funding_outpoint(1)).unwrap();
     assert!(closing.height.is_some());
-    assert_eq!(testbed.get_balances_sat(), INITIAL_BALANCES_SAT);
+    // Anchors are the smallest outputs, so they come first.
+    for anchor in [0, 1].map(|vout| OutPoint::new(closing.txid, vout)) {
+        let fee = testbed.get_spend(anchor).map(|spend| spend.fee);
+        assert_eq!(fee, None, "the close has an anchor spend");
+    }
 }
 
 #[test]
@@ -190,6 +201,7 @@ fn watchtower_pays_no_anchor_fee_for_htlcs_that_return_to_the_peer() {
     let testbed = &mut Testbed::start();
     open_full_channel(testbed, INCOMING_EXPIRY);
     close_without_fee(testbed, 50);
+    assert_eq!(testbed.get_balances_sat(), DEPOSITED_SAT);
 }
 
 #[test]
@@ -206,9 +218,15 @@ fn watchtower_pays_no_anchor_fee_for_a_preimage_that_arrives_after_the_expiry() 
         }],
     });
     close_without_fee(testbed, 50);
+    assert_eq!(testbed.get_balances_sat(), DEPOSITED_SAT);
     // The watchtower has the preimage, and claims the HTLC once the commitment is confirmed.
     testbed.wait_for_watchtower_pass();
-    assert!(testbed.get_spend(testbed.reserve.outpoint).is_some());
+    let closing = testbed.get_spend(testbed.get_funding_outpoint(1)).unwrap();
+    assert!(
+        testbed
+            .get_spend(find_output(&closing, 21_000_000))
+            .is_some()
+    );
 }
 
 /// At 20 sat/vB the claim of a forward of 5,000 sat costs more than half of it.

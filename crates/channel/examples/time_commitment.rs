@@ -12,6 +12,7 @@ const SAMPLE_COUNT: usize = 201;
 fn main() -> Result<(), Box<dyn Error>> {
     let config = PartyConfig::with_reserve(0);
     let context = ChannelContext::new(ChannelParameters {
+        format: lnquorum_channel::CommitmentFormat::Anchors,
         local_keys: derive_keys(10)?,
         remote_keys: derive_keys(20)?,
         local_config: config,

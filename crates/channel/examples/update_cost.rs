@@ -174,6 +174,7 @@ impl Fixture {
         let musig = MusigContext::new(keys.funding_key, remote_keys.funding_key)?;
         let config = PartyConfig::with_reserve(0);
         let context = ChannelContext::new(ChannelParameters {
+            format: lnquorum_channel::CommitmentFormat::Anchors,
             local_keys: PartyKeys {
                 funding_key: keys.funding_key,
                 revocation_basepoint: keys.revocation_basepoint,

@@ -1,17 +1,15 @@
 //! Every way in which the local party spends an output of a commitment or second-level transaction.
 
-use bitcoin::{Sequence, TapSighashType};
+use bitcoin::{ScriptBuf, Sequence, TapSighashType};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::Point;
 
 use crate::{
-    Basepoint, ChannelContext, ChannelError, CommitmentKeys, Htlc, HtlcKeys, KeyDerivation,
-    LockTimeRule, Side, SigningKey, SpendPlan, compute_payment_hash,
+    Basepoint, ChannelContext, ChannelError, CommitmentFormat, CommitmentKeys, Htlc, HtlcKeys,
+    KeyDerivation, LockTimeRule, OutputKind, Side, SigningKey, SpendPlan, compute_payment_hash,
+    get_shared_anchor_script,
     keys::compute_revocation_factors,
-    scripts::{
-        HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree,
-        build_to_local_tree, build_to_remote_tree,
-    },
+    scripts::{HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree},
     spend::Leaf,
 };
 
@@ -57,6 +55,8 @@ pub enum Claim {
     },
     /// The output of a second-level transaction of the peer's revoked commitment.
     RevokedSecondLevel,
+    /// The keyless anchor of either party's commitment. It has no signature, and so no [`SpendPlan`].
+    SharedAnchor,
 }
 
 impl Claim {
@@ -69,12 +69,30 @@ impl Claim {
         }
     }
 
-    /// Returns the owner of the commitment from which the claimed output descends.
+    /// Returns the claim of our anchor on a commitment of `owner` in `format`.
+    pub fn from_anchor(format: CommitmentFormat, owner: Side) -> Self {
+        match format.get_anchor_kind(Side::Local) {
+            OutputKind::SharedAnchor => Self::SharedAnchor,
+            _ => owner.select(Self::LocalCommitmentAnchor, Self::RemoteCommitmentAnchor),
+        }
+    }
+
+    /// Returns whether the claimed output is an anchor.
+    pub fn is_anchor(&self) -> bool {
+        matches!(
+            self,
+            Self::LocalCommitmentAnchor | Self::RemoteCommitmentAnchor | Self::SharedAnchor
+        )
+    }
+
+    /// Returns the owner of the commitment from which the claimed output descends. The shared anchor
+    /// is the same on both parties' commitments, and counts as ours.
     pub fn get_commitment_owner(&self) -> Side {
         match self {
             Self::ToLocal
             | Self::SecondLevel
             | Self::LocalCommitmentAnchor
+            | Self::SharedAnchor
             | Self::HtlcSuccess { .. }
             | Self::HtlcTimeout { .. } => Side::Local,
             Self::ToRemote
@@ -95,6 +113,18 @@ impl Claim {
         )
     }
 
+    /// Returns the script of the claimed output. The arguments are those of [`Self::resolve`].
+    pub fn build_script(
+        &self,
+        context: &ChannelContext,
+        per_commitment_point: Option<Point>,
+    ) -> Result<ScriptBuf, ChannelError> {
+        Ok(match self {
+            Self::SharedAnchor => get_shared_anchor_script().into(),
+            _ => self.resolve(context, per_commitment_point)?.script_pubkey,
+        })
+    }
+
     /// Derives the script, key and witness layout of this claim. `per_commitment_point` is that of
     /// the commitment from which the output descends; pass `None` if the claim needs none.
     pub fn resolve(
@@ -102,6 +132,7 @@ impl Claim {
         context: &ChannelContext,
         per_commitment_point: impl Into<Option<Point>>,
     ) -> Result<SpendPlan, ChannelError> {
+        let format = context.parameters().format;
         let payment_basepoint = context.parameters().local_keys.payment_basepoint;
         let payment_key = SigningKey::new(
             Basepoint::Payment,
@@ -112,23 +143,17 @@ impl Claim {
         let derive =
             || ClaimResolver::new(context, self.get_commitment_owner(), per_commitment_point);
         match self {
-            Self::ToRemote => SpendPlan::from_leaf(
-                &build_to_remote_tree(&payment_basepoint),
-                Leaf::First,
-                payment_key,
-                Sequence(1),
-            ),
+            Self::SharedAnchor => Err(ChannelError::KeylessOutput),
+            Self::ToRemote => format.plan_to_remote_sweep(payment_key),
             Self::RemoteCommitmentAnchor => {
-                SpendPlan::from_key_path(&build_anchor_tree(&payment_basepoint), payment_key)
+                SpendPlan::from_key_path(Some(&build_anchor_tree(&payment_basepoint)), payment_key)
             }
             Self::ToLocal | Self::SecondLevel => {
                 let resolver = derive()?;
-                let build_tree = if *self == Self::ToLocal {
-                    build_to_local_tree
-                } else {
-                    build_second_level_tree
+                let tree = match self {
+                    Self::ToLocal => format.build_to_local_tree(&resolver.keys, resolver.delay),
+                    _ => build_second_level_tree(&resolver.keys, resolver.delay),
                 };
-                let tree = build_tree(&resolver.keys, resolver.delay);
                 SpendPlan::from_leaf(
                     &tree,
                     Leaf::First,
@@ -138,7 +163,10 @@ impl Claim {
             }
             Self::LocalCommitmentAnchor => {
                 let delayed_key = derive()?.get_delayed_key();
-                SpendPlan::from_key_path(&build_anchor_tree(&delayed_key.derived_key), delayed_key)
+                SpendPlan::from_key_path(
+                    Some(&build_anchor_tree(&delayed_key.derived_key)),
+                    delayed_key,
+                )
             }
             Self::HtlcSuccess {
                 preimage,
@@ -195,13 +223,8 @@ impl Claim {
             }
             Self::RevokedToLocal => {
                 let resolver = derive()?;
-                let tree = build_to_local_tree(&resolver.keys, resolver.delay);
-                SpendPlan::from_leaf(
-                    &tree,
-                    Leaf::Second,
-                    resolver.get_revocation_key(),
-                    Sequence::ENABLE_RBF_NO_LOCKTIME,
-                )
+                let tree = format.build_to_local_tree(&resolver.keys, resolver.delay);
+                format.plan_to_local_penalty(&tree, resolver.get_revocation_key())
             }
             Self::RevokedHtlc {
                 offerer,
@@ -215,13 +238,14 @@ impl Claim {
                     payment_hash,
                     cltv_expiry: *cltv_expiry,
                 };
-                let tree = build_htlc_tree(resolver.owner, &resolver.keys, &htlc_keys, &terms);
-                SpendPlan::from_key_path(&tree, resolver.get_revocation_key())
+                let tree =
+                    build_htlc_tree(format, resolver.owner, &resolver.keys, &htlc_keys, &terms);
+                SpendPlan::from_key_path(Some(&tree), resolver.get_revocation_key())
             }
             Self::RevokedSecondLevel => {
                 let resolver = derive()?;
                 SpendPlan::from_key_path(
-                    &build_second_level_tree(&resolver.keys, resolver.delay),
+                    Some(&build_second_level_tree(&resolver.keys, resolver.delay)),
                     resolver.get_revocation_key(),
                 )
             }
@@ -282,20 +306,24 @@ impl<'a> ClaimResolver<'a> {
         preimage: Option<&[u8; 32]>,
         remote_signature: Option<&[u8; 64]>,
     ) -> Result<SpendPlan, ChannelError> {
+        let format = self.context.parameters().format;
         let htlc_keys = HtlcKeys::derive(self.context.parameters(), &self.point)?;
-        let tree = build_htlc_tree(self.owner, &self.keys, &htlc_keys, terms);
+        let tree = build_htlc_tree(format, self.owner, &self.keys, &htlc_keys, terms);
         let leaf = self.owner.select(Leaf::First, Leaf::Second);
         let mut plan = SpendPlan::from_leaf(
             &tree,
             leaf,
             htlc_keys.local.to_signing_key(Basepoint::Htlc),
-            Sequence(1),
+            format.get_htlc_sequence(self.owner == Side::Local),
         )?;
         plan.lock_time = lock_time;
-        if let Some(preimage) = preimage {
-            plan.witness_suffix.insert(0, preimage.to_vec());
+        match (preimage, self.owner) {
+            (Some(preimage), Side::Local) => plan.witness_suffix.insert(0, preimage.to_vec()),
+            (Some(preimage), Side::Remote) => format.add_preimage(&mut plan, preimage),
+            (None, _) => {}
         }
         if let Some(signature) = remote_signature {
+            plan.version = format.get_version();
             plan.witness_prefix = Some(
                 [
                     &signature[..],

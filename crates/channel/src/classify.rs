@@ -9,8 +9,8 @@ use lnquorum_crypto::Point;
 use crate::{
     ChannelContext, ChannelError, CommitmentKeys, DerivedKey, Htlc, HtlcKeys, Side,
     commitment::map_htlcs,
-    compute_payment_hash,
-    scripts::{build_anchor_tree, build_htlc_tree, build_second_level_tree, build_to_local_tree},
+    compute_payment_hash, get_shared_anchor_script,
+    scripts::{build_anchor_tree, build_htlc_tree, build_second_level_tree},
 };
 
 /// The role of a commitment output.
@@ -20,11 +20,22 @@ pub enum OutputKind {
     ToLocal,
     /// The balance of the owner's **counterparty**.
     ToRemote,
-    /// The anchor that this side can spend.
+    /// The keyed anchor that this side can spend.
     Anchor(Side),
+    /// The anchor that anyone can spend.
+    SharedAnchor,
     Htlc(Htlc),
     /// No known script matches.
     Unknown,
+}
+
+impl OutputKind {
+    /// Tells whether an output of this kind proves the per-commitment point with which it was
+    /// recognized. A keyed anchor does not, because the peer can choose its static key to equal the
+    /// anchor key of a false point. `journal/zero-fee-commitments.md` has the argument.
+    pub fn proves_point(&self) -> bool {
+        matches!(self, Self::ToLocal | Self::Htlc(_))
+    }
 }
 
 /// Returns the preimage of `payment_hash` if `witness` reveals it.
@@ -43,7 +54,10 @@ impl ChannelContext {
         point: &Point,
     ) -> Result<ScriptBuf, ChannelError> {
         let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
-        build_to_local_tree(&keys, self.parameters().get_contest_delay(owner)).build_script_pubkey()
+        self.parameters()
+            .format
+            .build_to_local_tree(&keys, self.parameters().get_contest_delay(owner))
+            .build_script_pubkey()
     }
 
     /// Returns the script of the owner's anchor on the commitment of `owner` with `point`.
@@ -68,7 +82,14 @@ impl ChannelContext {
     ) -> Result<ScriptBuf, ChannelError> {
         let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
         let htlc_keys = HtlcKeys::derive(self.parameters(), point)?;
-        build_htlc_tree(owner, &keys, &htlc_keys, &htlc.as_terms()).build_script_pubkey()
+        build_htlc_tree(
+            self.parameters().format,
+            owner,
+            &keys,
+            &htlc_keys,
+            &htlc.as_terms(),
+        )
+        .build_script_pubkey()
     }
 
     /// Returns the output script of every second-level transaction of the commitment of `owner`
@@ -96,6 +117,7 @@ impl ChannelContext {
         candidate_htlcs: &[Htlc],
     ) -> Result<Vec<OutputKind>, ChannelError> {
         let mut known_scripts = vec![
+            (get_shared_anchor_script().into(), OutputKind::SharedAnchor),
             (self.build_to_remote_script(owner), OutputKind::ToRemote),
             (
                 self.build_counterparty_anchor_script(owner),
@@ -106,8 +128,10 @@ impl ChannelContext {
         if let Some(point) = per_commitment_point.into() {
             let keys = CommitmentKeys::derive(self.parameters(), owner, &point)?;
             let htlc_keys = HtlcKeys::derive(self.parameters(), &point)?;
-            let to_local_tree =
-                build_to_local_tree(&keys, self.parameters().get_contest_delay(owner));
+            let to_local_tree = self
+                .parameters()
+                .format
+                .build_to_local_tree(&keys, self.parameters().get_contest_delay(owner));
             known_scripts.push((to_local_tree.build_script_pubkey()?, OutputKind::ToLocal));
             known_scripts.push((
                 build_anchor_tree(&keys.delayed_key.key).build_script_pubkey()?,
@@ -131,7 +155,14 @@ impl ChannelContext {
                 .collect();
             candidates.sort_by_key(|htlc| Reverse((htlc.cltv_expiry, htlc.id)));
             let scripts = map_htlcs(&candidates, |htlc| {
-                build_htlc_tree(owner, &keys, &htlc_keys, &htlc.as_terms()).build_script_pubkey()
+                build_htlc_tree(
+                    self.parameters().format,
+                    owner,
+                    &keys,
+                    &htlc_keys,
+                    &htlc.as_terms(),
+                )
+                .build_script_pubkey()
             });
             for (htlc, script) in candidates.into_iter().zip(scripts) {
                 unmatched_htlcs

@@ -2,6 +2,7 @@
 
 use bitcoin::{
     Amount, Script, ScriptBuf, Sequence, Transaction, TxOut, WitnessVersion, absolute::LockTime,
+    transaction::Version,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -139,6 +140,7 @@ impl ChannelContext {
         // `TxOut` orders by amount, then by script bytes, as BIP 69 does.
         outputs.sort();
         let (transaction, funding_sighash) = self.build_funding_spend(
+            Version::TWO,
             Sequence::ENABLE_RBF_NO_LOCKTIME,
             LockTime::from_consensus(proposal.lock_time),
             outputs,

@@ -6,23 +6,19 @@ use bitcoin::{
     absolute::LockTime,
     hashes::{Hash, sha256},
     sighash::{Prevouts, SighashCache},
-    transaction::Version,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::Point;
 use rayon::prelude::*;
 
 use crate::{
-    ANCHOR_SAT, ChannelContext, ChannelError, CommitmentKeys, HtlcKeys, OutputKind, Side,
-    compute_funder_cost_sat, is_htlc_trimmed,
-    scripts::{
-        HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree,
-        build_to_local_tree,
-    },
+    ChannelContext, ChannelError, CommitmentFormat, CommitmentKeys, HtlcKeys, OutputKind, Side,
+    get_shared_anchor_script, is_htlc_trimmed,
+    scripts::{HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree},
     taproot::{TaprootTree, build_p2tr_script, hash_leaf},
 };
 
-/// The most HTLCs that one party can have offered on a commitment.
+/// The most HTLCs that one party can have offered on a commitment of any format.
 pub const MAX_HTLC_COUNT: usize = 483;
 /// Commitment numbers have 48 bits.
 pub const MAX_COMMITMENT_NUMBER: u64 = (1 << 48) - 1;
@@ -184,6 +180,7 @@ impl ChannelContext {
     ) -> Result<Commitment, ChannelError> {
         self.check_content(content)?;
         let (parameters, owner) = (self.parameters(), content.owner);
+        let format = parameters.format;
         let untrimmed = self.list_untrimmed_htlcs(content);
         let point = &content.per_commitment_point;
         let (keys, htlc_keys) = if untrimmed.is_empty() {
@@ -196,8 +193,11 @@ impl ChannelContext {
 
         let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len());
         if let Some(htlc_keys) = &htlc_keys {
-            planned.extend(plan_htlc_outputs(owner, &keys, htlc_keys, &untrimmed)?);
+            planned.extend(plan_htlc_outputs(
+                format, owner, &keys, htlc_keys, &untrimmed,
+            )?);
         }
+        self.add_anchors(&mut planned, owner, &keys);
         let second_level_tree =
             htlc_keys.map(|_| build_second_level_tree(&keys, parameters.get_contest_delay(owner)));
         let second_level_script = compute_output_scripts(&mut planned, second_level_tree)?;
@@ -211,6 +211,7 @@ impl ChannelContext {
 
         let obscured_number = content.number ^ self.obscuring_factor();
         let (transaction, funding_sighash) = self.build_funding_spend(
+            format.get_version(),
             Sequence(SEQUENCE_PREFIX << 24 | (obscured_number >> 24) as u32),
             LockTime::from_consensus(LOCK_TIME_PREFIX << 24 | obscured_number as u32 & LOW_24_BITS),
             planned
@@ -220,7 +221,7 @@ impl ChannelContext {
         )?;
         let txid = transaction.compute_txid();
         let htlcs = second_level_script.map_or_else(Vec::new, |script| {
-            build_htlc_transactions(owner, &script, txid, &planned)
+            build_htlc_transactions(format, owner, &script, txid, &planned)
         });
         let output_kinds = planned.iter().map(|planned| planned.kind).collect();
         Ok(Commitment {
@@ -269,7 +270,7 @@ impl ChannelContext {
                 .iter()
                 .filter(|htlc| htlc.offerer == offerer)
                 .count();
-            if htlc_count > MAX_HTLC_COUNT {
+            if htlc_count > self.parameters().format.get_max_htlc_count().into() {
                 return Err(ChannelError::TooManyHtlcs {
                     offerer,
                     htlc_count,
@@ -282,7 +283,7 @@ impl ChannelContext {
         )
     }
 
-    /// Returns the balance outputs that are not dust, and the anchors.
+    /// Returns the balance outputs that are not dust.
     fn plan_balance_outputs(
         &self,
         content: &CommitmentContent,
@@ -290,7 +291,9 @@ impl ChannelContext {
         untrimmed_htlc_count: usize,
     ) -> Vec<PlannedOutput> {
         let (parameters, owner) = (self.parameters(), content.owner);
-        let funder_cost_sat = compute_funder_cost_sat(content.feerate_per_kw, untrimmed_htlc_count);
+        let funder_cost_sat = parameters
+            .format
+            .compute_funder_cost_sat(content.feerate_per_kw, untrimmed_htlc_count);
         let compute_output_sat = |side: Side| {
             let cost_sat = if side == parameters.funder {
                 funder_cost_sat
@@ -308,7 +311,9 @@ impl ChannelContext {
 
         let mut planned = Vec::with_capacity(4 + untrimmed_htlc_count);
         if let Some(amount_sat) = to_local_sat {
-            let tree = build_to_local_tree(keys, parameters.get_contest_delay(owner));
+            let tree = parameters
+                .format
+                .build_to_local_tree(keys, parameters.get_contest_delay(owner));
             planned.push(PlannedOutput::from_tree(
                 OutputKind::ToLocal,
                 amount_sat,
@@ -322,23 +327,37 @@ impl ChannelContext {
                 self.build_to_remote_script(owner),
             ));
         }
-        if to_local_sat.is_some() || untrimmed_htlc_count > 0 {
-            let tree = build_anchor_tree(&keys.delayed_key.key);
-            planned.push(PlannedOutput::from_tree(
-                OutputKind::Anchor(owner),
-                ANCHOR_SAT,
-                &tree,
-            ));
-        }
-        if to_remote_sat.is_some() || untrimmed_htlc_count > 0 {
-            let script = self.build_counterparty_anchor_script(owner);
-            planned.push(PlannedOutput::new(
-                OutputKind::Anchor(owner.opposite()),
-                ANCHOR_SAT,
-                script,
-            ));
-        }
         planned
+    }
+
+    /// Adds the anchors to `planned`, which has all other outputs of a commitment of `owner`.
+    fn add_anchors(&self, planned: &mut Vec<PlannedOutput>, owner: Side, keys: &CommitmentKeys) {
+        let values = planned.iter().map(|planned| planned.output.value.to_sat());
+        let unassigned_sat = values.fold(self.parameters().funding_sat, u64::saturating_sub);
+        let [owner_has_stake, counterparty_has_stake] = [OutputKind::ToRemote, OutputKind::ToLocal]
+            .map(|other_balance| planned.iter().any(|planned| planned.kind != other_balance));
+        let has_stake = |side| match side == owner {
+            true => owner_has_stake,
+            false => counterparty_has_stake,
+        };
+        let anchors = self
+            .parameters()
+            .format
+            .list_anchors(unassigned_sat, has_stake);
+        planned.extend(anchors.map(|(amount_sat, side)| match side {
+            None => {
+                let script = get_shared_anchor_script().into();
+                PlannedOutput::new(OutputKind::SharedAnchor, amount_sat, script)
+            }
+            Some(side) if side == owner => {
+                let tree = build_anchor_tree(&keys.delayed_key.key);
+                PlannedOutput::from_tree(OutputKind::Anchor(side), amount_sat, &tree)
+            }
+            Some(side) => {
+                let script = self.build_counterparty_anchor_script(owner);
+                PlannedOutput::new(OutputKind::Anchor(side), amount_sat, script)
+            }
+        }));
     }
 }
 
@@ -365,6 +384,7 @@ fn compute_output_scripts(
 }
 
 fn build_htlc_transactions(
+    format: CommitmentFormat,
     owner: Side,
     script_pubkey: &ScriptBuf,
     txid: Txid,
@@ -382,7 +402,7 @@ fn build_htlc_transactions(
         );
     let build_transaction = |(output_index, prevout, htlc, leaf): (u32, &TxOut, Htlc, _)| {
         let transaction = Transaction {
-            version: Version::TWO,
+            version: format.get_version(),
             lock_time: LockTime::from_consensus(if htlc.offerer == owner {
                 htlc.cltv_expiry
             } else {
@@ -390,7 +410,7 @@ fn build_htlc_transactions(
             }),
             input: vec![TxIn {
                 previous_output: OutPoint::new(txid, output_index),
-                sequence: Sequence(1),
+                sequence: format.get_htlc_sequence(true),
                 ..TxIn::default()
             }],
             output: vec![TxOut {
@@ -418,6 +438,7 @@ fn build_htlc_transactions(
 
 /// If `htlcs` fill more than one task, this also computes their scripts, in parallel.
 fn plan_htlc_outputs(
+    format: CommitmentFormat,
     owner: Side,
     keys: &CommitmentKeys,
     htlc_keys: &HtlcKeys,
@@ -426,7 +447,7 @@ fn plan_htlc_outputs(
     let plan_outputs = |htlcs: &[&Htlc]| -> Vec<_> {
         htlcs
             .iter()
-            .map(|htlc| plan_htlc_output(owner, keys, htlc_keys, htlc))
+            .map(|htlc| plan_htlc_output(format, owner, keys, htlc_keys, htlc))
             .collect()
     };
     if htlcs.len() <= HTLCS_PER_TASK {
@@ -441,12 +462,13 @@ fn plan_htlc_outputs(
 }
 
 fn plan_htlc_output(
+    format: CommitmentFormat,
     owner: Side,
     keys: &CommitmentKeys,
     htlc_keys: &HtlcKeys,
     htlc: &Htlc,
 ) -> PlannedOutput {
-    let tree = build_htlc_tree(owner, keys, htlc_keys, &htlc.as_terms());
+    let tree = build_htlc_tree(format, owner, keys, htlc_keys, &htlc.as_terms());
     PlannedOutput {
         second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
         ..PlannedOutput::from_tree(OutputKind::Htlc(*htlc), htlc.amount_msat / 1000, &tree)

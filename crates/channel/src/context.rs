@@ -11,9 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{MusigContext, Point};
 
 use crate::{
-    ChannelError, ChannelParameters, Side,
+    ChannelError, ChannelParameters, CommitmentFormat, Side,
     keys::hash_points,
-    scripts::{build_anchor_tree, build_to_remote_tree},
+    scripts::build_anchor_tree,
     taproot::{apply_tap_tweak, build_p2tr_script, compute_tap_tweak, serialize_x_only},
 };
 
@@ -76,8 +76,12 @@ impl ChannelContext {
             obscuring_factor: digest[26..]
                 .iter()
                 .fold(0, |factor, &byte| factor << 8 | u64::from(byte)),
-            local_static_keys: StaticOutputKeys::derive(&parameters.local_keys.payment_basepoint)?,
+            local_static_keys: StaticOutputKeys::derive(
+                parameters.format,
+                &parameters.local_keys.payment_basepoint,
+            )?,
             remote_static_keys: StaticOutputKeys::derive(
+                parameters.format,
                 &parameters.remote_keys.payment_basepoint,
             )?,
             parameters,
@@ -107,7 +111,7 @@ impl ChannelContext {
         build_p2tr_script(&self.get_counterparty_static_keys(owner).to_remote)
     }
 
-    /// Returns the script of the counterparty's anchor on every commitment of `owner`.
+    /// Returns the script of the counterparty's keyed anchor on every commitment of `owner`.
     pub fn build_counterparty_anchor_script(&self, owner: Side) -> ScriptBuf {
         build_p2tr_script(&self.get_counterparty_static_keys(owner).anchor)
     }
@@ -119,6 +123,7 @@ impl ChannelContext {
     /// Returns an unsigned transaction that spends the funding output, and its sighash.
     pub(crate) fn build_funding_spend(
         &self,
+        version: Version,
         sequence: Sequence,
         lock_time: LockTime,
         outputs: Vec<TxOut>,
@@ -132,7 +137,7 @@ impl ChannelContext {
             ..TxIn::default()
         };
         let transaction = Transaction {
-            version: Version::TWO,
+            version,
             lock_time,
             input: vec![input],
             output: outputs,
@@ -197,11 +202,9 @@ pub fn attach_funding_signature(transaction: &Transaction, signature: &[u8; 64])
 }
 
 impl StaticOutputKeys {
-    fn derive(payment_basepoint: &Point) -> Result<Self, ChannelError> {
+    fn derive(format: CommitmentFormat, payment_basepoint: &Point) -> Result<Self, ChannelError> {
         Ok(Self {
-            to_remote: serialize_x_only(
-                &build_to_remote_tree(payment_basepoint).compute_output_key()?,
-            ),
+            to_remote: serialize_x_only(&format.compute_to_remote_key(payment_basepoint)?),
             anchor: serialize_x_only(&build_anchor_tree(payment_basepoint).compute_output_key()?),
         })
     }

@@ -14,7 +14,7 @@ pub enum ChannelError {
     ZeroToSelfDelay,
     #[error("commitment number {number} does not fit in 48 bits")]
     CommitmentNumberTooLarge { number: u64 },
-    #[error("{offerer:?} offers {htlc_count} HTLCs, more than the limit of 483")]
+    #[error("{offerer:?} offers {htlc_count} HTLCs, more than the commitment format allows")]
     TooManyHtlcs { offerer: Side, htlc_count: usize },
     #[error("balances, HTLCs or anchors add up to more than funding_sat {funding_sat}")]
     AmountsExceedFunding { funding_sat: u64 },
@@ -24,6 +24,8 @@ pub enum ChannelError {
     ClosingFeeExceedsBalance { fee_sat: u64, balance_sat: u64 },
     #[error("the claim requires a per-commitment point")]
     MissingPerCommitmentPoint,
+    #[error("the shared anchor has no key")]
+    KeylessOutput,
     #[error("a revocation key requires the per-commitment secret")]
     MissingPerCommitmentSecret,
     #[error("the secrets do not match the signing key")]

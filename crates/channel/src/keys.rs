@@ -31,7 +31,8 @@ pub enum KeyDerivation {
 /// The BIP 341 x-only tweak of a key path spend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyPathTweak {
-    pub merkle_root: [u8; 32],
+    /// `None` for a BIP 86 output.
+    pub merkle_root: Option<[u8; 32]>,
     /// `TapTweak(x(derived_key) || merkle_root)`.
     pub tweak: [u8; 32],
 }

@@ -15,6 +15,7 @@ mod commitment;
 mod context;
 mod error;
 mod fee;
+mod format;
 mod keys;
 mod parameters;
 mod scripts;
@@ -34,12 +35,10 @@ pub use commitment::{
 };
 pub use context::{ChannelContext, FundingKey, attach_funding_signature};
 pub use error::ChannelError;
-pub use fee::{
-    ANCHOR_SAT, compute_commitment_fee_sat, compute_commitment_weight, compute_funder_cost_sat,
-    is_htlc_trimmed,
-};
+pub use fee::{compute_commitment_fee_sat, compute_commitment_weight, is_htlc_trimmed};
+pub use format::{ANCHOR_SAT, CommitmentFormat, MAX_SHARED_ANCHOR_SAT, get_shared_anchor_script};
 pub use keys::{
     Basepoint, CommitmentKeys, DerivedKey, HtlcKeys, KeyDerivation, KeyPathTweak, SigningKey,
 };
 pub use parameters::{ChannelParameters, PartyConfig, PartyKeys, Side};
-pub use spend::{LockTimeRule, SpendPlan};
+pub use spend::{INPUT_BASE_WEIGHT, LockTimeRule, SpendPlan};

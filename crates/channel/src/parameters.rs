@@ -1,10 +1,12 @@
 //! The values that two parties negotiate when they open a channel.
 
+use std::io::{self, Read, Write};
+
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::Point;
 
-use crate::borsh_adapter;
+use crate::{CommitmentFormat, borsh_adapter::Consensus};
 
 /// One of a channel's two parties, from the perspective of the party that holds the value.
 #[derive(
@@ -72,20 +74,59 @@ impl PartyConfig {
 }
 
 /// Everything that is fixed when a channel opens.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChannelParameters {
+    pub format: CommitmentFormat,
     pub local_keys: PartyKeys,
     pub remote_keys: PartyKeys,
     pub local_config: PartyConfig,
     pub remote_config: PartyConfig,
     /// The party that sent `open_channel` and pays the commitment fee and the anchors.
     pub funder: Side,
-    #[borsh(
-        serialize_with = "borsh_adapter::serialize",
-        deserialize_with = "borsh_adapter::deserialize"
-    )]
     pub funding_outpoint: OutPoint,
     pub funding_sat: u64,
+}
+
+/// The meaning of each value of the byte that encodes the format and the funder. Storage formats 1
+/// to 3 have only the first two, and certificates sign their bytes.
+const CHANNEL_TAGS: [(CommitmentFormat, Side); 4] = [
+    (CommitmentFormat::Anchors, Side::Local),
+    (CommitmentFormat::Anchors, Side::Remote),
+    (CommitmentFormat::ZeroFee, Side::Local),
+    (CommitmentFormat::ZeroFee, Side::Remote),
+];
+
+impl BorshSerialize for ChannelParameters {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let tag = (CHANNEL_TAGS.iter()).position(|pair| *pair == (self.format, self.funder));
+        let tag = tag.expect("every format has a tag for each funder") as u8;
+        (&self.local_keys, &self.remote_keys).serialize(writer)?;
+        (&self.local_config, &self.remote_config).serialize(writer)?;
+        (tag, Consensus(self.funding_outpoint), self.funding_sat).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChannelParameters {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (local_keys, remote_keys, local_config, remote_config) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (tag, Consensus(funding_outpoint), funding_sat) =
+            <(u8, _, _)>::deserialize_reader(reader)?;
+        let &(format, funder) = CHANNEL_TAGS.get(usize::from(tag)).ok_or_else(|| {
+            let message = format!("unknown tag {tag} of a commitment format and a funder");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })?;
+        Ok(Self {
+            format,
+            local_keys,
+            remote_keys,
+            local_config,
+            remote_config,
+            funder,
+            funding_outpoint,
+            funding_sat,
+        })
+    }
 }
 
 impl ChannelParameters {

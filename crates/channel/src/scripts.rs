@@ -5,15 +5,14 @@ use std::sync::LazyLock;
 use bitcoin::{
     hashes::{Hash, ripemd160},
     opcodes::all::{
-        OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_CLTV, OP_CSV, OP_DROP, OP_EQUALVERIFY, OP_HASH160,
-        OP_SIZE, OP_VERIFY,
+        OP_CHECKSIG, OP_CHECKSIGVERIFY, OP_CSV, OP_DROP, OP_EQUALVERIFY, OP_HASH160, OP_SIZE,
     },
     script::Builder,
 };
 use lnquorum_crypto::Point;
 
 use crate::{
-    CommitmentKeys, HtlcKeys, Side,
+    CommitmentFormat, CommitmentKeys, HtlcKeys, Side,
     taproot::{TaprootTree, serialize_x_only},
 };
 
@@ -32,7 +31,7 @@ pub(crate) struct HtlcScriptFields<'a> {
 }
 
 /// Leaves: delay, revocation.
-pub(crate) fn build_to_local_tree(keys: &CommitmentKeys, delay: u16) -> TaprootTree {
+pub(crate) fn build_two_leaf_to_local_tree(keys: &CommitmentKeys, delay: u16) -> TaprootTree {
     let revocation_leaf = Builder::new()
         .push_slice(serialize_x_only(&keys.delayed_key.key))
         .push_opcode(OP_DROP)
@@ -46,7 +45,7 @@ pub(crate) fn build_to_local_tree(keys: &CommitmentKeys, delay: u16) -> TaprootT
     }
 }
 
-pub(crate) fn build_to_remote_tree(payment_key: &Point) -> TaprootTree {
+pub(crate) fn build_delayed_to_remote_tree(payment_key: &Point) -> TaprootTree {
     TaprootTree {
         internal_key: *NUMS_POINT,
         first_leaf: push_delayed_check(Builder::new(), payment_key, 1).into_script(),
@@ -75,6 +74,7 @@ pub(crate) fn build_second_level_tree(keys: &CommitmentKeys, delay: u16) -> Tapr
 
 /// Leaves: the owner's path (a second-level transaction), the counterparty's path.
 pub(crate) fn build_htlc_tree(
+    format: CommitmentFormat,
     owner: Side,
     keys: &CommitmentKeys,
     htlc_keys: &HtlcKeys,
@@ -82,24 +82,16 @@ pub(crate) fn build_htlc_tree(
 ) -> TaprootTree {
     let owner_key = &htlc_keys.get_key(owner).key;
     let counterparty_key = &htlc_keys.get_key(owner.opposite()).key;
-    let preimage_check = Builder::new()
-        .push_opcode(OP_SIZE)
-        .push_int(32)
-        .push_opcode(OP_EQUALVERIFY)
-        .push_opcode(OP_HASH160)
-        .push_slice(ripemd160::Hash::hash(terms.payment_hash).to_byte_array())
-        .push_opcode(OP_EQUALVERIFY);
     let (owner_prefix, counterparty_leaf) = if terms.offerer == owner {
         (
             Builder::new(),
-            push_delayed_check(preimage_check, counterparty_key, 1),
+            format.build_preimage_leaf(counterparty_key, terms.payment_hash),
         )
     } else {
-        let timeout_leaf = push_delayed_check(Builder::new(), counterparty_key, 1)
-            .push_opcode(OP_VERIFY)
-            .push_int(terms.cltv_expiry.into())
-            .push_opcode(OP_CLTV);
-        (preimage_check, timeout_leaf)
+        (
+            push_preimage_hashes(Builder::new(), terms.payment_hash).push_opcode(OP_EQUALVERIFY),
+            format.build_timeout_leaf(counterparty_key, terms.cltv_expiry),
+        )
     };
     let owner_leaf = owner_prefix
         .push_slice(serialize_x_only(owner_key))
@@ -109,15 +101,25 @@ pub(crate) fn build_htlc_tree(
     TaprootTree {
         internal_key: keys.revocation_key,
         first_leaf: owner_leaf.into_script(),
-        second_leaf: Some(counterparty_leaf.into_script()),
+        second_leaf: Some(counterparty_leaf),
     }
 }
 
 /// Appends a check of a signature by `key` and of a relative lock time of `delay` blocks.
-fn push_delayed_check(builder: Builder, key: &Point, delay: u16) -> Builder {
+pub(crate) fn push_delayed_check(builder: Builder, key: &Point, delay: u16) -> Builder {
     builder
         .push_slice(serialize_x_only(key))
         .push_opcode(OP_CHECKSIGVERIFY)
         .push_int(delay.into())
         .push_opcode(OP_CSV)
+}
+
+/// Appends a check of the preimage's size, and leaves its hash and the expected one on the stack.
+pub(crate) fn push_preimage_hashes(builder: Builder, payment_hash: &[u8; 32]) -> Builder {
+    builder
+        .push_opcode(OP_SIZE)
+        .push_int(32)
+        .push_opcode(OP_EQUALVERIFY)
+        .push_opcode(OP_HASH160)
+        .push_slice(ripemd160::Hash::hash(payment_hash).to_byte_array())
 }

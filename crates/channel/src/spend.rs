@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The non-witness weight of an input: outpoint, empty script and sequence.
-const INPUT_BASE_WEIGHT: u64 = 4 * (36 + 1 + 4);
+pub const INPUT_BASE_WEIGHT: u64 = 4 * (36 + 1 + 4);
 
 /// The `nLockTime` that a spending transaction needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub enum LockTimeRule {
 pub struct SpendPlan {
     /// The script of the claimed output.
     pub script_pubkey: ScriptBuf,
+    /// The version of the spending transaction.
+    pub version: Version,
     /// The input's `nSequence`. It is mandatory if it is a relative lock time, else a default.
     pub sequence: Sequence,
     pub lock_time: LockTimeRule,
@@ -164,6 +166,7 @@ impl SpendPlan {
         let output_key = tree.compute_output_key()?;
         Ok(Self {
             script_pubkey: build_p2tr_script(&serialize_x_only(&output_key)),
+            version: Version::TWO,
             sequence,
             lock_time: LockTimeRule::Any,
             second_level_script: None,
@@ -178,14 +181,15 @@ impl SpendPlan {
     }
 
     pub(crate) fn from_key_path(
-        tree: &TaprootTree,
+        tree: Option<&TaprootTree>,
         internal_key: SigningKey,
     ) -> Result<Self, ChannelError> {
-        let merkle_root = tree.compute_merkle_root();
-        let tweak = compute_tap_tweak(&tree.internal_key, Some(&merkle_root));
-        let output_key = apply_tap_tweak(&tree.internal_key, &tweak)?;
+        let merkle_root = tree.map(TaprootTree::compute_merkle_root);
+        let tweak = compute_tap_tweak(&internal_key.derived_key, merkle_root.as_ref());
+        let output_key = apply_tap_tweak(&internal_key.derived_key, &tweak)?;
         Ok(Self {
             script_pubkey: build_p2tr_script(&serialize_x_only(&output_key)),
+            version: Version::TWO,
             sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
             lock_time: LockTimeRule::Any,
             second_level_script: None,
@@ -214,8 +218,8 @@ impl SpendPlan {
         if prevout.script_pubkey != self.script_pubkey {
             return Err("the prevout's script_pubkey is not the claimed script");
         }
-        if transaction.version != Version::TWO {
-            return Err("the transaction version is not 2");
+        if transaction.version != self.version {
+            return Err("the transaction version is not that of the claim");
         }
         if self.sequence.is_relative_lock_time() && input.sequence != self.sequence {
             return Err("the sequence is not the required relative lock time");

@@ -1,7 +1,6 @@
 //! Channel establishment up to the first commitments, as funder and as fundee.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
@@ -9,7 +8,7 @@ use lnquorum_channel::wire::{
     AcceptChannel, ChannelId, Features, FundingCreated, FundingSigned, Message, OpenChannel,
     PartialSignatureWithNonce, PublicNonceBytes,
 };
-use lnquorum_channel::{FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side};
+use lnquorum_channel::{CommitmentFormat, FundingKey, PartyConfig, PartyKeys, Side};
 use lnquorum_client::{CertifiedStep, ClientError, StepRequest};
 use lnquorum_crypto::{Point, PublicNonce};
 use lnquorum_protocol::ledger::LedgerView;
@@ -73,11 +72,17 @@ async fn accept_channel(
             request.chain_hash
         )));
     }
-    let peer_nonce = check_channel_type(&request.channel_type, &request.next_local_nonce)?;
+    let format = CommitmentFormat::from_initial_feerate(request.feerate_per_kw);
+    let peer_nonce = check_channel_type(
+        request.feerate_per_kw,
+        &request.channel_type,
+        &request.next_local_nonce,
+    )?;
     let limits = &node.client.get_settings().limits;
     let local_config = build_local_config(
         node,
         limits,
+        format,
         request.funding_sat,
         request.config.dust_limit_sat,
     );
@@ -100,7 +105,7 @@ async fn accept_channel(
         keys,
         first_per_commitment_point,
         upfront_shutdown_script: ScriptBuf::new(),
-        channel_type: Some(Features::build_channel_type()),
+        channel_type: Some(Features::build_channel_type(format)),
         next_local_nonce: Some(nonce),
     });
 
@@ -166,28 +171,40 @@ pub(crate) async fn open_channel(
             hex::encode(request.peer_id)
         ))
     })?;
-    check_peer_features(&connection, request.funding_sat)?;
     let push_approval = crate::control::decode_approval(&request.push_approval)?;
     let limits = &node.client.get_settings().limits;
     node.client.check_daily_fee_limit(request.funding_sat)?;
-    let target_feerate_per_kw = estimate_commitment_feerate(node)
-        .await
-        .ok_or_else(|| ControlError::Unavailable("the ledger gives no feerate".into()))?;
+    let format = select_format(&connection, limits, request.funding_sat)?;
+    let target_feerate_per_kw = match format.has_commitment_fee() {
+        true => Some(
+            estimate_commitment_feerate(node)
+                .await
+                .ok_or_else(|| ControlError::Unavailable("the ledger gives no feerate".into()))?,
+        ),
+        false => None,
+    };
     let open_height = get_open_height(node).await?;
     let (mut slot, push_msat) = match &push_approval {
         Some(approval) => find_push_slot(node, approval)?,
         None => (lease_slot(node, false).await?, 0),
     };
     let (keys, first_per_commitment_point, nonce) = describe_slot(node, &slot.state)?;
-    let local_config =
-        build_local_config(node, limits, request.funding_sat, limits.max_dust_limit_sat);
+    let local_config = build_local_config(
+        node,
+        limits,
+        format,
+        request.funding_sat,
+        limits.max_dust_limit_sat,
+    );
     let temporary_channel_id = ChannelId(node.client.generate_randomness());
     // The peer has not named its terms yet, and most likely asks for the same reserve.
     let spare_sat = (request.funding_sat.saturating_sub(push_msat.div_ceil(1000)))
         .saturating_sub(local_config.channel_reserve_sat);
-    let feerate_per_kw = target_feerate_per_kw
-        .min(compute_affordable_feerate(spare_sat, 0))
-        .max(limits.min_feerate_per_kw);
+    let feerate_per_kw = target_feerate_per_kw.map_or(0, |target| {
+        target
+            .min(compute_affordable_feerate(spare_sat, 0))
+            .max(limits.min_feerate_per_kw)
+    });
     let terms = OpeningParameters {
         funder: Side::Local,
         funding_sat: request.funding_sat,
@@ -209,7 +226,7 @@ pub(crate) async fn open_channel(
         first_per_commitment_point,
         channel_flags: 0,
         upfront_shutdown_script: ScriptBuf::new(),
-        channel_type: Some(Features::build_channel_type()),
+        channel_type: Some(Features::build_channel_type(format)),
         next_local_nonce: Some(nonce),
     });
 
@@ -218,7 +235,11 @@ pub(crate) async fn open_channel(
         else {
             return Err(ControlError::Refused("expected accept_channel".into()));
         };
-        let peer_nonce = check_channel_type(&accepted.channel_type, &accepted.next_local_nonce)?;
+        let peer_nonce = check_channel_type(
+            feerate_per_kw,
+            &accepted.channel_type,
+            &accepted.next_local_nonce,
+        )?;
         OpeningParameters {
             remote_config: accepted.config,
             ..terms
@@ -420,6 +441,7 @@ fn build_first_hold(signature: &PartialSignatureWithNonce) -> Result<Operation, 
 fn build_local_config(
     node: &Node,
     limits: &Limits,
+    format: CommitmentFormat,
     funding_sat: u64,
     peer_dust_limit_sat: u64,
 ) -> PartyConfig {
@@ -429,31 +451,52 @@ fn build_local_config(
         channel_reserve_sat: (funding_sat / 100)
             .max(DUST_LIMIT_SAT)
             .max(peer_dust_limit_sat.min(limits.max_dust_limit_sat)),
-        max_accepted_htlcs: (node.limits.max_accepted_htlcs.get()).min(MAX_HTLC_COUNT as u16),
+        max_accepted_htlcs: (node.limits.max_accepted_htlcs.get()).min(format.get_max_htlc_count()),
         max_htlc_value_in_flight_msat: funding_sat.saturating_mul(1000),
         htlc_minimum_msat: 1,
     }
 }
 
-fn check_peer_features(connection: &Connection, funding_sat: u64) -> Result<(), ControlError> {
-    match connection.max_funding_sat.load(Ordering::Relaxed) {
-        0 => Err(ControlError::Refused(
-            "the peer lacks option_simple_taproot or option_independent_secrets".into(),
-        )),
+/// Returns the preferred format among those with which the peer accepts a channel of `funding_sat`.
+fn select_format(
+    connection: &Connection,
+    limits: &Limits,
+    funding_sat: u64,
+) -> Result<CommitmentFormat, ControlError> {
+    let features = connection.features.get().cloned().unwrap_or_default();
+    let format = (CommitmentFormat::ALL.into_iter())
+        .find(|format| features.supports_channel_type(*format))
+        .ok_or_else(|| {
+            ControlError::Refused(format!(
+                "the peer lacks {} or option_independent_secrets",
+                CommitmentFormat::ZeroFee
+            ))
+        })?;
+    limits.check_format(format)?;
+    match features.get_max_funding_sat() {
         max_sat if funding_sat > max_sat => Err(ControlError::Refused(format!(
             "the peer lacks option_support_large_channel: expected amount_sat at most {max_sat}, got {funding_sat}"
         ))),
-        _ => Ok(()),
+        _ => Ok(format),
     }
 }
 
-/// Returns the peer's nonce if the channel type is the supported one.
+/// Returns the peer's nonce if `channel_type` is the one that the initial `feerate_per_kw` requires.
 fn check_channel_type(
+    feerate_per_kw: u32,
     channel_type: &Option<Features>,
     nonce: &Option<PublicNonceBytes>,
 ) -> Result<PublicNonce, ControlError> {
-    if channel_type.as_ref() != Some(&Features::build_channel_type()) {
-        return Err(ControlError::Refused("unsupported channel_type: expected a simple taproot channel with option_independent_secrets".into()));
+    let Some(format) = channel_type.as_ref().and_then(Features::parse_channel_type) else {
+        return Err(ControlError::Refused(format!(
+            "unsupported channel_type: expected {} with option_independent_secrets",
+            CommitmentFormat::ZeroFee
+        )));
+    };
+    if format != CommitmentFormat::from_initial_feerate(feerate_per_kw) {
+        return Err(ControlError::Refused(format!(
+            "channel_type {format} cannot have feerate_per_kw {feerate_per_kw}"
+        )));
     }
     let nonce = nonce
         .as_ref()

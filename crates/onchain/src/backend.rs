@@ -22,11 +22,19 @@ pub enum OnChainError {
         /// The amount needed, including the fee and the change.
         required_sat: u64,
     },
-    /// This watchtower has spent its limit on fees that no HTLC's share of the reserve covers.
+    /// This process has spent its limit on fees that no HTLC's share of the reserve covers.
     #[error("the fees of the last 144 blocks have reached daily_fee_limit_sat {limit_sat}")]
     DailyFeeLimit {
         /// The limit.
         limit_sat: u64,
+    },
+    /// A zero-fee commitment is not broadcast, because its fee would take too much of what it rescues.
+    #[error(
+        "a close rescues {stake_sat} sat, which is not worth its fee; waiting for the peer's close or a lower feerate"
+    )]
+    NotWorthFee {
+        /// Our balance and the HTLCs that are worth claiming.
+        stake_sat: u64,
     },
     /// The ledger is unreachable or rejected a transaction.
     #[error(transparent)]

@@ -9,7 +9,7 @@ use bitcoin::{Transaction, Txid};
 use lnquorum_channel::{ChannelContext, Htlc, OutputKind, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse, HtlcRecord};
-use lnquorum_protocol::{LocalCommitment, RemoteSecret};
+use lnquorum_protocol::{LocalCommitment, RemoteSecret, VoterIndex};
 
 use crate::query::query_any_voter;
 use crate::{Backend, ChannelRecord, OnChainError};
@@ -43,6 +43,17 @@ pub(super) enum ClosingKind {
     },
 }
 
+impl ClosingKind {
+    fn from_secret(number: u64, secret: RemoteSecret) -> Option<Self> {
+        let point = Point::from_secret(&secret.0).ok()?;
+        Some(Self::Revoked {
+            number,
+            secret,
+            point,
+        })
+    }
+}
+
 impl Closing {
     /// Identifies `transaction` as far as `record` allows.
     pub fn identify(
@@ -64,7 +75,7 @@ impl Closing {
             return Ok(closing);
         }
         let output_kinds = context.classify_outputs(&transaction, Side::Remote, None, &[])?;
-        let mut closing = Self {
+        let closing = Self {
             transaction,
             txid,
             kind: ClosingKind::Remote {
@@ -73,19 +84,22 @@ impl Closing {
             },
             output_kinds,
         };
-        if let Some(kind) = record
-            .list_pending_secrets(number)
-            .find_map(|secret| closing.authenticate_secret(context, number, secret))
-        {
-            closing.kind = kind;
-        } else {
-            let point = record
-                .list_remote_points(channel, number)
-                .into_iter()
-                .find(|point| closing.is_own_point(context, point));
-            closing.kind = ClosingKind::Remote { number, point };
+        let candidates = record.list_candidate_htlcs();
+        let revoked = (record.list_pending_secrets(number))
+            .filter_map(|secret| ClosingKind::from_secret(number, secret));
+        let unrevoked = (record.list_remote_points(channel, number).into_iter()).map(|point| {
+            ClosingKind::Remote {
+                number,
+                point: Some(point),
+            }
+        });
+        for kind in revoked.chain(unrevoked) {
+            let mut assumed = closing.assume_kind(context, kind)?;
+            assumed.match_outputs(context, &candidates)?;
+            if assumed.is_point_proven() {
+                return Ok(assumed);
+            }
         }
-        closing.match_outputs(context, &record.list_candidate_htlcs())?;
         Ok(closing)
     }
 
@@ -182,7 +196,7 @@ impl Closing {
             let (kind, htlcs) = entry
                 .and_then(|entry| {
                     Some((
-                        self.authenticate_secret(context, number, RemoteSecret(entry.secret))?,
+                        ClosingKind::from_secret(number, RemoteSecret(entry.secret))?,
                         entry.htlcs,
                     ))
                 })
@@ -191,14 +205,14 @@ impl Closing {
                         "voter {voter} lacks secret {number} of slot {slot}"
                     ))
                 })?;
-            let mut closing = Self {
-                kind,
-                ..self.clone()
-            };
+            let mut closing = self.assume_kind(context, kind)?;
             let mut candidates = record.list_candidate_htlcs();
             candidates.extend(htlcs.iter().map(convert_record));
             closing.match_outputs(context, &candidates)?;
-            Ok(closing)
+            // Without a balance of the peer, only an HTLC can prove the secret.
+            closing
+                .scan_htlcs(backend, record, voter, Self::is_point_proven)
+                .await
         })
         .await
     }
@@ -209,75 +223,70 @@ impl Closing {
         backend: &dyn Backend,
         record: &ChannelRecord,
     ) -> Result<Self, OnChainError> {
-        let ClosingKind::Revoked { number, .. } = self.kind else {
-            return Ok(self.clone());
-        };
-        let (slot, channel) = (record.state.slot, record.state.get_channel()?);
         let voter_count = backend.get_cluster().voters().len();
-        query_any_voter(voter_count, slot, |voter| async move {
-            let (mut closing, mut end) = (self.clone(), channel.history.count.min(number + 1));
-            while !closing.is_complete() {
-                match backend
-                    .request_history(voter, HistoryRequest::ReadHtlcs { slot, end })
-                    .await?
-                {
-                    HistoryResponse::Htlcs { start, htlcs } if start < end => {
-                        for chunk in htlcs.chunks(MATCH_CHUNK_SIZE) {
-                            closing.match_outputs(
-                                &channel.setup.context,
-                                &Vec::from_iter(chunk.iter().map(convert_record)),
-                            )?;
-                            tokio::task::yield_now().await;
-                        }
-                        end = start;
-                    }
-                    _ => {
-                        return Err(OnChainError::Unavailable(format!(
-                            "voter {voter} lacks HTLCs below commitment {end} of slot {slot}"
-                        )));
-                    }
-                }
-            }
-            Ok(closing)
+        query_any_voter(voter_count, record.state.slot, |voter| {
+            self.clone()
+                .scan_htlcs(backend, record, voter, Self::is_complete)
         })
         .await
     }
 
-    /// Tells whether `point` is that of this commitment of the peer. Any point fits a commitment
-    /// that has no output which depends on it. Otherwise the peer's anchor is present.
-    fn is_own_point(&self, context: &ChannelContext, point: &Point) -> bool {
-        let static_scripts = [
-            context.build_to_remote_script(Side::Remote),
-            context.build_counterparty_anchor_script(Side::Remote),
-        ];
-        let scripts = || {
-            self.transaction
-                .output
-                .iter()
-                .map(|output| &output.script_pubkey)
+    /// Matches the HTLC records of `voter`, backward from a revoked commitment, until `is_done`.
+    async fn scan_htlcs(
+        mut self,
+        backend: &dyn Backend,
+        record: &ChannelRecord,
+        voter: VoterIndex,
+        is_done: fn(&Self) -> bool,
+    ) -> Result<Self, OnChainError> {
+        let ClosingKind::Revoked { number, .. } = self.kind else {
+            return Ok(self);
         };
-        scripts().all(|script| static_scripts.contains(script))
-            || context
-                .build_owner_anchor_script(Side::Remote, point)
-                .is_ok_and(|anchor| {
-                    !static_scripts.contains(&anchor) && scripts().any(|script| *script == anchor)
-                })
+        let (slot, channel) = (record.state.slot, record.state.get_channel()?);
+        let mut end = channel.history.count.min(number + 1);
+        while !is_done(&self) {
+            match backend
+                .request_history(voter, HistoryRequest::ReadHtlcs { slot, end })
+                .await?
+            {
+                HistoryResponse::Htlcs { start, htlcs } if start < end => {
+                    for chunk in htlcs.chunks(MATCH_CHUNK_SIZE) {
+                        self.match_outputs(
+                            &channel.setup.context,
+                            &Vec::from_iter(chunk.iter().map(convert_record)),
+                        )?;
+                        tokio::task::yield_now().await;
+                    }
+                    end = start;
+                }
+                _ => {
+                    return Err(OnChainError::Unavailable(format!(
+                        "voter {voter} lacks secret {number} or HTLCs below commitment {end} of slot {slot}"
+                    )));
+                }
+            }
+        }
+        Ok(self)
     }
 
-    fn authenticate_secret(
+    /// Returns this commitment of the peer as `kind`, with the outputs that need no HTLC record.
+    fn assume_kind(
         &self,
         context: &ChannelContext,
-        number: u64,
-        secret: RemoteSecret,
-    ) -> Option<ClosingKind> {
-        let point = Point::from_secret(&secret.0)
-            .ok()
-            .filter(|point| self.is_own_point(context, point))?;
-        Some(ClosingKind::Revoked {
-            number,
-            secret,
-            point,
-        })
+        kind: ClosingKind,
+    ) -> Result<Self, OnChainError> {
+        let mut closing = Self {
+            kind,
+            ..self.clone()
+        };
+        closing.output_kinds =
+            context.classify_outputs(&self.transaction, Side::Remote, closing.get_point(), &[])?;
+        Ok(closing)
+    }
+
+    /// Tells whether the assumed point is right. Any point fits if no output depends on it.
+    fn is_point_proven(&self) -> bool {
+        self.is_complete() || self.output_kinds.iter().any(OutputKind::proves_point)
     }
 
     /// Classifies the still unknown outputs of a commitment of the peer.

@@ -1,8 +1,8 @@
 //! Getting a commitment confirmed, ours or the peer's, with a spend of our anchor.
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use lnquorum_channel::Claim;
 use lnquorum_channel::borsh_adapter::Consensus;
+use lnquorum_channel::{Claim, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::spend::{ChannelClaims, ClaimInput, CommitmentKey, WALLET_INPUT_WEIGHT};
 
@@ -10,7 +10,7 @@ use crate::OnChainError;
 use crate::broadcast::Broadcaster;
 use crate::fee_payment::FeePayment;
 use crate::fees::{compute_fee_sat, compute_package_feerate};
-use crate::mempool::{find_spender, find_transaction};
+use crate::mempool::{find_spenders, find_transaction};
 use crate::stake::Stake;
 
 /// A close whose commitment is in no block.
@@ -33,11 +33,9 @@ impl Broadcaster<'_> {
         let context = &self.record.state.channel.as_ref()?.setup.context;
         // The peer can give the anchor's script to an output of a mutual close.
         context.extract_commitment_number(transaction)?;
-        let claim = match local_point {
-            Some(_) => Claim::LocalCommitmentAnchor,
-            None => Claim::RemoteCommitmentAnchor,
-        };
-        let script = claim.resolve(context, local_point).ok()?.script_pubkey;
+        let owner = local_point.map_or(Side::Remote, |_| Side::Local);
+        let claim = Claim::from_anchor(context.parameters().format, owner);
+        let script = claim.build_script(context, local_point).ok()?;
         let mut outputs = (0..).zip(&transaction.output);
         let (vout, output) = outputs.find(|(_, output)| output.script_pubkey == script)?;
         Some(ChannelClaims {
@@ -84,8 +82,19 @@ impl Broadcaster<'_> {
     ) -> Result<(), OnChainError> {
         let outpoint = anchor.inputs[0].outpoint;
         let is_in_mempool = close.spender == Some(outpoint.txid);
+        let format = self.record.state.get_channel()?.parameters().format;
+        // Under BIP 431 our child must replace that of any output.
+        let vouts = match format.is_topology_restricted() {
+            true => 0..commitment.output.len() as u32,
+            false => outpoint.vout..outpoint.vout + 1,
+        };
+        let outpoints = Vec::from_iter(vouts.map(|vout| OutPoint { vout, ..outpoint }));
         let child = match is_in_mempool {
-            true => find_spender(self.rpc, outpoint).await,
+            true => find_spenders(self.rpc, &outpoints)
+                .await
+                .into_iter()
+                .flatten()
+                .next(),
             false => None,
         };
         // A bid is for the funding output, because the peer can switch to another commitment.
@@ -116,6 +125,10 @@ impl Broadcaster<'_> {
             Some(_) => compute_fee_sat(max_feerate, terms.parent_weight) > terms.parent_fee_sat,
             None => max_feerate >= target.compute_feerate(&terms, WALLET_INPUT_WEIGHT),
         };
+        if !is_worth_fee && result.is_err() && !format.has_commitment_fee() {
+            let stake_sat = close.stake.total_sat;
+            return Err(OnChainError::NotWorthFee { stake_sat });
+        }
         if !is_worth_fee || !is_in_mempool && self.is_confirmed(outpoint).await {
             return Ok(result?);
         }

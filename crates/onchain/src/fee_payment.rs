@@ -79,6 +79,14 @@ impl Broadcaster<'_> {
             target: payment.target,
             terms: payment.terms,
         };
+        if self.role == Role::Node {
+            // Fundings and other closes wait for the wallet's output.
+            let target = (payment.target).with_min_feerate(self.estimate_urgent_feerate().await);
+            return vec![Attempt {
+                target,
+                ..build_attempt(FeeSource::Wallet)
+            }];
+        }
         let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];
         if payment.deadline.is_none() {
             // Only a transaction that confirms soon gets the reserve's only output.
@@ -154,9 +162,13 @@ impl Broadcaster<'_> {
             < self.estimate_urgent_feerate().await;
         let mut lease = self.lease_replaced_inputs(payment, &attempt).await;
         lease.share = self.select_share(payment, account, is_slow);
-        // A slow claim delays its descendants, the peer can exhaust a commitment's limits, and the
-        // wallet's inputs must be confirmed.
-        let may_join_chain = !is_slow && payment.parent.is_none() && account == Account::FeeReserve;
+        // A slow claim delays its descendants, the peer can exhaust a commitment's limits, the
+        // wallet's inputs must be confirmed, and BIP 431 allows no chain.
+        let format = self.record.state.get_channel()?.parameters().format;
+        let may_join_chain = !is_slow
+            && payment.parent.is_none()
+            && account == Account::FeeReserve
+            && !format.is_topology_restricted();
         let unconfirmed = match may_join_chain && payment.replaced.is_none() {
             true => Unconfirmed::WithBudget { fee_sat },
             false => Unconfirmed::Never,

@@ -49,9 +49,9 @@ const EVENT_QUEUE_CAPACITY: usize = 4096;
 /// The kind of process that runs a resolver, which decides what it pays for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Broadcasts commitments, and claims with one input that pay their own fee.
+    /// Broadcasts commitments, spends of shared anchors, and claims with one input that pay their own fee.
     Node,
-    /// Also broadcasts anchor spends and HTLC transactions.
+    /// Also spends the fee reserve, and broadcasts spends of keyed anchors and HTLC transactions.
     Watchtower,
     /// Also spends the wallet on closes without a deadline, and has no daily limit.
     Recovery,

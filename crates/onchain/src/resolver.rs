@@ -155,7 +155,10 @@ impl<'a> Pass<'a> {
         broadcaster: &Broadcaster<'_>,
         funding_outpoint: OutPoint,
     ) -> Result<Txid, OnChainError> {
-        let (rpc, spends_anchors) = (broadcaster.rpc, broadcaster.role != Role::Node);
+        let (rpc, channel) = (broadcaster.rpc, broadcaster.record.state.get_channel()?);
+        // The node alone must be able to get its commitment confirmed.
+        let spends_anchors =
+            broadcaster.role != Role::Node || !channel.parameters().format.has_commitment_fee();
         let spender = find_spender(rpc, funding_outpoint).await;
         let close = self.assess_close(broadcaster, spender).await;
         if let Some(txid) = spender

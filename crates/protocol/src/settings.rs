@@ -128,6 +128,8 @@ pub struct Limits {
     pub small_forward_sat: u64,
     /// The total of the small forwards on closed channels that may be failed back in 24 hours.
     pub daily_write_off_limit_sat: u64,
+    /// Whether new channels may have keyed anchors, with which a peer can pin a commitment.
+    pub allow_anchor_channels: bool,
 }
 
 /// Precedes the version of an encoding of [`Limits`]. No valid limits in encodings 1 to 3 start so.
@@ -181,6 +183,7 @@ define_limits_encoding!(
     allowance_slot,
     small_forward_sat,
     daily_write_off_limit_sat,
+    allow_anchor_channels,
 );
 
 impl BorshDeserialize for Limits {
@@ -298,6 +301,7 @@ impl Default for Limits {
             allowance_slot: PAYMENT_SLOT,
             small_forward_sat: 10_000,
             daily_write_off_limit_sat: 250_000,
+            allow_anchor_channels: true,
         }
     }
 }

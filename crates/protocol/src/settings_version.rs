@@ -121,6 +121,7 @@ fn find_tightened_limit(named: &Limits, current: &Limits) -> Option<&'static str
         max_dust_exposure_sat <,
         min_expiry_gap_blocks >,
         confirmation_depth >,
+        allow_anchor_channels <,
         small_forward_sat <,
         daily_write_off_limit_sat <
     );

@@ -234,7 +234,8 @@ pub enum Evidence {
     /// On the ledger: that channel's funding output is spent at depth, and the spending
     /// transaction has no such HTLC output, or has one that is spent at depth too.
     Ledger {
-        /// The confirmed commitment's point. It is ignored for a transaction with at most two outputs.
+        /// The confirmed commitment's point. Unless an output proves it, every output of the HTLC's
+        /// amount must be spent.
         per_commitment_point: Point,
     },
     /// Nowhere: the forward is small and has expired, and the allowance table has its charge.
@@ -296,7 +297,7 @@ pub struct Opening {
     pub push_msat: u64,
     /// The approval of `push_msat`, if we fund and it is not zero.
     pub push_approval: Option<Approval>,
-    /// The feerate of both commitments 0.
+    /// The feerate of both commitments 0. As in BOLT 2, it is 0 exactly for zero-fee commitments.
     pub feerate_per_kw: u32,
     /// What we sent in `open_channel` or `accept_channel`.
     pub local_config: PartyConfig,

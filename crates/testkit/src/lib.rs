@@ -9,6 +9,7 @@ pub mod link;
 pub mod mutation;
 pub mod peers;
 pub mod script;
+pub mod shared_anchor;
 
 /// Returns the default limits, with a daily fee limit that lets a test fund thousands of channels.
 pub fn build_test_limits() -> lnquorum_protocol::Limits {

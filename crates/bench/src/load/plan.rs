@@ -1,6 +1,6 @@
 //! Channel sizes and held HTLCs for a workload.
 
-use lnquorum_channel::compute_funder_cost_sat;
+use lnquorum_channel::CommitmentFormat;
 
 use super::arrivals::{ARRIVALS_PER_FORWARD, ChannelDistribution};
 use crate::workload::{MAX_HTLC_COUNT_PER_DIRECTION, Workload};
@@ -59,8 +59,8 @@ pub fn plan_channels(workload: &Workload, min_node_total_sat: u64) -> Vec<Channe
         let max_htlc_count = 2 * plan
             .liquidity_htlc_count
             .min(MAX_HTLC_COUNT_PER_DIRECTION.into());
-        let fee_sat =
-            compute_funder_cost_sat(2 * (FEERATE_PER_KW + 1), max_htlc_count as usize + 1);
+        let fee_sat = CommitmentFormat::Anchors
+            .compute_funder_cost_sat(2 * (FEERATE_PER_KW + 1), max_htlc_count as usize + 1);
         // Doubling the amount covers the reserve on the reserve itself.
         let margin_sat = fee_sat + compute_reserve_sat(4 * (plan.node_sat + fee_sat));
         plan.node_sat += margin_sat;

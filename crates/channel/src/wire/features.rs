@@ -1,11 +1,13 @@
 //! BOLT 9 feature vectors.
 
 use super::{WireError, encoding::Field};
+use crate::CommitmentFormat;
 
 const LARGE_CHANNEL: usize = 18;
 const SHUTDOWN_ANYSEGWIT: usize = 26;
 const SIMPLE_CLOSE: usize = 60;
 const SIMPLE_TAPROOT: usize = 80;
+const TAPROOT_ZERO_FEE: usize = 82;
 const INDEPENDENT_SECRETS: usize = 266;
 
 /// The features that BOLT 9 marks as ASSUMED, and that other implementations require in `init`:
@@ -14,20 +16,22 @@ const INDEPENDENT_SECRETS: usize = 266;
 const ASSUMED_FEATURES: [usize; 5] = [0, 8, 12, 14, 44];
 
 /// The even bits of the other features that this crate's users implement:
-/// `option_anchors` and the five above.
-const OPTIONAL_FEATURES: [usize; 6] = [
+/// `option_anchors` and the six above.
+const OPTIONAL_FEATURES: [usize; 7] = [
     LARGE_CHANNEL,
     22,
     SHUTDOWN_ANYSEGWIT,
     SIMPLE_CLOSE,
     SIMPLE_TAPROOT,
+    TAPROOT_ZERO_FEE,
     INDEPENDENT_SECRETS,
 ];
 
 /// Each supported feature that depends on one which is not assumed, with that dependency.
-const DEPENDENCIES: [(usize, usize); 2] = [
+const DEPENDENCIES: [(usize, usize); 3] = [
     (SIMPLE_CLOSE, SHUTDOWN_ANYSEGWIT),
     (SIMPLE_TAPROOT, SIMPLE_CLOSE),
+    (TAPROOT_ZERO_FEE, SIMPLE_CLOSE),
 ];
 
 /// A set of feature bits, as in `init` or `channel_type`.
@@ -48,10 +52,29 @@ impl Features {
         Self { bytes }
     }
 
-    /// Returns the only supported `channel_type`: `option_simple_taproot` with
-    /// `option_independent_secrets`.
-    pub fn build_channel_type() -> Self {
-        Self::from_bits([SIMPLE_TAPROOT, INDEPENDENT_SECRETS])
+    /// Returns the `channel_type` of `format`, which includes `option_independent_secrets`.
+    pub fn build_channel_type(format: CommitmentFormat) -> Self {
+        Self::from_bits([get_format_bit(format), INDEPENDENT_SECRETS])
+    }
+
+    /// Returns the format of this `channel_type`, if it is a supported one.
+    pub fn parse_channel_type(&self) -> Option<CommitmentFormat> {
+        (CommitmentFormat::ALL.into_iter())
+            .find(|format| *self == Self::build_channel_type(*format))
+    }
+
+    /// Returns these features without the unknown ones, which can take 64 kB.
+    pub fn select_supported(&self) -> Self {
+        let bits = iterate_supported_features().flat_map(|even_bit| [even_bit, even_bit + 1]);
+        Self::from_bits(bits.filter(|bit| self.has_bit(*bit)))
+    }
+
+    /// Returns these features without that of `format`.
+    pub fn without_format(&self, format: CommitmentFormat) -> Self {
+        Self::from_bits(
+            self.iterate_bits()
+                .filter(|bit| bit & !1 != get_format_bit(format)),
+        )
     }
 
     /// Returns the features to send in `init`, all as optional bits.
@@ -66,21 +89,16 @@ impl Features {
             .is_some_and(|byte| byte >> (bit % 8) & 1 == 1)
     }
 
-    /// Returns whether a peer with these `init` features can use the supported channel type.
-    pub fn supports_channel_type(&self) -> bool {
-        self.has_feature(SIMPLE_TAPROOT) && self.has_bit(INDEPENDENT_SECRETS + 1)
+    /// Returns whether a peer with these `init` features can use the channel type of `format`.
+    pub fn supports_channel_type(&self, format: CommitmentFormat) -> bool {
+        self.has_feature(get_format_bit(format)) && self.has_bit(INDEPENDENT_SECRETS + 1)
     }
 
-    /// Returns the largest channel that a peer with these `init` features accepts, or 0 if it
-    /// cannot use the supported channel type.
+    /// Returns the largest channel that a peer with these `init` features accepts.
     pub fn get_max_funding_sat(&self) -> u64 {
-        match (
-            self.supports_channel_type(),
-            self.has_feature(LARGE_CHANNEL),
-        ) {
-            (false, _) => 0,
-            (true, false) => (1 << 24) - 1,
-            (true, true) => u64::MAX,
+        match self.has_feature(LARGE_CHANNEL) {
+            false => (1 << 24) - 1,
+            true => u64::MAX,
         }
     }
 
@@ -123,6 +141,13 @@ impl Features {
 
     fn iterate_bits(&self) -> impl Iterator<Item = usize> {
         (0..self.bytes.len() * 8).filter(|&bit| self.has_bit(bit))
+    }
+}
+
+fn get_format_bit(format: CommitmentFormat) -> usize {
+    match format {
+        CommitmentFormat::Anchors => SIMPLE_TAPROOT,
+        CommitmentFormat::ZeroFee => TAPROOT_ZERO_FEE,
     }
 }
 

@@ -83,7 +83,8 @@ fn find_output(commitment: &Commitment, kind: OutputKind) -> usize {
 
 #[test]
 fn balance_and_anchor_claims_are_valid() {
-    for parties in (0..SEED_COUNT).map(Parties::new) {
+    for parties in (0..SEED_COUNT).flat_map(Parties::for_each_format) {
+        let has_keyed_anchors = parties.format == CommitmentFormat::Anchors;
         for (claim, kind, expected_delay_blocks) in [
             (Claim::ToLocal, OutputKind::ToLocal, 144),
             (
@@ -91,7 +92,11 @@ fn balance_and_anchor_claims_are_valid() {
                 OutputKind::Anchor(Side::Local),
                 0,
             ),
-            (Claim::ToRemote, OutputKind::ToRemote, 1),
+            (
+                Claim::ToRemote,
+                OutputKind::ToRemote,
+                has_keyed_anchors.into(),
+            ),
             (
                 Claim::RemoteCommitmentAnchor,
                 OutputKind::Anchor(Side::Local),
@@ -99,6 +104,9 @@ fn balance_and_anchor_claims_are_valid() {
             ),
             (Claim::RevokedToLocal, OutputKind::ToLocal, 0),
         ] {
+            if claim.is_anchor() && !has_keyed_anchors {
+                continue;
+            }
             let commitment = build_commitment(&parties, claim.get_commitment_owner());
             assert_sweep_is_valid(
                 &parties,
@@ -116,7 +124,7 @@ fn balance_and_anchor_claims_are_valid() {
 
 #[test]
 fn htlc_claims_on_the_remote_commitment_are_valid() {
-    for parties in (0..SEED_COUNT).map(Parties::new) {
+    for parties in (0..SEED_COUNT).flat_map(Parties::for_each_format) {
         let commitment = build_commitment(&parties, Side::Remote);
         assert_eq!(commitment.htlcs.len(), 2);
         for CommitmentHtlc {
@@ -157,12 +165,13 @@ fn htlc_claims_on_the_remote_commitment_are_valid() {
 
 #[test]
 fn second_level_transactions_are_valid_with_a_fee_input_at_either_index() {
-    for parties in (0..SEED_COUNT).map(Parties::new) {
+    for parties in (0..SEED_COUNT).flat_map(Parties::for_each_format) {
         let commitment = build_commitment(&parties, Side::Local);
-        let anchor_index = find_output(&commitment, OutputKind::Anchor(Side::Local));
-        let anchor_plan = resolve_claim(&parties, &Claim::LocalCommitmentAnchor);
+        let balance_index = find_output(&commitment, OutputKind::ToLocal);
+        let mut fee_plan = resolve_claim(&parties, &Claim::ToLocal);
+        fee_plan.version = parties.format.get_version();
         let (fee_transaction, [fee_prevout]) =
-            build_sweep(&anchor_plan, &commitment.transaction, anchor_index);
+            build_sweep(&fee_plan, &commitment.transaction, balance_index);
         for (htlc, fee_index) in commitment
             .htlcs
             .iter()
@@ -185,7 +194,7 @@ fn second_level_transactions_are_valid_with_a_fee_input_at_either_index() {
 
             let htlc_index = 1 - fee_index;
             parties.sign_input(&plan, &mut transaction, htlc_index, &prevouts);
-            parties.sign_input(&anchor_plan, &mut transaction, fee_index, &prevouts);
+            parties.sign_input(&fee_plan, &mut transaction, fee_index, &prevouts);
             assert_valid_input(&transaction, 0, &prevouts);
             assert_valid_input(&transaction, 1, &prevouts);
             assert_eq!(

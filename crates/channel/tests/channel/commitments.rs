@@ -217,7 +217,7 @@ fn outputs_are_classified_by_what_is_known() {
             OutputKind::Htlc(htlc) => context
                 .build_htlc_script(Side::Remote, &point, htlc)
                 .unwrap(),
-            OutputKind::Unknown => panic!("a built commitment has an unknown output"),
+            OutputKind::Unknown | OutputKind::SharedAnchor => panic!("unexpected output {kind:?}"),
         };
         assert_eq!(output.script_pubkey, script);
     }

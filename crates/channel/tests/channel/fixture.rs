@@ -18,13 +18,22 @@ pub const SIDES: [Side; 2] = [Side::Local, Side::Remote];
 /// Derives both parties' secrets from a seed.
 pub struct Parties {
     pub seed: [u8; 32],
+    pub format: CommitmentFormat,
 }
 
 impl Parties {
     pub fn new(seed_byte: u8) -> Self {
         Self {
             seed: [seed_byte; 32],
+            format: CommitmentFormat::Anchors,
         }
+    }
+
+    pub fn for_each_format(seed_byte: u8) -> [Self; 2] {
+        CommitmentFormat::ALL.map(|format| Self {
+            format,
+            ..Self::new(seed_byte)
+        })
     }
 
     pub fn derive_secret(&self, side: Side, name: &str) -> SecretKey {
@@ -59,6 +68,7 @@ impl Parties {
             htlc_minimum_msat: 1,
         };
         ChannelParameters {
+            format: self.format,
             local_keys: derive_keys(Side::Local),
             remote_keys: derive_keys(Side::Remote),
             local_config,

@@ -8,3 +8,4 @@ mod commitments;
 mod fixture;
 mod vectors;
 mod wire;
+mod zero_fee;

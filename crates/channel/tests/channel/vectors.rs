@@ -19,10 +19,16 @@ fn load_vectors() -> (Value, Parties) {
     );
     let vectors: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     let seed = decode_array(&vectors["params"]["seed"]);
-    (vectors, Parties { seed })
+    (
+        vectors,
+        Parties {
+            seed,
+            ..Parties::new(0)
+        },
+    )
 }
 
-fn decode_array<const SIZE: usize>(value: &Value) -> [u8; SIZE] {
+pub fn decode_array<const SIZE: usize>(value: &Value) -> [u8; SIZE] {
     hex::decode(value.as_str().unwrap())
         .unwrap()
         .try_into()

@@ -1,7 +1,7 @@
 //! Wire encoding: exact bytes, round trips, TLV rules and arbitrary input.
 
 use bitcoin::{OutPoint, ScriptBuf, Txid, constants::ChainHash, hashes::Hash};
-use lnquorum_channel::{ClosingVariant, Side, wire::*};
+use lnquorum_channel::{ClosingVariant, CommitmentFormat, Side, wire::*};
 use proptest::prelude::*;
 
 use crate::fixture::Parties;
@@ -23,7 +23,7 @@ fn list_examples() -> Vec<(Message, Vec<u8>)> {
     let (channel_id, txid) = (CHANNEL_ID, Txid::from_byte_array([0x77; 32]));
     let script = ScriptBuf::from_bytes(vec![0x51, 0x52]);
     let next_local_nonces = NextLocalNonces::new(txid, NONCE);
-    let (channel_type, next_local_nonce) = (Some(Features::build_channel_type()), Some(NONCE));
+    let (channel_type, next_local_nonce) = (Some(Features::build_channel_type(CommitmentFormat::Anchors)), Some(NONCE));
     let next_hop = NextHop::Forward { channel_id, amount_msat: 9, cltv_expiry: 8, payload: [0x77; 32] };
 
     let [id, hash, share, nonce, zeros] = [("c1", 32), ("77", 32), ("55", 32), ("a0", 66), ("00", 64)].map(|(byte, count)| byte.repeat(count));
@@ -231,14 +231,18 @@ fn init_features_are_merged_and_checked() {
         panic!("expected init")
     };
     assert_eq!(init.features, Features::from_bits([1, 9]));
-    assert!(!init.features.supports_channel_type());
-    assert!(Features::build_init_features().supports_channel_type());
+    assert!(
+        !init
+            .features
+            .supports_channel_type(CommitmentFormat::Anchors)
+    );
+    assert!(Features::build_init_features().supports_channel_type(CommitmentFormat::Anchors));
     assert_eq!(
         Features::build_init_features().find_unsupported_init_bit(),
         None
     );
     assert_eq!(
-        Features::build_channel_type().find_unsupported_init_bit(),
+        Features::build_channel_type(CommitmentFormat::Anchors).find_unsupported_init_bit(),
         Some(266)
     );
     assert_eq!(

@@ -1,7 +1,7 @@
 //! What the funder can afford. The margins are wider than the voters': a peer fails a channel
 //! whose funder goes below its reserve, and cannot add an HTLC for which the funder cannot pay.
 
-use lnquorum_channel::{Side, compute_commitment_weight, compute_funder_cost_sat, is_htlc_trimmed};
+use lnquorum_channel::{CommitmentFormat, Side, compute_commitment_weight, is_htlc_trimmed};
 use lnquorum_protocol::{
     Backing, Channel, Generation, RemoteUpdate, Rule, Ticket, Update, Violation,
 };
@@ -11,6 +11,7 @@ const FEE_SPIKE_FACTOR: u32 = 2;
 
 /// The funder's balance above its reserve, while HTLCs of ours are added.
 pub struct FeeBudget {
+    format: CommitmentFormat,
     funder: Side,
     spare_msat: i128,
     feerate_per_kw: u32,
@@ -31,6 +32,7 @@ impl FeeBudget {
         let balances = channel.compute_balances(fundee, Generation::Newest);
         let reserve_sat = parameters.get_config(fundee).channel_reserve_sat;
         Self {
+            format: parameters.format,
             funder,
             spare_msat: balances.get(funder) - i128::from(reserve_sat) * 1000,
             feerate_per_kw: (channel.fee_updates.iter())
@@ -63,7 +65,8 @@ impl FeeBudget {
     /// Accounts for a new HTLC of ours, unless the funder cannot afford it.
     pub fn add_offer(&mut self, amount_msat: u64) -> Result<(), Violation> {
         let output_count = self.output_count + self.count_outputs(amount_msat);
-        if self.funder == Side::Remote && output_count == self.output_count {
+        let is_free = output_count == self.output_count || !self.format.has_commitment_fee();
+        if self.funder == Side::Remote && is_free {
             return Ok(());
         }
         let spare_msat = self.spare_msat - self.funder.select(i128::from(amount_msat), 0);
@@ -95,7 +98,10 @@ impl FeeBudget {
     fn compute_cost_msat(&self, output_count: usize) -> i128 {
         let factor = self.funder.select(FEE_SPIKE_FACTOR, 1);
         let feerate_per_kw = self.feerate_per_kw.saturating_mul(factor);
-        i128::from(compute_funder_cost_sat(feerate_per_kw, output_count)) * 1000
+        i128::from(
+            self.format
+                .compute_funder_cost_sat(feerate_per_kw, output_count),
+        ) * 1000
     }
 }
 
@@ -138,7 +144,7 @@ pub fn compute_spendable_msat(channel: &Channel) -> Option<u64> {
 /// Returns the highest feerate at which `spare_sat` pays the anchors and the fee spike buffer for
 /// `output_count` HTLCs and one more.
 pub fn compute_affordable_feerate(spare_sat: u64, output_count: usize) -> u32 {
-    let fee_sat = spare_sat.saturating_sub(compute_funder_cost_sat(0, 0));
+    let fee_sat = spare_sat.saturating_sub(CommitmentFormat::Anchors.get_anchor_cost_sat());
     let weight = compute_commitment_weight(output_count + 1) * u64::from(FEE_SPIKE_FACTOR);
     u32::try_from(fee_sat.saturating_mul(1000) / weight).unwrap_or(u32::MAX)
 }

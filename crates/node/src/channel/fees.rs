@@ -8,7 +8,11 @@ use lnquorum_protocol::Channel;
 /// Returns the feerate to send if we fund the channel, and the `target` feerate has halved or has
 /// risen by a quarter that we can afford.
 pub(super) fn select_feerate(channel: &Channel, target: u32) -> Option<u32> {
-    if channel.parameters().funder == Side::Remote || !channel.fee_updates.is_empty() {
+    let parameters = channel.parameters();
+    if parameters.funder == Side::Remote
+        || !parameters.format.has_commitment_fee()
+        || !channel.fee_updates.is_empty()
+    {
         return None;
     }
     let current = channel.feerate_per_kw;

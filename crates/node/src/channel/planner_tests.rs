@@ -225,6 +225,7 @@ fn build_channel() -> Channel {
         htlc_minimum_msat: 1,
     };
     let parameters = ChannelParameters {
+        format: lnquorum_channel::CommitmentFormat::Anchors,
         local_keys,
         remote_keys,
         local_config: config,

@@ -64,16 +64,18 @@ async fn attempt_force_close(node: &Node, handle: &ChannelHandle) -> Result<Txid
     }
     let reason = "the operator requested a force close";
     let is_first_request = handle.mark_closing(node, reason);
-    let txid = node.onchain.force_close(handle.slot).await?;
-    // Sent after the broadcast, so that the peer's commitment does not compete with ours.
+    let result = node.onchain.force_close(handle.slot).await;
+    // Sent after the broadcast, so that the peer's commitment does not compete with ours. The peer
+    // pays for a close that is not worth its fee to us.
+    let is_decided = matches!(result, Ok(_) | Err(OnChainError::NotWorthFee { .. }));
     if let Some(connection) = node
         .registry
         .find_connection(&handle.setup.peer_id)
-        .filter(|_| is_first_request)
+        .filter(|_| is_first_request && is_decided)
     {
         connection.send_error(handle.id, reason);
     }
-    Ok(txid)
+    result
 }
 
 /// Starts a mutual close, or raises its fee to the estimate.

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Buf;
-use lnquorum_channel::wire::{ChannelId, ErrorMessage, Message, MessageEncoder, Warning};
+use lnquorum_channel::wire::{ChannelId, ErrorMessage, Features, Message, MessageEncoder, Warning};
 use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, mpsc};
@@ -36,8 +37,8 @@ pub(crate) struct Connection {
     pub peer_id: PeerId,
     /// The opening tasks that wait for a message, by temporary or final channel id.
     pub negotiations: Mutex<HashMap<ChannelId, mpsc::Sender<Box<Message>>>>,
-    /// The largest channel that the features of the peer's `init` allow.
-    pub max_funding_sat: AtomicU64,
+    /// The features of the peer's `init`.
+    pub features: OnceLock<Features>,
     output: Mutex<Output>,
     has_unsent_bytes: Notify,
     closed: CancellationToken,
@@ -65,7 +66,7 @@ impl Connection {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             peer_id,
             negotiations: Mutex::default(),
-            max_funding_sat: AtomicU64::new(0),
+            features: OnceLock::new(),
             output: Mutex::new(Output {
                 socket: Some(Box::pin(socket)),
                 encoder,

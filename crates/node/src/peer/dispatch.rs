@@ -24,7 +24,9 @@ pub(super) fn accept_init(node: &Node, connection: &Connection, init: &Init) -> 
             node.get_chain_hash()
         ));
     }
-    (connection.max_funding_sat).store(init.features.get_max_funding_sat(), Ordering::Relaxed);
+    connection
+        .features
+        .get_or_init(|| init.features.select_supported());
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{
     Basepoint, Claim, KeyDerivation, Side, SpendPlan,
     borsh_adapter::{self, Consensus},
+    get_shared_anchor_script,
 };
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
@@ -81,6 +82,11 @@ impl ChannelClaims {
         Ok(self.draft_inputs(state, limits)?.1)
     }
 
+    /// Tells whether the only claim is that of a shared anchor.
+    pub(super) fn is_shared_anchor_spend(&self) -> bool {
+        matches!(&self.inputs[..], [input] if input.claim == Claim::SharedAnchor)
+    }
+
     fn draft_inputs(
         &self,
         state: &SlotState,
@@ -97,9 +103,14 @@ impl ChannelClaims {
                 "the commitment exactly for our anchors and our HTLC transactions",
                 format_args!("a mismatch at input {}", input.outpoint),
             )?;
+            if input.claim == Claim::SharedAnchor {
+                let version = context.parameters().format.get_version();
+                draft.add_shared_anchor(input.outpoint, input.value_sat, version);
+                continue;
+            }
             let mut plan = input.claim.resolve(context, point).map_err(Refusal::from)?;
             // A hostile node could otherwise pin a penalty with a large unconfirmed parent.
-            if !is_anchor(&input.claim) && !plan.sequence.is_relative_lock_time() {
+            if !input.claim.is_anchor() && !plan.sequence.is_relative_lock_time() {
                 plan.sequence = Sequence::from_height(1);
             }
             let key = self.key.build_signing_key(&state.keys, &plan)?;
@@ -126,7 +137,7 @@ impl ChannelClaims {
         } = &self.key
         {
             self.check_commitment(channel, commitment)?;
-            if self.inputs.iter().any(|input| is_anchor(&input.claim)) {
+            if self.inputs.iter().any(|input| input.claim.is_anchor()) {
                 let values = commitment.output.iter().map(|output| output.value.to_sat());
                 stake_sat = compute_max_stake_sat(channel);
                 // The requester chooses the witness, so its size must not raise the cap.
@@ -153,6 +164,22 @@ impl ChannelClaims {
         for input in &self.inputs {
             Rule::ClaimDestination.require_equal("input txid", input.outpoint.txid, txid)?;
         }
+        if self
+            .inputs
+            .iter()
+            .any(|input| input.claim == Claim::SharedAnchor)
+        {
+            let anchors = (commitment.output.iter())
+                .filter(|output| output.script_pubkey == *get_shared_anchor_script());
+            let format = channel.parameters().format;
+            Rule::ClaimDestination.require(
+                Claim::from_anchor(format, Side::Local) == Claim::SharedAnchor
+                    && anchors.count() == 1
+                    && self.is_shared_anchor_spend(),
+                "only the one shared anchor of a zero-fee commitment",
+                format_args!("other inputs, or transaction {txid} of {format}"),
+            )?;
+        }
         Ok(())
     }
 }
@@ -177,7 +204,7 @@ impl CommitmentKey {
     fn is_suitable(&self, claim: &Claim) -> bool {
         let is_htlc_transaction =
             matches!(claim, Claim::HtlcSuccess { .. } | Claim::HtlcTimeout { .. });
-        self.needs_fee_inputs() == (is_anchor(claim) || is_htlc_transaction)
+        self.needs_fee_inputs() == (claim.is_anchor() || is_htlc_transaction)
     }
 
     fn build_signing_key(&self, keys: &SlotKeys, plan: &SpendPlan) -> Result<SigningKey, Refusal> {
@@ -199,7 +226,7 @@ impl CommitmentKey {
         };
         let key = SigningKey::from_slot(keys, kind).with_derivation(derivation);
         Ok(match plan.signing_key.key_path_tweak {
-            Some(tweak) => key.with_taproot_tweak(Some(tweak.merkle_root)),
+            Some(tweak) => key.with_taproot_tweak(tweak.merkle_root),
             None => key,
         })
     }
@@ -208,13 +235,6 @@ impl CommitmentKey {
 /// Tells whether only we can ever spend the output, so that no deadline justifies a high feerate.
 fn is_uncontested(claim: &Claim) -> bool {
     matches!(claim, Claim::ToLocal | Claim::ToRemote | Claim::SecondLevel)
-}
-
-fn is_anchor(claim: &Claim) -> bool {
-    matches!(
-        claim,
-        Claim::LocalCommitmentAnchor | Claim::RemoteCommitmentAnchor
-    )
 }
 
 /// Returns the most that a commitment's confirmation can protect: our balance and all HTLCs. Only

@@ -7,7 +7,7 @@ use bitcoin::{
     sighash::{Prevouts, SighashCache},
     transaction::Version,
 };
-use lnquorum_channel::SpendPlan;
+use lnquorum_channel::{INPUT_BASE_WEIGHT, SpendPlan, get_shared_anchor_script};
 use lnquorum_crypto::{SigningJob, SigningKey, SigningMode};
 
 use super::{Account, WalletInput};
@@ -30,25 +30,33 @@ pub fn compute_wallet_spend_weight(input_count: usize, output_count: usize) -> u
 /// A transaction that passed the policy rules.
 #[derive(Clone, Debug)]
 pub struct PreparedSpend {
-    /// One BIP 340 job for each input, in input order.
+    /// One BIP 340 job for each input but a shared anchor, in input order.
     pub jobs: Vec<SigningJob>,
     /// The unsigned transaction.
     pub transaction: Transaction,
     /// The output that each input spends.
     pub prevouts: Vec<TxOut>,
-    /// The plan of each input; `None` for a wallet input.
-    plans: Vec<Option<SpendPlan>>,
+    witnesses: Vec<InputWitness>,
+}
+
+/// How one input is signed.
+#[derive(Clone, Debug)]
+enum InputWitness {
+    Channel(Box<SpendPlan>, SigningKey),
+    Wallet(SigningKey),
+    Empty,
 }
 
 impl PreparedSpend {
     /// Returns the transaction with witnesses. `signatures` has the result of each job.
     pub fn attach_signatures(&self, signatures: &[[u8; 64]]) -> Transaction {
         let mut transaction = self.transaction.clone();
-        for (index, (input, signature)) in transaction.input.iter_mut().zip(signatures).enumerate()
-        {
-            input.witness = match &self.plans[index] {
-                Some(plan) => plan.build_witness(signature),
-                None => Witness::from_slice(&[signature]),
+        let inputs = (transaction.input.iter_mut().zip(&self.witnesses))
+            .filter(|(_, witness)| !matches!(witness, InputWitness::Empty));
+        for ((input, witness), signature) in inputs.zip(signatures) {
+            input.witness = match witness {
+                InputWitness::Channel(plan, _) => plan.build_witness(signature),
+                _ => Witness::from_slice(&[signature]),
             };
         }
         transaction
@@ -59,8 +67,7 @@ impl PreparedSpend {
 pub(super) struct Draft {
     pub transaction: Transaction,
     prevouts: Vec<TxOut>,
-    keys: Vec<SigningKey>,
-    plans: Vec<Option<SpendPlan>>,
+    witnesses: Vec<InputWitness>,
 }
 
 impl Draft {
@@ -74,8 +81,7 @@ impl Draft {
         Self {
             transaction,
             prevouts: Vec::new(),
-            keys: Vec::new(),
-            plans: Vec::new(),
+            witnesses: Vec::new(),
         }
     }
 
@@ -92,6 +98,7 @@ impl Draft {
         if lock_time.to_consensus_u32() > self.transaction.lock_time.to_consensus_u32() {
             self.transaction.lock_time = lock_time;
         }
+        self.transaction.version = plan.version;
         self.transaction.input.push(plan.build_input(outpoint));
         self.transaction
             .output
@@ -103,18 +110,33 @@ impl Draft {
             value,
             script_pubkey: plan.script_pubkey.clone(),
         });
-        self.keys.push(key);
-        self.plans.push(Some(plan));
+        self.witnesses
+            .push(InputWitness::Channel(Box::new(plan), key));
+    }
+
+    /// Adds the shared anchor of a commitment with `version`.
+    pub fn add_shared_anchor(&mut self, outpoint: OutPoint, value_sat: u64, version: Version) {
+        self.transaction.version = version;
+        self.transaction.input.push(TxIn {
+            previous_output: outpoint,
+            sequence: Sequence::ENABLE_RBF_NO_LOCKTIME,
+            ..TxIn::default()
+        });
+        self.prevouts.push(TxOut {
+            value: Amount::from_sat(value_sat),
+            script_pubkey: get_shared_anchor_script().into(),
+        });
+        self.witnesses.push(InputWitness::Empty);
     }
 
     /// Returns an upper bound on the weight with the channel inputs and the remainder.
     pub fn compute_channel_weight(&self) -> u64 {
-        let input_weight: u64 = self
-            .plans
-            .iter()
-            .flatten()
-            .map(SpendPlan::compute_input_weight)
-            .sum();
+        let weights = self.witnesses.iter().map(|witness| match witness {
+            InputWitness::Channel(plan, _) => plan.compute_input_weight(),
+            InputWitness::Wallet(_) => 0,
+            InputWitness::Empty => INPUT_BASE_WEIGHT + 1,
+        });
+        let input_weight: u64 = weights.sum();
         input_weight + compute_wallet_spend_weight(0, self.transaction.output.len() + 1)
     }
 
@@ -132,7 +154,7 @@ impl Draft {
         destination: Option<&ScriptBuf>,
     ) -> Result<u64, Refusal> {
         let wallet_script = cluster.get_script(account);
-        let (is_wallet, is_claim) = (account == Account::Wallet, !self.plans.is_empty());
+        let (is_wallet, is_claim) = (account == Account::Wallet, !self.witnesses.is_empty());
         for input in wallet_inputs {
             let sequence = match is_wallet && (is_claim || input.outpoint.vout == 0) {
                 true => Sequence::from_height(1),
@@ -147,8 +169,8 @@ impl Draft {
                 value: Amount::from_sat(input.value_sat),
                 script_pubkey: wallet_script.clone(),
             });
-            self.keys.push(cluster.get_account_key(account));
-            self.plans.push(None);
+            self.witnesses
+                .push(InputWitness::Wallet(cluster.get_account_key(account)));
         }
         let sum_values = |outputs: &[TxOut]| {
             outputs
@@ -187,8 +209,7 @@ impl Draft {
         self.transaction.output.rotate_right(1);
         self.transaction.input.rotate_right(1);
         self.prevouts.rotate_right(1);
-        self.keys.rotate_right(1);
-        self.plans.rotate_right(1);
+        self.witnesses.rotate_right(1);
     }
 
     /// Computes the sighash of every input.
@@ -196,17 +217,19 @@ impl Draft {
         let Self {
             transaction,
             prevouts,
-            keys,
-            plans,
+            witnesses,
         } = self;
         let mut cache = SighashCache::new(&transaction);
-        let mut jobs = Vec::with_capacity(keys.len());
-        for (index, key) in keys.into_iter().enumerate() {
-            let message = match &plans[index] {
-                Some(plan) => plan
+        let mut jobs = Vec::with_capacity(witnesses.len());
+        for (index, witness) in witnesses.iter().enumerate() {
+            let (InputWitness::Channel(_, key) | InputWitness::Wallet(key)) = witness else {
+                continue;
+            };
+            let message = match witness {
+                InputWitness::Channel(plan, _) => plan
                     .compute_sighash_cached(&mut cache, index, &prevouts)
                     .map_err(Refusal::from)?,
-                None => cache
+                _ => cache
                     .taproot_key_spend_signature_hash(
                         index,
                         &Prevouts::All(&prevouts),
@@ -216,7 +239,7 @@ impl Draft {
                     .to_byte_array(),
             };
             jobs.push(SigningJob {
-                key,
+                key: key.clone(),
                 message,
                 mode: SigningMode::Bip340,
             });
@@ -225,7 +248,7 @@ impl Draft {
             jobs,
             transaction,
             prevouts,
-            plans,
+            witnesses,
         })
     }
 }

@@ -107,16 +107,25 @@ impl SpendRequest {
         )
     }
 
-    /// Applies the rules for the node's key: a claim has one input, and pays its own fee at no more
-    /// than twice this device's estimate. So the node can neither spend an account on fees, nor
+    /// Applies the rules for the node's key: apart from a shared anchor, a claim has one input, and pays
+    /// its own fee at no more than twice this device's estimate. So the node cannot
     /// build a version of a claim that a watchtower cannot replace or that a double spend withdraws.
     pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
+        // Anyone can spend that anchor, so the node gains no pin. Each device limits the daily total.
+        if claims.is_shared_anchor_spend() {
+            let is_wallet = self.account == Account::Wallet;
+            return Ok(Rule::FeeReserve.require(
+                is_wallet,
+                "a watchtower's key for the fee reserve",
+                "the node's key",
+            )?);
+        }
         Rule::ClaimFee.require(
             !claims.key.needs_fee_inputs(),
-            "a watchtower's key for an anchor spend or an HTLC transaction",
+            "a watchtower's key for a keyed anchor or an HTLC transaction",
             "the node's key",
         )?;
         Rule::ClaimFee.require_at_most("input count", self.count_jobs(), 1)?;
@@ -127,10 +136,20 @@ impl SpendRequest {
         Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
     }
 
-    /// Returns the number of signatures, which is the number of inputs.
+    /// Returns the channel whose shared anchor the transaction spends.
+    pub(crate) fn get_shared_anchor_slot(&self) -> Option<Slot> {
+        match &self.purpose {
+            Purpose::Claims(claims) if claims.is_shared_anchor_spend() => Some(claims.slot),
+            _ => None,
+        }
+    }
+
+    /// Returns the number of signatures: one for each input but a shared anchor.
     pub fn count_jobs(&self) -> usize {
         match &self.purpose {
-            Purpose::Claims(claims) => claims.inputs.len() + self.wallet_inputs.len(),
+            Purpose::Claims(claims) if !claims.is_shared_anchor_spend() => {
+                claims.inputs.len() + self.wallet_inputs.len()
+            }
             _ => self.wallet_inputs.len(),
         }
     }

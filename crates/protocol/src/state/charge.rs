@@ -3,7 +3,7 @@
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::{borsh_adapter, compute_funder_cost_sat};
+use lnquorum_channel::{CommitmentFormat, borsh_adapter};
 
 use crate::spend::{Purpose, SpendRequest};
 use crate::transition::require_evidence;
@@ -188,7 +188,8 @@ impl Charge {
 impl Limits {
     /// Returns the most that a channel of `funding_sat` can cost in a close without HTLCs.
     pub fn compute_later_fees_sat(&self, funding_sat: u64) -> u64 {
-        let force_close_sat = compute_funder_cost_sat(self.max_feerate_per_kw, 0)
+        let force_close_sat = CommitmentFormat::Anchors
+            .compute_funder_cost_sat(self.max_feerate_per_kw, 0)
             + FORCE_CLOSE_WEIGHT * u64::from(self.max_bump_feerate_per_kw) / 1000;
         let close_sat = force_close_sat.max(self.max_closing_fee_sat);
         // The wallet pays for the anchor spend, so a close can cost more than `funding_sat`.

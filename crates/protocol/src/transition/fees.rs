@@ -3,7 +3,7 @@
 //! HTLC transactions pay no fee, so the feerate trims no HTLC. The peer's fee can cost us only in a
 //! revoked commitment, where no penalty recovers it; [`check_fee_exposure`] bounds that.
 
-use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, compute_funder_cost_sat, is_htlc_trimmed};
+use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, is_htlc_trimmed};
 
 use super::updates::check_dust_exposure;
 use crate::{Channel, Generation, Limits, LiveHtlc, Rule, Stage, Violation};
@@ -50,7 +50,10 @@ pub(super) fn check_fee_update(channel: &Channel) -> Result<(), Violation> {
     Rule::Feerate.require_at_least(
         "funder's sat",
         get_balance_sat(channel, receiver, Side::Remote),
-        compute_funder_cost_sat(feerate_per_kw, output_count).into(),
+        parameters
+            .format
+            .compute_funder_cost_sat(feerate_per_kw, output_count)
+            .into(),
     )?;
     // The update must enter the peer's commitment too, whose dust limit may be higher.
     check_outputs(channel, receiver, parameters.remote_config.dust_limit_sat)
@@ -80,7 +83,10 @@ pub(super) fn check_broadcastable(channel: &Channel, owner: Side) -> Result<(), 
     Rule::Feerate.require_at_least(
         "funder's sat for the anchors and the relay fee",
         get_balance_sat(channel, owner, parameters.funder),
-        compute_funder_cost_sat(feerate_per_kw.min(MIN_RELAY_FEERATE_PER_KW), output_count).into(),
+        parameters
+            .format
+            .compute_funder_cost_sat(feerate_per_kw.min(MIN_RELAY_FEERATE_PER_KW), output_count)
+            .into(),
     )?;
     check_outputs(channel, owner, parameters.get_config(owner).dust_limit_sat)
 }
@@ -169,7 +175,9 @@ fn list_htlc_outputs(channel: &Channel, owner: Side) -> impl Iterator<Item = &Li
 /// Returns the fee and the anchors of the newest commitment of `owner`.
 fn compute_cost_sat(channel: &Channel, owner: Side) -> i128 {
     let feerate_per_kw = channel.get_feerate(owner, Generation::Newest);
-    compute_funder_cost_sat(feerate_per_kw, list_htlc_outputs(channel, owner).count()).into()
+    (channel.parameters().format)
+        .compute_funder_cost_sat(feerate_per_kw, list_htlc_outputs(channel, owner).count())
+        .into()
 }
 
 /// Returns the balance of `side` in the newest commitment of `owner`, before the fee.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Transaction};
 use lnquorum_channel::{
-    ChannelContext, ChannelError, Htlc, Side, compute_payment_hash, extract_preimage,
+    CommitmentFormat, Htlc, OutputKind, Side, compute_payment_hash, extract_preimage,
 };
 use lnquorum_crypto::Point;
 
@@ -47,6 +47,8 @@ pub(super) enum LinkCheck {
     Settlement { source: Source, evidence: Evidence },
     /// No HTLC of the allowance can need a fee any more.
     Allowance(Allowance),
+    /// The limits allow a new channel with this format.
+    Format(CommitmentFormat),
 }
 
 impl Transition {
@@ -97,6 +99,9 @@ impl Transition {
                 }
                 LinkCheck::Settlement { source, evidence } => {
                     check_settlement(validation_context, source, evidence)
+                }
+                LinkCheck::Format(format) => {
+                    Ok(validation_context.settings.limits.check_format(format)?)
                 }
                 LinkCheck::Allowance(allowance) => {
                     check_allowance_release(validation_context, &allowance)
@@ -204,7 +209,6 @@ fn check_ledger_release(
     };
     let is_paid = is_paid_on_ledger(
         validation_context,
-        Rule::FailBack,
         channel,
         &htlc,
         &per_commitment_point,
@@ -267,7 +271,6 @@ fn check_settlement(
             Some(live),
         ) => is_paid_on_ledger(
             validation_context,
-            Rule::PreimageRetention,
             channel,
             &live.htlc,
             &per_commitment_point,
@@ -309,7 +312,6 @@ fn count_candidate_outputs<'a>(
 /// whether a spend revealed the preimage. `candidate_count` is from [`count_candidate_outputs`].
 fn is_paid_on_ledger(
     validation_context: &ValidationContext,
-    rule: Rule,
     channel: &Channel,
     htlc: &Htlc,
     point: &Point,
@@ -323,29 +325,41 @@ fn is_paid_on_ledger(
         spend.map(|spend| spend.transaction).ok_or(Missing::Ledger)
     };
     let closing = get_final_spend(&channel.parameters().funding_outpoint)?;
-    // A commitment with an HTLC output also has both anchors.
-    if closing.output.len() <= 2 {
+    let context = &channel.setup.context;
+    if context.extract_commitment_number(&closing).is_none() {
         return Ok(false);
     }
-    let context = &channel.setup.context;
+    // Only an output of its amount can be that of `htlc`, and only HTLCs of that amount can explain one.
+    let amount_sat = htlc.amount_msat / 1000;
+    let live_htlcs = (channel.htlcs.iter().chain(&channel.replaced_htlcs)).map(|live| live.htlc);
+    let known_htlcs = Vec::from_iter(
+        (live_htlcs.filter(|other| other.amount_msat / 1000 == amount_sat)).chain([*htlc]),
+    );
+    let mut outputs = Vec::from_iter((0..).zip(&closing.output));
+    outputs.retain(|(_, output)| output.value.to_sat() == amount_sat);
     let mut scripts = Vec::new();
-    // A peer that copies our basepoints makes the anchors fit both owners.
+    // A peer that copies our basepoints makes the outputs fit both owners.
     for owner in [Side::Local, Side::Remote] {
-        if has_anchors(context, &closing, owner, point)? {
+        let kinds = context.classify_outputs(&closing, owner, *point, &known_htlcs)?;
+        outputs.retain(|(vout, _)| {
+            matches!(
+                kinds[*vout as usize],
+                OutputKind::Htlc(_) | OutputKind::Unknown
+            )
+        });
+        if kinds.iter().any(OutputKind::proves_point) {
             scripts.push(context.build_htlc_script(owner, point, htlc)?);
             candidate_count = candidate_count.filter(|_| owner == Side::Local);
         }
     }
-    rule.require(
-        !scripts.is_empty(),
-        "the point of the confirmed commitment",
-        "another point",
-    )?;
     let txid = closing.compute_txid();
+    if scripts.is_empty() {
+        // Nothing proves `point`, so each of `outputs` may be that of `htlc`.
+        candidate_count = None;
+    } else {
+        outputs.retain(|(_, output)| scripts.contains(&output.script_pubkey));
+    }
     let mut is_paid = false;
-    let outputs = (0..).zip(&closing.output).filter(|(_, output)| {
-        output.value.to_sat() == htlc.amount_msat / 1000 && scripts.contains(&output.script_pubkey)
-    });
     for (spent_count, (vout, _)) in (1..).zip(outputs) {
         let spend = get_final_spend(&OutPoint { txid, vout })?;
         is_paid |= has_preimage(&spend, &htlc.payment_hash);
@@ -357,27 +371,6 @@ fn is_paid_on_ledger(
         }
     }
     Ok(is_paid)
-}
-
-/// Authenticates `point` by the owner's anchor. The other anchor must be a different output,
-/// because the peer can choose its static key to equal the anchor key of a false point.
-fn has_anchors(
-    context: &ChannelContext,
-    commitment: &Transaction,
-    owner: Side,
-    point: &Point,
-) -> Result<bool, ChannelError> {
-    let anchors = [
-        context.build_owner_anchor_script(owner, point)?,
-        context.build_counterparty_anchor_script(owner),
-    ];
-    Ok(anchors[0] != anchors[1]
-        && anchors.iter().all(|anchor| {
-            commitment
-                .output
-                .iter()
-                .any(|output| output.script_pubkey == *anchor)
-        }))
 }
 
 /// Answers "not yet" unless `is_present`, because a later state of `slot` may have the evidence.

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use bitcoin::Amount;
 use lnquorum_channel::{
-    ChannelContext, ChannelParameters, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
-    compute_funder_cost_sat,
+    ChannelContext, ChannelParameters, CommitmentFormat, PartyConfig, PartyKeys, Side,
 };
 use lnquorum_crypto::{KeyKind, MusigContext, Point, SlotKeys};
 
 use super::fees::check_feerate;
-use super::{CryptographicCheck, Draft, Effects, RuleSet, get_channel, require_phase};
+use super::{CryptographicCheck, Draft, Effects, LinkCheck, RuleSet, get_channel, require_phase};
 use crate::{
     Act, Channel, ChannelExtension, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase,
     Refusal, RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
@@ -95,7 +94,11 @@ impl Draft<'_> {
             "a slot without a channel",
             format_args!("used slot {slot}"),
         )?;
+        let format = CommitmentFormat::from_initial_feerate(opening.feerate_per_kw);
+        // A stored step from before this limit must still replay.
+        self.effects.link_checks.push(LinkCheck::Format(format));
         let parameters = ChannelParameters {
+            format,
             local_keys: get_party_keys(&self.state.keys),
             remote_keys: opening.remote_keys,
             local_config: opening.local_config,
@@ -199,7 +202,7 @@ pub struct OpeningParameters {
     pub funding_sat: u64,
     /// What the funder gives to the other party.
     pub push_msat: u64,
-    /// The feerate of both commitments 0.
+    /// The feerate of both commitments 0, which also selects the commitment format.
     pub feerate_per_kw: u32,
     /// What we send.
     pub local_config: PartyConfig,
@@ -207,9 +210,28 @@ pub struct OpeningParameters {
     pub remote_config: PartyConfig,
 }
 
+impl Limits {
+    /// Requires that a new channel may have `format`.
+    pub fn check_format(&self, format: CommitmentFormat) -> Result<(), Violation> {
+        Rule::OpenParameters.require(
+            format == CommitmentFormat::ZeroFee || self.allow_anchor_channels,
+            format_args!(
+                "{} with feerate_per_kw 0, unless allow_anchor_channels is set",
+                CommitmentFormat::ZeroFee
+            ),
+            format,
+        )
+    }
+}
+
 impl OpeningParameters {
+    fn get_format(&self) -> CommitmentFormat {
+        CommitmentFormat::from_initial_feerate(self.feerate_per_kw)
+    }
+
     /// Checks the terms against `limits` and BOLT 2.
     pub fn check(&self, limits: &Limits) -> Result<(), Violation> {
+        limits.check_format(self.get_format())?;
         self.check_under(limits, RuleSet::Current)
     }
 
@@ -222,12 +244,15 @@ impl OpeningParameters {
         )?;
         self.check_config(limits, &self.local_config)?;
         self.check_config(limits, &self.remote_config)?;
-        check_feerate(limits, self.funder, self.feerate_per_kw)?;
+        let format = self.get_format();
+        if format.has_commitment_fee() {
+            check_feerate(limits, self.funder, self.feerate_per_kw)?;
+        }
 
         let funding_msat = self.funding_sat.saturating_mul(1000);
         rule.require_at_most("push_msat", self.push_msat, funding_msat)?;
         let funder_sat = funding_msat.saturating_sub(self.push_msat) / 1000;
-        let cost_sat = compute_funder_cost_sat(self.feerate_per_kw, 0);
+        let cost_sat = format.compute_funder_cost_sat(self.feerate_per_kw, 0);
         rule.require_at_least("funder's sat", funder_sat, cost_sat)?;
         if rules == RuleSet::Format2 {
             return Ok(());
@@ -266,8 +291,8 @@ impl OpeningParameters {
         )?;
         rule.require_within(
             "max_accepted_htlcs",
-            usize::from(config.max_accepted_htlcs),
-            1..=MAX_HTLC_COUNT,
+            config.max_accepted_htlcs,
+            1..=self.get_format().get_max_htlc_count(),
         )?;
         let max_reserve_sat =
             (self.funding_sat / 100).saturating_mul(limits.max_reserve_percent.into());

@@ -1,7 +1,7 @@
 //! BOLT 2 updates, and the limits on the commitment that they produce.
 
 use bitcoin::absolute::LOCK_TIME_THRESHOLD;
-use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, compute_payment_hash};
+use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 
 use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_funder_balance};
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
@@ -53,6 +53,11 @@ impl Draft<'_> {
                 Update::Fail { htlc_id } => self.remove_htlc(sender, htlc_id, Outcome::Failed)?,
                 Update::Fee { feerate_per_kw } => {
                     let channel = get_channel(&mut self.state)?;
+                    Rule::Feerate.require(
+                        channel.parameters().format.has_commitment_fee(),
+                        "no update_fee with zero-fee commitments",
+                        format_args!("feerate_per_kw {feerate_per_kw}"),
+                    )?;
                     Rule::Feerate.require(
                         sender == channel.parameters().funder,
                         "update_fee from the funder",
@@ -267,7 +272,7 @@ fn check_htlc_limits(channel: &Channel, sender: Side) -> Result<(), Violation> {
     let is_funder = channel.parameters().funder == sender;
     let required_sat = i128::from(config.channel_reserve_sat)
         + if is_funder {
-            i128::from(2 * ANCHOR_SAT)
+            i128::from(channel.parameters().format.get_anchor_cost_sat())
         } else {
             0
         };

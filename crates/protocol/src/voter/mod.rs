@@ -7,6 +7,7 @@
 
 mod administration;
 mod allowance;
+mod anchor_fees;
 mod approval_order;
 mod archive;
 mod ballots;
@@ -112,6 +113,7 @@ pub struct Voter {
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
     term_points: Mutex<TermPointCache>,
+    anchor_fees: Mutex<anchor_fees::AnchorFees>,
     watchtower_passes: Mutex<Vec<(PublicIdentity, WatchtowerPass)>>,
 }
 
@@ -164,6 +166,7 @@ impl Voter {
             record_reader: None,
             nonces: Mutex::new(NoncePools::new(rng)),
             term_points: Mutex::default(),
+            anchor_fees: Mutex::default(),
             watchtower_passes: Mutex::default(),
             cluster,
             index,

@@ -67,7 +67,8 @@ impl Voter {
             }
             Subject::Spend(request) => {
                 let prepared = self.with_validation_context(context, |validation_context| {
-                    if context.sender == validation_context.settings.node_key {
+                    let is_node = context.sender == validation_context.settings.node_key;
+                    if is_node {
                         request.check_node_claim(validation_context)?;
                     }
                     let prepared = request.prepare(validation_context)?;
@@ -76,6 +77,13 @@ impl Voter {
                         Charge::from_spend(request, validation_context, validation_context.now_s)?
                     {
                         charge.check_in_table(validation_context, 0, |_| 0)?;
+                    }
+                    if is_node && let Some(slot) = request.get_shared_anchor_slot() {
+                        (self.anchor_fees.lock()).charge_fee(
+                            slot,
+                            request.fee_sat,
+                            validation_context,
+                        )?;
                     }
                     Ok::<_, Refusal>(prepared)
                 })?;

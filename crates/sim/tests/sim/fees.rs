@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lnquorum_channel::{Side, compute_funder_cost_sat};
+use lnquorum_channel::{CommitmentFormat::Anchors, Side};
 use lnquorum_protocol::{
     Certificate, Operation, Route, Rule, SlotState, StateSource, StoredRecord, StoredStep, Update,
     Vote, VoteRecord,
@@ -57,7 +57,7 @@ fn assert_refused<T: std::fmt::Debug>(result: Result<T, ScriptError>, expected_r
 #[test]
 fn own_fee_update_leaves_the_reserve() {
     let (_cluster, mut node, mut channel) = open_channel(Side::Local, 25_000);
-    assert_eq!(compute_funder_cost_sat(24_112, 0), 24_000);
+    assert_eq!(Anchors.compute_funder_cost_sat(24_112, 0), 24_000);
     for feerate_per_kw in [25_000, 24_113] {
         assert_refused(
             channel.send_updates(&mut node, build_fee(feerate_per_kw)),
@@ -70,7 +70,10 @@ fn own_fee_update_leaves_the_reserve() {
 #[test]
 fn peer_fee_update_is_accepted_while_it_leaves_an_output() {
     let (cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
-    assert_eq!(compute_funder_cost_sat(1_032_011, 0), 1_000_000 - 354);
+    assert_eq!(
+        Anchors.compute_funder_cost_sat(1_032_011, 0),
+        1_000_000 - 354
+    );
     for feerate_per_kw in [u32::MAX, 1_032_012, 252] {
         assert_refused(
             channel.receive_updates(&mut node, build_fee(feerate_per_kw)),

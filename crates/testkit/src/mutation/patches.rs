@@ -226,8 +226,8 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // We never spend our anchor on the peer's commitment.
     (
         "crates/onchain/src/commitment.rs",
-        "None => Claim::RemoteCommitmentAnchor,",
-        r#"None if lnquorum_protocol::is_mutated("no_remote_anchor") => return None, None => Claim::RemoteCommitmentAnchor,"#,
+        "let owner = local_point",
+        r#"if lnquorum_protocol::is_mutated("no_remote_anchor") { local_point?; } let owner = local_point"#,
     ),
     // The node gets signatures for anchor spends and HTLC transactions, at any feerate within the caps.
     (

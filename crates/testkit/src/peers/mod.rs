@@ -18,6 +18,7 @@ mod peer;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_crypto::Point;
 use parking_lot::RwLock;
@@ -36,7 +37,7 @@ use peer::{Input, Peer};
 
 /// The dust limit of simulated channels. Workload HTLCs must not be below it.
 pub const DUST_LIMIT_SAT: u64 = 354;
-/// The commitment feerate of the channels that peers open.
+/// The commitment feerate of the anchor channels that peers open.
 pub const FEERATE_PER_KW: u32 = 500;
 const QUEUE_CAPACITY: usize = 65_536;
 
@@ -57,6 +58,8 @@ pub struct PeerOptions {
     /// Broadcasts a funding transaction only after `funding_signed`, as BOLT 2 requires. Otherwise
     /// the faucet pays the funding outputs at once, which opens thousands in one transaction.
     pub defers_funding: bool,
+    /// The only commitment format that a peer supports, by the parity of its index.
+    pub formats: [CommitmentFormat; 2],
 }
 
 impl PeerOptions {
@@ -67,7 +70,21 @@ impl PeerOptions {
             uses_shachain: false,
             closes_on_error: true,
             defers_funding: false,
+            formats: [CommitmentFormat::Anchors; 2],
         }
+    }
+
+    /// Returns these options with `format` for all peers.
+    pub fn with_format(self, format: CommitmentFormat) -> Self {
+        Self {
+            formats: [format; 2],
+            ..self
+        }
+    }
+
+    /// Returns the format of the channels of peer `peer_index`.
+    pub fn get_format(&self, peer_index: u32) -> CommitmentFormat {
+        self.formats[peer_index as usize % 2]
     }
 }
 

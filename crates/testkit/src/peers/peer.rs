@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bitcoin::constants::ChainHash;
 use bitcoin::opcodes::OP_TRUE;
-use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{OutPoint, Transaction, TxIn, Witness};
 use futures::FutureExt;
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::{ChannelId, ErrorMessage, Init, Message};
 use lnquorum_ledger::RpcError;
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -21,6 +22,9 @@ use super::{
     SavedChannel, Shared, TransactionKind,
 };
 use crate::clock::Timestamp;
+use crate::shared_anchor::{
+    CHANGE_SAT, build_anchor_spend, build_keyless_output, find_shared_anchor,
+};
 
 /// Inputs handled before the channels sign, so that a busy connection cannot starve them.
 const MAX_BATCH_SIZE: usize = 1024;
@@ -106,15 +110,19 @@ impl Peer {
 
     async fn handle_next_input(&mut self, inputs: &mut mpsc::Receiver<Input>) {
         tokio::select! {
-            Some(input) = inputs.recv() => self.handle_input(input),
-            event = self.connection.wait_for_event() => match event {
-                ConnectionEvent::Opened => {
-                    self.outbox.messages.push(Init::new(ChainHash::REGTEST).into());
-                }
-                ConnectionEvent::Received(message) => self.receive_message(*message),
-                ConnectionEvent::Closed => self.drop_connection(false),
-            },
+                    Some(input) = inputs.recv() => self.handle_input(input),
+                    event = self.connection.wait_for_event() => match event {
+                        ConnectionEvent::Opened => {
+        let mut init = Init::new(ChainHash::REGTEST);
+        for format in CommitmentFormat::ALL {
+        if format != self.get_format() { init.features = init.features.without_format(format); }
         }
+        self.outbox.messages.push(init.into());
+                        }
+                        ConnectionEvent::Received(message) => self.receive_message(*message),
+                        ConnectionEvent::Closed => self.drop_connection(false),
+                    },
+                }
     }
 
     fn handle_input(&mut self, input: Input) {
@@ -132,8 +140,14 @@ impl Peer {
                         .push(EventKind::OpenFailed { request_id, reason });
                 }
                 let (keys, options) = (self.derive_channel_keys(), self.shared.config.options);
-                let (negotiation, open) =
-                    Negotiation::open_channel(keys, options, request_id, funding_sat, push_msat);
+                let (negotiation, open) = Negotiation::open_channel(
+                    keys,
+                    options,
+                    self.get_format(),
+                    request_id,
+                    funding_sat,
+                    push_msat,
+                );
                 self.negotiations
                     .insert(open.temporary_channel_id, negotiation);
                 self.outbox.messages.push(open.into());
@@ -267,7 +281,8 @@ impl Peer {
         match (message, self.negotiations.remove(&temporary_id)) {
             (Message::OpenChannel(open), None) => {
                 let (keys, options) = (self.derive_channel_keys(), self.shared.config.options);
-                let (negotiation, accept) = Negotiation::accept_channel(keys, options, open)?;
+                let (negotiation, accept) =
+                    Negotiation::accept_channel(keys, options, self.get_format(), open)?;
                 self.negotiations.insert(temporary_id, negotiation);
                 self.outbox.messages.push(accept.into());
             }
@@ -295,6 +310,10 @@ impl Peer {
             }
         }
         Ok(())
+    }
+
+    fn get_format(&self) -> CommitmentFormat {
+        self.shared.config.options.get_format(self.index)
     }
 
     fn derive_channel_keys(&mut self) -> ChannelKeys {
@@ -447,8 +466,7 @@ impl Peer {
             .shared
             .config
             .ledger
-            .get_rpc()
-            .send_transaction(transaction)
+            .send_with_anchor_spend(transaction)
             .await;
         let event = match &result {
             Ok(()) => ChannelEvent::TransactionAccepted {
@@ -486,15 +504,20 @@ impl Peer {
             (fee_sat, padding_count) = (selected.fee_sat, selected.padding_count);
         }
         let fee_script = [OP_TRUE.to_u8()];
-        let build_output = |value_sat| TxOut {
-            value: Amount::from_sat(value_sat),
-            script_pubkey: Script::from_bytes(&fee_script).to_p2wsh(),
-        };
         let fee_output =
-            build_output(fee_sat + OutputSpend::PADDING_SAT * u64::from(padding_count));
-        let padding = vec![build_output(OutputSpend::PADDING_SAT); padding_count as usize];
+            build_keyless_output(fee_sat + OutputSpend::PADDING_SAT * u64::from(padding_count));
+        let padding = vec![build_keyless_output(OutputSpend::PADDING_SAT); padding_count as usize];
         let fee_outpoints = ledger.fund(&vec![fee_output.clone(); claims.len()]).await?;
         let mut accepted_count = 0;
+        let commitment = ledger.get_rpc().get_transaction(txid).await?;
+        if let Some((anchor, value_sat)) = find_shared_anchor(&commitment)
+            && selected.is_some_and(|selected| selected.value_sat == value_sat)
+        {
+            let source = build_keyless_output(fee_output.value.to_sat() + CHANGE_SAT);
+            let child = build_anchor_spend(anchor, ledger.fund(&[source]).await?[0], &padding);
+            let kind = TransactionKind::HtlcClaim;
+            accepted_count += u32::from(self.broadcast_transaction(channel_id, &child, kind).await);
+        }
         for (claim, previous_output) in claims.into_iter().zip(fee_outpoints) {
             let witness = Witness::from_slice(&[fee_script]);
             let fee_input = TxIn {

@@ -36,7 +36,9 @@ fn build_open_channel(temporary_id: u8) -> OpenChannel {
         first_per_commitment_point: second,
         channel_flags: 0,
         upfront_shutdown_script: ScriptBuf::new(),
-        channel_type: Some(Features::build_channel_type()),
+        channel_type: Some(Features::build_channel_type(
+            lnquorum_channel::CommitmentFormat::Anchors,
+        )),
         next_local_nonce: Some(PublicNonce([first, second]).to_bytes()),
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid};
 use lnquorum_channel::{
     Claim, Commitment, Htlc, OutputKind, Side, SpendPlan, attach_funding_signature,
@@ -41,7 +40,7 @@ impl OutputClaim {
             .clone()
             .unwrap_or(self.payout_script);
         let mut transaction = Transaction {
-            version: Version::TWO,
+            version: self.plan.version,
             lock_time: self.plan.lock_time.get_minimum(),
             input: vec![self.plan.build_input(self.outpoint), fee_input],
             output: vec![TxOut {
@@ -74,7 +73,7 @@ impl PeerChannel {
         Ok(claims)
     }
 
-    /// Returns the claim of the peer's anchor on the commitment with `txid`, if it has one.
+    /// Returns the claim of the peer's keyed anchor on the commitment with `txid`, if it has one.
     pub fn plan_anchor_claim(&self, txid: Txid) -> Result<Option<OutputClaim>, Violation> {
         let (commitment, point, local) = self.find_commitment(txid)?;
         let claim = local.map_or(Claim::RemoteCommitmentAnchor, |_| {

@@ -9,7 +9,7 @@ use lnquorum_channel::wire::{
     PartialSignatureWithNonce, PublicNonceBytes,
 };
 use lnquorum_channel::{
-    ChannelContext, ChannelParameters, FundingKey, MAX_HTLC_COUNT, PartyConfig, PartyKeys, Side,
+    ChannelContext, ChannelParameters, CommitmentFormat, FundingKey, PartyConfig, PartyKeys, Side,
 };
 use lnquorum_crypto::Point;
 use secp256k1::musig::PublicNonce;
@@ -30,6 +30,7 @@ pub struct Negotiation {
     request_id: Option<u32>,
     keys: ChannelKeys,
     options: PeerOptions,
+    format: CommitmentFormat,
     local_nonce: (NonceIndex, PublicNonce),
     funding_sat: u64,
     push_msat: u64,
@@ -51,23 +52,29 @@ impl Negotiation {
     pub fn open_channel(
         mut keys: ChannelKeys,
         options: PeerOptions,
+        format: CommitmentFormat,
         request_id: u32,
         funding_sat: u64,
         push_msat: u64,
     ) -> (Self, OpenChannel) {
         let local_nonce = keys.generate_nonce();
+        let feerate_per_kw = if format.has_commitment_fee() {
+            FEERATE_PER_KW
+        } else {
+            0
+        };
         let message = OpenChannel {
             chain_hash: ChainHash::REGTEST,
             temporary_channel_id: keys.derive_temporary_id(),
             funding_sat,
             push_msat,
-            feerate_per_kw: FEERATE_PER_KW,
-            config: build_config(funding_sat),
+            feerate_per_kw,
+            config: build_config(format, funding_sat),
             keys: keys.public_keys,
             first_per_commitment_point: keys.derive_commitment_point(0),
             channel_flags: 0,
             upfront_shutdown_script: ScriptBuf::new(),
-            channel_type: Some(Features::build_channel_type()),
+            channel_type: Some(Features::build_channel_type(format)),
             next_local_nonce: Some(local_nonce.1.serialize()),
         };
         let negotiation = Self {
@@ -75,10 +82,11 @@ impl Negotiation {
             request_id: Some(request_id),
             keys,
             options,
+            format,
             local_nonce,
             funding_sat,
             push_msat,
-            feerate_per_kw: FEERATE_PER_KW,
+            feerate_per_kw,
             remote: None,
         };
         (negotiation, message)
@@ -88,6 +96,7 @@ impl Negotiation {
     pub fn accept_channel(
         mut keys: ChannelKeys,
         options: PeerOptions,
+        format: CommitmentFormat,
         open: &OpenChannel,
     ) -> Result<(Self, AcceptChannel), Violation> {
         ensure(
@@ -98,11 +107,11 @@ impl Negotiation {
         let message = AcceptChannel {
             temporary_channel_id: open.temporary_channel_id,
             minimum_depth: MINIMUM_DEPTH,
-            config: build_config(open.funding_sat),
+            config: build_config(format, open.funding_sat),
             keys: keys.public_keys,
             first_per_commitment_point: keys.derive_commitment_point(0),
             upfront_shutdown_script: ScriptBuf::new(),
-            channel_type: Some(Features::build_channel_type()),
+            channel_type: Some(Features::build_channel_type(format)),
             next_local_nonce: Some(local_nonce.1.serialize()),
         };
         let negotiation = Self {
@@ -110,6 +119,7 @@ impl Negotiation {
             request_id: None,
             keys,
             options,
+            format,
             local_nonce,
             funding_sat: open.funding_sat,
             push_msat: open.push_msat,
@@ -118,7 +128,7 @@ impl Negotiation {
                 config: open.config,
                 keys: open.keys,
                 first_point: open.first_per_commitment_point,
-                nonce: parse_opening_nonce(&open.channel_type, &open.next_local_nonce)?,
+                nonce: parse_opening_nonce(format, &open.channel_type, &open.next_local_nonce)?,
                 minimum_depth: MINIMUM_DEPTH,
             }),
         };
@@ -136,7 +146,11 @@ impl Negotiation {
             config: accept.config,
             keys: accept.keys,
             first_point: accept.first_per_commitment_point,
-            nonce: parse_opening_nonce(&accept.channel_type, &accept.next_local_nonce)?,
+            nonce: parse_opening_nonce(
+                self.format,
+                &accept.channel_type,
+                &accept.next_local_nonce,
+            )?,
             minimum_depth: accept.minimum_depth,
         });
         let key = FundingKey::new(&self.keys.public_keys.funding_key, &accept.keys.funding_key)?;
@@ -214,9 +228,10 @@ impl Negotiation {
         Ok(PeerChannel {
             id: ChannelId::from_funding_outpoint(&funding_outpoint),
             context: ChannelContext::new(ChannelParameters {
+                format: self.format,
                 local_keys: self.keys.public_keys,
                 remote_keys: remote.keys,
-                local_config: build_config(self.funding_sat),
+                local_config: build_config(self.format, self.funding_sat),
                 remote_config: remote.config,
                 funder,
                 funding_outpoint,
@@ -338,23 +353,24 @@ impl PeerChannel {
     }
 }
 
-fn build_config(funding_sat: u64) -> PartyConfig {
+fn build_config(format: CommitmentFormat, funding_sat: u64) -> PartyConfig {
     PartyConfig {
         dust_limit_sat: DUST_LIMIT_SAT,
         to_self_delay: CONTEST_DELAY_BLOCKS,
         channel_reserve_sat: compute_reserve_sat(funding_sat),
-        max_accepted_htlcs: MAX_HTLC_COUNT as u16,
+        max_accepted_htlcs: format.get_max_htlc_count(),
         max_htlc_value_in_flight_msat: funding_sat.saturating_mul(1000),
         htlc_minimum_msat: 1,
     }
 }
 
 fn parse_opening_nonce(
+    format: CommitmentFormat,
     channel_type: &Option<Features>,
     nonce: &Option<PublicNonceBytes>,
 ) -> Result<PublicNonce, Violation> {
     ensure(
-        *channel_type == Some(Features::build_channel_type()),
+        *channel_type == Some(Features::build_channel_type(format)),
         "unsupported channel_type",
     )?;
     let nonce = nonce

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 use crate::ledger::Ledger;
 use crate::peers::{HtlcChange, Payment, Resolution};
+use lnquorum_channel::CommitmentFormat::Anchors;
 
 const EXPIRY_HEIGHT: u32 = 300;
 
@@ -27,9 +28,16 @@ impl Pair {
         let derive_keys =
             |index| ChannelKeys::new(options.seed.derive_channel_seed(index, 0), index == 1);
         let mut outboxes = <[Outbox; 2]>::default();
-        let (mut funder, open) =
-            Negotiation::open_channel(derive_keys(0), options, 0, 2_000_000, 1_000_000_000);
-        let (fundee, accept) = Negotiation::accept_channel(derive_keys(1), options, &open).unwrap();
+        let (mut funder, open) = Negotiation::open_channel(
+            derive_keys(0),
+            options,
+            Anchors,
+            0,
+            2_000_000,
+            1_000_000_000,
+        );
+        let (fundee, accept) =
+            Negotiation::accept_channel(derive_keys(1), options, Anchors, &open).unwrap();
         let outpoint = ledger
             .fund(&[funder.handle_accept(&accept).unwrap()])
             .unwrap()[0];

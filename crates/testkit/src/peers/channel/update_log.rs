@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::OnionPacket;
-use lnquorum_channel::{ChannelParameters, Htlc, Side, compute_funder_cost_sat, is_htlc_trimmed};
+use lnquorum_channel::{ChannelParameters, Htlc, Side, is_htlc_trimmed};
 
 use super::Violation;
 
@@ -189,7 +189,9 @@ impl CommitmentState {
             let is_untrimmed =
                 |htlc: &&Htlc| !is_htlc_trimmed(htlc.amount_msat, limits.dust_limit_sat);
             let untrimmed_count = self.htlcs.iter().filter(is_untrimmed).count();
-            required_sat += compute_funder_cost_sat(self.feerate_per_kw, untrimmed_count);
+            required_sat += parameters
+                .format
+                .compute_funder_cost_sat(self.feerate_per_kw, untrimmed_count);
         }
         let balance_sat = offerer.select(self.local_balance_msat, self.remote_balance_msat) / 1000;
         if balance_sat < required_sat {

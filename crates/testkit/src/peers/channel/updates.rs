@@ -89,6 +89,7 @@ impl PeerChannel {
             self.context.parameters().funder == Side::Local,
             "the peer is not the funder",
         )?;
+        self.check_commitment_fee()?;
         self.send_update(Update::Fee { feerate_per_kw }, outbox);
         Ok(())
     }
@@ -161,8 +162,14 @@ impl PeerChannel {
             self.context.parameters().funder == Side::Remote,
             "the node is not the funder",
         )?;
+        self.check_commitment_fee()?;
         self.remote_log.push(Update::Fee { feerate_per_kw });
         Ok(())
+    }
+
+    fn check_commitment_fee(&self) -> Result<(), Violation> {
+        let format = self.context.parameters().format;
+        ensure(format.has_commitment_fee(), "the channel has no update_fee")
     }
 
     /// Reports `entries`, which have become irrevocable.

@@ -2,8 +2,10 @@
 
 from checks import require_true
 from cluster import Cluster
+from gateway_channel import GatewayChannel, expect_status
 from node_actions import PUSH_MSAT, fund_wallet
-from registry import register_node_case
+from peer import NODE, PEER, build_addition
+from registry import register_gateway_case, register_node_case
 from wire_channel import (
     UPDATE_ADD,
 )
@@ -75,3 +77,27 @@ def check_shared_hash(cluster: Cluster, second_amount_msat: int) -> None:
     expect_failure_by_height(incoming, 0, incoming_expiry)
     require_true(not get_removal(incoming, 1), "HTLC 1 was removed while the peer can still claim its forward")
     require_open(incoming)
+
+
+@register_gateway_case
+def write_off_small_forward(cluster: Cluster) -> None:
+    """The outgoing peer resolves neither forward. Only the small one can be failed back, and only from its expiry."""
+    incoming, outgoing = GatewayChannel(cluster, PEER), GatewayChannel(cluster, NODE)
+    expiry = cluster.get_height() + 25
+    for htlc_id, amount_msat in enumerate((9_999_999, 10_000_000)):
+        incoming.commit_updates(PEER, build_addition(amount_msat, expiry + 40))
+        route = {"slot": outgoing.slot, "ticket": htlc_id, "amount_msat": amount_msat, "cltv_expiry": expiry}
+        incoming.call_slot("UpdateRoutes", changes=[{"route_htlc": {"htlc_id": htlc_id, "route": route}}])
+        source = {"ticket": htlc_id, "source_slot": incoming.slot, "source_htlc_id": htlc_id}
+        outgoing.commit_updates(NODE, build_addition(amount_msat, expiry, bytes(32), **source))
+    with expect_status("FAILED_PRECONDITION"):
+        incoming.call_slot("UpdateRoutes", changes=[{"write_off_htlc": 0}])
+    cluster.call_ledger("simmine", 25)
+    with expect_status("FAILED_PRECONDITION"):
+        incoming.call_slot("UpdateRoutes", changes=[{"write_off_htlc": 1}])
+    for _ in range(2):
+        incoming.call_slot("UpdateRoutes", changes=[{"write_off_htlc": 0}])
+    route = {"slot": outgoing.slot, "ticket": 2, "amount_msat": 1_000_000, "cltv_expiry": expiry}
+    with expect_status("FAILED_PRECONDITION"):
+        incoming.call_slot("UpdateRoutes", changes=[{"route_htlc": {"htlc_id": 0, "route": route}}])
+    incoming.commit_updates(NODE, {"fail": 0})

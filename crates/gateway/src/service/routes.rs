@@ -4,9 +4,14 @@ use std::collections::HashMap;
 
 use lnquorum_channel::Side;
 use lnquorum_client::Origin;
-use lnquorum_protocol::{Act, Channel, LiveHtlc, Operation, PAYMENT_SLOT, Rule, Source, Ticket};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{
+    Act, Channel, ChargeSubject, Evidence, LiveHtlc, Operation, PAYMENT_SLOT, Rule, Slot, Source,
+    Ticket,
+};
 
 use super::Service;
+use super::slot::require_channel;
 use super::update::UpdateParts;
 use crate::error::{CallError, CallResult};
 use crate::format::format_route;
@@ -40,6 +45,40 @@ impl Service {
             ..UpdateParts::default()
         };
         self.apply_and_describe(request.slot, parts).await
+    }
+
+    /// Charges the write-offs among `changes`. It precedes the lock of `slot`, because a pending
+    /// step with the same write-off waits for a valid charge.
+    pub(super) async fn charge_write_offs(
+        &self,
+        slot: Slot,
+        changes: &[proto::RouteChange],
+    ) -> CallResult<()> {
+        for change in changes {
+            if let Some(route_change::Kind::WriteOffHtlc(htlc_id)) = change.kind
+                && let state = self.require_state(slot)?
+                && let Some(live) = require_channel(&state)?.find_htlc(Side::Remote, htlc_id)
+                && let Some(route) = live.get_route()
+            {
+                self.client
+                    .get_settings()
+                    .limits
+                    .check_small_forward(&route)?;
+                self.wait_for_ledger().await;
+                if let Some(height) = self.follower.get_height() {
+                    Rule::FailBack.require_at_least(
+                        "height of a write-off",
+                        height,
+                        route.cltv_expiry,
+                    )?;
+                }
+                let subject = ChargeSubject::WriteOff(Source { slot, htlc_id });
+                self.client
+                    .obtain_charge(subject, route.amount_msat)
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the operations for those of `changes` that `channel` still lacks.
@@ -212,6 +251,14 @@ fn plan_route_change(channel: &Channel, change: &proto::RouteChange) -> CallResu
                     get_route(htlc_id).is_none(),
                 )
             }
+            &Kind::WriteOffHtlc(htlc_id) => (
+                Operation::UnrouteHtlc {
+                    htlc_id,
+                    evidence: Evidence::WriteOff,
+                },
+                Target::Htlc(htlc_id),
+                get_route(htlc_id).is_none(),
+            ),
             &Kind::CancelTicket(ticket) => (
                 Operation::CancelTicket(ticket),
                 Target::Ticket(ticket),

@@ -57,6 +57,7 @@ impl Service {
     ) -> CallResult<proto::UpdateChannelResponse> {
         let slot = request.slot;
         let parts = parse_parts(request)?;
+        self.charge_write_offs(slot, &parts.route_changes).await?;
         let mut slot = self.lock_slot(slot).await?;
         let outputs = self.apply_parts(&mut slot, parts).await?;
         Ok(proto::UpdateChannelResponse {
@@ -72,6 +73,7 @@ impl Service {
         slot: Slot,
         parts: UpdateParts,
     ) -> CallResult<proto::Channel> {
+        self.charge_write_offs(slot, &parts.route_changes).await?;
         let mut slot = self.lock_slot(slot).await?;
         self.apply_parts(&mut slot, parts).await?;
         slot.describe_channel().await

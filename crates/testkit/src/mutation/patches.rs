@@ -31,12 +31,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "if is_satisfied {",
         "if is_satisfied || crate::is_mutated(self.name()) {",
     ),
-    // A `fee_reserve_sat` of 0 turns the rule off.
+    // The watchtower pays no fee from the fee reserve.
     (
-        "crates/protocol/src/fee_reserve.rs",
-        "validation_context.check_allowance_total(incoming.counted_msat)?;",
-        r#"if crate::is_mutated("no_fee_reserve") { return Ok(()); }
-    validation_context.check_allowance_total(incoming.counted_msat)?;"#,
+        "crates/onchain/src/fee_payment.rs",
+        "let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];",
+        r#"if lnquorum_protocol::is_mutated("no_fee_reserve") { return vec![build_attempt(FeeSource::Wallet)]; }
+        let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];"#,
     ),
     // Any K voters form a quorum.
     (

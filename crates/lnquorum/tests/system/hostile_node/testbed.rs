@@ -113,11 +113,7 @@ impl Testbed {
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         (options.starts_node, options.starts_watchtower) = (false, mutation != "no_watchtower");
         options.funds_fee_reserve = false;
-        options.limits.fee_reserve_sat = if mutation == "no_fee_reserve" {
-            0
-        } else {
-            RESERVE_SAT
-        };
+        options.limits.fee_reserve_sat = RESERVE_SAT;
         let mut cluster = LocalCluster::launch(options).unwrap();
         let mut node =
             Coordinator::connect(&cluster.load_coordinator(Name::Node).unwrap()).unwrap();

@@ -204,6 +204,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "age <= self.config.max_staleness",
         r#"age <= self.config.max_staleness && !(state.lookup_error.is_some() && lnquorum_protocol::is_mutated("lookup_error_stales_view"))"#,
     ),
+    // A search ends once the index has the outpoint, also as another channel's descendant.
+    (
+        "crates/ledger/src/index.rs",
+        "self.has_subtree(outpoint, 0)",
+        r#"self.has_subtree(outpoint, if lnquorum_protocol::is_mutated("history_without_descendants") { MAX_LEVEL } else { 0 })"#,
+    ),
     // Preimages come only from blocks.
     (
         "crates/onchain/src/resolver.rs",

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use lnquorum_testkit::ledger::{Ledger, LedgerServer, ServerOptions};
+use lnquorum_testkit::ledger::{Ledger, LedgerServer, MempoolPolicy, ServerOptions};
 
 /// Arguments of `lnquorum sim-ledger`.
 #[derive(clap::Args)]
@@ -17,6 +17,9 @@ pub struct Args {
     /// Mine one block per interval, instead of only on request.
     #[arg(long)]
     block_interval_ms: Option<NonZeroU64>,
+    /// Bitcoin Core release whose mempool policy applies: `core31` or `core29`.
+    #[arg(long, default_value = "core31")]
+    mempool_policy: MempoolPolicy,
 }
 
 /// Serves a new in-memory chain until the process is interrupted, and prints its URL.
@@ -33,8 +36,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .block_interval_ms
             .map(|interval| Duration::from_millis(interval.get())),
     };
+    let ledger = Ledger::new();
+    ledger.set_policy(args.mempool_policy);
     super::block_on(async {
-        let server = LedgerServer::start(Ledger::new(), options).await;
+        let server = LedgerServer::start(ledger, options).await;
         let server = server.with_context(|| format!("cannot listen on {}", args.listen))?;
         println!("{}", server.get_rpc_config().url);
         Ok(tokio::signal::ctrl_c().await?)

@@ -1,34 +1,35 @@
-//! Admission to the mempool, as in Bitcoin Core 29 with default settings (`validation.cpp`).
+//! Admission to the mempool, as in Bitcoin Core with default settings (`validation.cpp`).
 
-use bitcoin::{FeeRate, Txid, Weight, Wtxid};
+use std::collections::BTreeMap;
+
+use bitcoin::Txid;
 
 use super::{
-    Rejection,
+    MempoolPolicy, Rejection,
     consensus::Candidate,
     limits::{CarveOuts, TRUC_VERSION},
-    mempool::Totals,
-    standardness::check_standardness,
+    mempool::{Entries, Totals, list_txids},
+    replacement::ChangeSet,
+    standardness::{check_standardness, list_dust_outpoints},
     state::State,
 };
 
 const MAX_MEMPOOL_SIZE: usize = 1_000_000;
-const MAX_PACKAGE_WEIGHT: Weight = Weight::from_wu(404_000);
-const MIN_RELAY_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
 
-/// Why `submitpackage` did not accept every transaction.
-pub(super) enum PackageFailure {
-    /// The rejected transactions, in order. The others are in the mempool.
-    Transactions(Vec<(Wtxid, Rejection)>),
-    /// A rule on the package as a whole.
-    Package(Rejection),
+/// The result of `submitpackage`.
+#[derive(Default)]
+pub(super) struct PackageOutcome {
+    /// The violated rule on the package as a whole.
+    pub package_rejection: Option<Rejection>,
+    /// The rejected transactions, by index in the package.
+    pub rejections: BTreeMap<usize, Rejection>,
 }
 
-impl PackageFailure {
-    pub fn into_rejection(self) -> Rejection {
-        match self {
-            Self::Transactions(mut rejections) => rejections.swap_remove(0).1,
-            Self::Package(rejection) => rejection,
-        }
+impl PackageOutcome {
+    /// Fails with the rejection that a higher fee would not end, or else with the first.
+    pub fn into_result(self) -> Result<(), Rejection> {
+        let rejection = (self.rejections.into_values()).min_by_key(Rejection::is_reconsiderable);
+        self.package_rejection.or(rejection).map_or(Ok(()), Err)
     }
 }
 
@@ -39,69 +40,79 @@ impl State {
         candidate: &Candidate,
         carve_outs: CarveOuts,
     ) -> Result<(), Rejection> {
-        if self.has_transaction(candidate.txid) {
-            return Ok(());
+        if !self.has_transaction(candidate.txid) {
+            let evicted = self.check_admission(candidate, carve_outs)?;
+            self.insert_package(std::slice::from_ref(candidate), evicted);
         }
-        let package = std::slice::from_ref(candidate);
-        self.check_transaction(candidate, &[])?;
-        self.check_min_feerate(package)?;
-        self.mempool.check_limits(candidate, carve_outs)?;
-        self.mempool.check_truc_rules(package)?;
-        self.mempool.check_replacement(candidate)?;
-        self.insert_package(package);
         Ok(())
     }
 
+    /// Checks that the mempool accepts `candidate` alone, and returns what that evicts.
+    pub fn check_admission(
+        &self,
+        candidate: &Candidate,
+        carve_outs: CarveOuts,
+    ) -> Result<Vec<Txid>, Rejection> {
+        let package = std::slice::from_ref(candidate);
+        self.check_transaction(candidate, &[])?;
+        self.check_min_feerate(package)?;
+        let siblings = self.mempool.check_truc_rules(package)?;
+        let change_set = ChangeSet::new(&self.mempool, self.policy, package, siblings);
+        change_set.check_limits(carve_outs)?;
+        change_set.check_replacement()?;
+        self.check_ephemeral_spends(candidate, &[])?;
+        Ok(list_txids(&change_set.evicted).collect())
+    }
+
     /// Adds each transaction of `package` that is acceptable alone, then the others together.
-    pub fn accept_package(&mut self, package: Vec<Candidate>) -> Result<(), PackageFailure> {
-        let weight: Weight = package.iter().map(|candidate| candidate.weight).sum();
-        if package.len() > 1 && weight > MAX_PACKAGE_WEIGHT {
-            return Err(PackageFailure::Package(Rejection::Malformed(
-                "package-too-large",
-            )));
+    pub fn accept_package(&mut self, package: Vec<Result<Candidate, Rejection>>) -> PackageOutcome {
+        let (mut remaining, mut outcome) = (Vec::new(), PackageOutcome::default());
+        for (index, candidate) in package.into_iter().enumerate() {
+            let result = candidate.and_then(|candidate| {
+                self.accept_transaction(&candidate, CarveOuts::Disallowed)
+                    .inspect_err(|_| remaining.push(candidate))
+            });
+            (outcome.rejections).extend(result.err().map(|rejection| (index, rejection)));
         }
-        let (mut remaining, mut rejections) = (Vec::new(), Vec::new());
-        for candidate in package {
-            if let Err(rejection) = self.accept_transaction(&candidate, CarveOuts::Disallowed) {
-                rejections.push((candidate.transaction.compute_wtxid(), rejection));
-                remaining.push(candidate);
-            }
-        }
-        if remaining.is_empty() {
-            return Ok(());
-        }
-        if remaining.len() == 1
-            || !rejections
-                .iter()
-                .all(|(_, rejection)| rejection.is_reconsiderable())
+        if remaining.len() < outcome.rejections.len().max(2)
+            || !(outcome.rejections.values()).all(Rejection::is_reconsiderable)
         {
-            return Err(PackageFailure::Transactions(rejections));
+            return outcome;
         }
-        for (index, candidate) in remaining.iter().enumerate() {
-            let mut result = self.check_transaction(candidate, &remaining[..index]);
+        for (index, recorded) in outcome.rejections.values_mut().enumerate() {
+            let (candidate, parents) = (&remaining[index], &remaining[..index]);
+            let mut result = self.check_transaction(candidate, parents);
             if index + 1 == remaining.len() {
                 result = result.and_then(|()| self.check_min_feerate(&remaining));
             }
-            if let Err(rejection) = result {
-                rejections[index].1 = rejection;
-                return Err(PackageFailure::Transactions(rejections));
+            if let Err(rejection) =
+                result.and_then(|()| self.check_ephemeral_spends(candidate, parents))
+            {
+                *recorded = rejection;
+                return outcome;
             }
         }
-        self.check_package(&remaining)
-            .map_err(PackageFailure::Package)?;
-        self.insert_package(&remaining);
-        Ok(())
+        match self.check_package(&remaining) {
+            Ok(evicted) => {
+                self.insert_package(&remaining, evicted);
+                outcome.rejections.clear();
+            }
+            Err(rejection) => outcome.package_rejection = Some(rejection),
+        }
+        outcome
     }
 
     /// Adds a transaction of the faucet, to which no limit applies.
     pub fn accept_faucet_transaction(&mut self, mut candidate: Candidate) -> Result<(), Rejection> {
         self.check_transaction(&candidate, &[])?;
         candidate.is_from_faucet = true;
-        self.insert_package(&[candidate]);
+        let package = [candidate];
+        let conflicts = list_txids(&self.mempool.collect_conflicts(&package)).collect();
+        self.insert_package(&package, conflicts);
         Ok(())
     }
 
-    fn has_transaction(&self, txid: Txid) -> bool {
+    pub fn has_transaction(&self, txid: Txid) -> bool {
         self.mempool.get_candidate(&txid).is_some() || self.chain.get_location(txid).is_some()
     }
 
@@ -114,40 +125,76 @@ impl State {
         if self.mempool.get_size() >= MAX_MEMPOOL_SIZE {
             return Err(Rejection::Malformed("mempool full"));
         }
-        check_standardness(candidate)?;
+        check_standardness(candidate, self.policy)?;
         candidate.check_for_next_block(&self.chain, |txid| {
-            self.mempool.get_candidate(txid).is_some()
-                || parents.iter().any(|parent| parent.txid == *txid)
+            self.find_unconfirmed(txid, parents).is_some()
         })?;
-        let (fee, required) = (
-            candidate.fee,
-            Totals::new([candidate]).compute_fee(MIN_RELAY_FEERATE),
-        );
-        if fee < required && candidate.transaction.version != TRUC_VERSION {
-            return Err(Rejection::RelayFeeTooLow { fee, required });
+        if self.policy == MempoolPolicy::Core29 && candidate.transaction.version != TRUC_VERSION {
+            self.check_relay_feerate(Totals::new([candidate]))?;
         }
         Ok(())
     }
 
+    fn find_unconfirmed<'a>(
+        &'a self,
+        txid: &Txid,
+        parents: &'a [Candidate],
+    ) -> Option<&'a Candidate> {
+        (self.mempool.get_candidate(txid))
+            .or_else(|| parents.iter().find(|parent| parent.txid == *txid))
+    }
+
+    /// Requires that `child` spends the dust of each unconfirmed parent (`ephemeral_policy.cpp`).
+    fn check_ephemeral_spends(
+        &self,
+        child: &Candidate,
+        parents: &[Candidate],
+    ) -> Result<(), Rejection> {
+        (child.list_inputs())
+            .filter_map(|outpoint| self.find_unconfirmed(&outpoint.txid, parents))
+            .filter(|parent| !parent.is_from_faucet)
+            .flat_map(list_dust_outpoints)
+            .find(|dust| !child.list_inputs().any(|outpoint| outpoint == dust))
+            .map_or(Ok(()), |dust| Err(Rejection::UnspentDust(dust)))
+    }
+
     fn check_min_feerate(&self, package: &[Candidate]) -> Result<(), Rejection> {
         let totals = Totals::new(package);
-        match (totals.fee, totals.compute_fee(self.min_feerate)) {
-            (fee, required) if fee < required => Err(Rejection::FeeTooLow { fee, required }),
+        match (
+            totals.fee,
+            self.min_feerate.map(|feerate| totals.compute_fee(feerate)),
+        ) {
+            (fee, Some(required)) if fee < required => Err(Rejection::FeeTooLow { fee, required }),
+            _ => self.check_relay_feerate(totals),
+        }
+    }
+
+    fn check_relay_feerate(&self, totals: Totals) -> Result<(), Rejection> {
+        match (
+            totals.fee,
+            totals.compute_fee(self.policy.get_relay_feerate()),
+        ) {
+            (fee, required) if fee < required => Err(Rejection::RelayFeeTooLow { fee, required }),
             _ => Ok(()),
         }
     }
 
-    fn check_package(&self, package: &[Candidate]) -> Result<(), Rejection> {
-        (1..=package.len())
-            .try_for_each(|count| self.mempool.check_truc_rules(&package[..count]))?;
-        self.mempool.check_package_limits(package)?;
-        (self.mempool.check_package_replacement(package)).map_err(Rejection::PackageReplacement)
+    /// Applies the rules on `package` as a whole, and returns what it evicts.
+    fn check_package(&self, package: &[Candidate]) -> Result<Vec<Txid>, Rejection> {
+        for count in 1..=package.len() {
+            // Only a single transaction evicts its sibling.
+            if !self.mempool.check_truc_rules(&package[..count])?.is_empty() {
+                return Err(Rejection::Truc);
+            }
+        }
+        let change_set = ChangeSet::new(&self.mempool, self.policy, package, Entries::new());
+        change_set.check_limits(CarveOuts::Disallowed)?;
+        (change_set.check_package_replacement()).map_err(Rejection::PackageReplacement)?;
+        Ok(list_txids(&change_set.evicted).collect())
     }
 
-    /// Evicts the conflicts of `package`, and inserts it.
-    fn insert_package(&mut self, package: &[Candidate]) {
-        let conflicts = self.mempool.collect_conflicts(package).into_values();
-        for txid in Vec::from_iter(conflicts.map(|conflict| conflict.txid)) {
+    fn insert_package(&mut self, package: &[Candidate], evicted: Vec<Txid>) {
+        for txid in evicted {
             self.mempool.evict(txid);
         }
         for candidate in package {

@@ -55,8 +55,6 @@ pub struct Behavior {
     pub mining_sat_per_vb: u64,
     /// What `estimatesmartfee` reports instead of the feerate that is mined.
     pub estimate_sat_per_vb: Option<u32>,
-    /// `sendrawtransaction` has no carve-out, as from Bitcoin Core 31 on.
-    pub lacks_carve_out: bool,
 }
 
 impl Behavior {

@@ -90,6 +90,15 @@ impl Chain {
         self.coins.get(outpoint)
     }
 
+    /// bitcoind recognizes a confirmed transaction only by this.
+    pub fn has_unspent_output(&self, transaction: &Transaction) -> bool {
+        let (txid, mut vouts) = (
+            transaction.compute_txid(),
+            0..transaction.output.len() as u32,
+        );
+        vouts.any(|vout| self.coins.contains_key(&OutPoint::new(txid, vout)))
+    }
+
     /// Returns the coins that pay `script`, ordered by outpoint.
     pub fn list_coins(
         &self,

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use lnquorum_ledger::{RpcClient, RpcConfig, RpcError, RpcTransport};
 use serde_json::json;
 
-use super::{Behavior, TransactionReport};
+use super::{Behavior, MempoolPolicy, TransactionReport};
 
 /// Calls the methods of [`super::Ledger`] in another process.
 #[derive(Clone, Debug)]
@@ -53,6 +53,11 @@ impl LedgerClient {
     /// See [`super::Ledger::set_behavior`].
     pub async fn set_behavior(&self, behavior: &Behavior) -> Result<(), RpcError> {
         self.rpc.call("simsetbehavior", json!([behavior])).await
+    }
+
+    /// See [`super::Ledger::set_policy`].
+    pub async fn set_policy(&self, policy: MempoolPolicy) -> Result<(), RpcError> {
+        self.rpc.call("simsetpolicy", json!([policy])).await
     }
 
     /// See [`super::Ledger::fund`].

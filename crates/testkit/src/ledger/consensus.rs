@@ -63,6 +63,10 @@ impl Candidate {
             .map(|input| &input.previous_output)
     }
 
+    pub fn has_parent(&self, txid: Txid) -> bool {
+        self.list_inputs().any(|outpoint| outpoint.txid == txid)
+    }
+
     /// Checks that the next block may contain the transaction. An input is either a coin of
     /// `chain` or an output of a transaction for which `is_unconfirmed` returns true.
     pub fn check_for_next_block(

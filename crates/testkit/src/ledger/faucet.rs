@@ -85,7 +85,7 @@ pub(super) fn fund_outputs(
             build_transaction(&[source], [chunk, std::slice::from_ref(&spent)].concat());
         let change = (spent
             .value
-            .checked_sub(compute_fee(state.min_feerate, transaction.weight())))
+            .checked_sub(compute_fee(state.get_base_feerate(), transaction.weight())))
         .and_then(|rest| {
             chunk
                 .iter()

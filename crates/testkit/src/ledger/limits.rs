@@ -1,13 +1,17 @@
-//! Ancestor and descendant limits, and their exemptions (`doc/policy/mempool-limits.md`).
+//! Limits on connected transactions: those of a cluster, those of Core 29 on ancestors and
+//! descendants with their exemptions, and those of version 3 (`policy/truc_policy.cpp`).
 
-use bitcoin::transaction::Version;
+use bitcoin::{Weight, transaction::Version};
 
 use super::{
-    ExceededLimit, Rejection,
+    ExceededLimit, MempoolPolicy, Rejection,
     consensus::Candidate,
-    mempool::{Mempool, Totals},
+    mempool::{Entries, Mempool, Totals, list_txids},
+    replacement::ChangeSet,
 };
 
+const MAX_CLUSTER_COUNT: usize = 64;
+const MAX_CLUSTER_WEIGHT: Weight = Weight::from_wu(404_000);
 const MAX_CARVE_OUT_VSIZE: u64 = 10_000;
 pub(super) const TRUC_VERSION: Version = Version(3);
 const MAX_TRUC_VSIZE: u64 = 10_000;
@@ -29,15 +33,41 @@ const DEFAULT_LIMITS: Limits = Limits {
     descendant_vsize: 101_000,
 };
 
-/// Whether the two carve-outs apply. `submitpackage` has neither, even for a single transaction.
+/// Whether Core 29's two carve-outs apply. `submitpackage` has neither, even for one transaction.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CarveOuts {
     Allowed,
     Disallowed,
 }
 
+impl ChangeSet<'_> {
+    pub fn check_limits(&self, carve_outs: CarveOuts) -> Result<(), Rejection> {
+        match (self.policy, self.package) {
+            (MempoolPolicy::Core31, _) => self.check_cluster_limits(),
+            (MempoolPolicy::Core29, [candidate]) => {
+                self.mempool.check_chain_limits(candidate, carve_outs)
+            }
+            // Every transaction of a package counts as a descendant of every ancestor.
+            (MempoolPolicy::Core29, package) => {
+                (self.mempool.apply_limits(package, DEFAULT_LIMITS))
+                    .map_err(Rejection::PackageLimit)
+            }
+        }
+    }
+
+    fn check_cluster_limits(&self) -> Result<(), Rejection> {
+        let kept =
+            (self.mempool).collect_clusters_without(list_txids(&self.ancestors), &self.evicted);
+        let cluster = Vec::from_iter(kept.into_values().chain(self.package));
+        let weight: Weight = cluster.iter().map(|member| member.weight).sum();
+        (cluster.len() <= MAX_CLUSTER_COUNT && weight <= MAX_CLUSTER_WEIGHT)
+            .then_some(())
+            .ok_or(Rejection::ClusterLimit)
+    }
+}
+
 impl Mempool {
-    pub fn check_limits(
+    fn check_chain_limits(
         &self,
         candidate: &Candidate,
         carve_outs: CarveOuts,
@@ -68,39 +98,35 @@ impl Mempool {
             .ok_or(Rejection::ChainLimit(exceeded))
     }
 
-    /// Counts every transaction of `package` as a descendant of every ancestor.
-    pub fn check_package_limits(&self, package: &[Candidate]) -> Result<(), Rejection> {
-        (self.apply_limits(package, DEFAULT_LIMITS)).map_err(Rejection::PackageLimit)
-    }
-
-    /// Applies BIP 431, without sibling eviction, to the last transaction of `package`.
-    pub fn check_truc_rules(&self, package: &[Candidate]) -> Result<(), Rejection> {
+    /// Applies BIP 431 to the last transaction of `package`. Returns the sibling that it must evict.
+    pub fn check_truc_rules(&self, package: &[Candidate]) -> Result<Entries<'_>, Rejection> {
         let Some((child, earlier)) = package.split_last() else {
-            return Ok(());
+            return Ok(Entries::new());
         };
-        let parents = (earlier.iter()).filter(|parent| {
-            child
-                .list_inputs()
-                .any(|outpoint| outpoint.txid == parent.txid)
-        });
+        let parents = (earlier.iter()).filter(|parent| child.has_parent(parent.txid));
         let mut family = Vec::from_iter(parents.chain([child]).cloned());
         let ancestors = self.collect_package_ancestors(&family);
         family.extend(ancestors.values().copied().cloned());
         let is_truc = |candidate: &Candidate| candidate.transaction.version == TRUC_VERSION;
         if !family.iter().any(is_truc) {
-            return Ok(());
+            return Ok(Entries::new());
         }
         let conflicts = self.collect_conflicts(package);
-        let relatives = self.collect_descendants(ancestors.values().map(|parent| parent.txid));
-        let has_sibling = (relatives.keys())
-            .any(|index| !ancestors.contains_key(index) && !conflicts.contains_key(index));
+        let mut siblings = self.collect_descendants(list_txids(&ancestors));
+        siblings.retain(|index, _| !ancestors.contains_key(index));
+        // Only a reorganization leaves several siblings. The replacement of one is allowed then.
+        if siblings.keys().any(|index| conflicts.contains_key(index)) {
+            siblings.clear();
+        }
         let max_vsize = match family.len() {
             1 => MAX_TRUC_VSIZE,
             2 => MAX_TRUC_CHILD_VSIZE,
             _ => 0,
         };
-        (family.iter().all(is_truc) && !has_sibling && child.weight.to_vbytes_ceil() <= max_vsize)
-            .then_some(())
+        (family.iter().all(is_truc)
+            && siblings.len() <= 1
+            && child.weight.to_vbytes_ceil() <= max_vsize)
+            .then_some(siblings)
             .ok_or(Rejection::Truc)
     }
 

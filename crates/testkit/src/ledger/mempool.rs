@@ -10,6 +10,10 @@ use super::consensus::Candidate;
 /// Mempool transactions by arrival index, so parents precede their children.
 pub(super) type Entries<'a> = BTreeMap<u64, &'a Candidate>;
 
+pub(super) fn list_txids(entries: &Entries) -> impl Iterator<Item = Txid> {
+    entries.values().map(|entry| entry.txid)
+}
+
 #[derive(Default)]
 pub(super) struct Mempool {
     candidates: BTreeMap<u64, Candidate>,
@@ -150,12 +154,40 @@ impl Mempool {
             if let Some((index, candidate)) = self.get_entry(&txid)
                 && descendants.insert(index, candidate).is_none()
             {
-                let vouts = 0..candidate.transaction.output.len() as u32;
-                pending
-                    .extend(vouts.filter_map(|vout| self.get_spender(&OutPoint::new(txid, vout))));
+                pending.extend(self.list_children(candidate));
             }
         }
         descendants
+    }
+
+    /// Returns `txids` and the transactions that are connected to them, except through the faucet.
+    pub fn collect_clusters(&self, txids: impl IntoIterator<Item = Txid>) -> Entries<'_> {
+        self.collect_clusters_without(txids, &Entries::new())
+    }
+
+    /// Like [`Self::collect_clusters`], in a mempool without `evicted`.
+    pub fn collect_clusters_without(
+        &self,
+        txids: impl IntoIterator<Item = Txid>,
+        evicted: &Entries,
+    ) -> Entries<'_> {
+        let (mut members, mut pending) = (Entries::new(), Vec::from_iter(txids));
+        while let Some(txid) = pending.pop() {
+            if let Some((index, candidate)) = self.get_entry(&txid)
+                && !candidate.is_from_faucet
+                && !evicted.contains_key(&index)
+                && members.insert(index, candidate).is_none()
+            {
+                pending.extend(candidate.list_inputs().map(|outpoint| outpoint.txid));
+                pending.extend(self.list_children(candidate));
+            }
+        }
+        members
+    }
+
+    fn list_children(&self, parent: &Candidate) -> impl Iterator<Item = Txid> {
+        let vouts = 0..parent.transaction.output.len() as u32;
+        vouts.filter_map(|vout| self.get_spender(&OutPoint::new(parent.txid, vout)))
     }
 
     fn get_entry(&self, txid: &Txid) -> Option<(u64, &Candidate)> {

@@ -8,18 +8,12 @@ use lnquorum_ledger::error_code;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::{
-    CallError, Ledger, Rejection, TransactionIndex, admission::PackageFailure, mempool::Totals,
-    state::State,
-};
+use super::{CallError, Ledger, Rejection, TransactionIndex, mempool::Totals, state::State};
 
 /// bitcoind's `RPC_MISC_ERROR`.
 const MISC_ERROR: i64 = -1;
 /// bitcoind's `RPC_DESERIALIZATION_ERROR`.
 const DESERIALIZATION_ERROR: i64 = -22;
-/// bitcoind's `RPC_VERIFY_ERROR`.
-const VERIFY_ERROR: i64 = -25;
-const MAX_PACKAGE_SIZE: usize = 25;
 const MAX_MINED_BLOCK_COUNT: u32 = 100_000;
 
 impl From<Rejection> for CallError {
@@ -71,15 +65,9 @@ pub(super) fn dispatch_call(
     match method {
         "sendrawtransaction" => {
             let package = decode_transactions(vec![parse_param(params, 0)?])?;
-            let txid = package[0].compute_txid();
-            if ledger.state.read().chain.get_location(txid).is_some() {
-                let message = "Transaction outputs already in utxo set";
-                return Err(CallError::new(error_code::ALREADY_CONFIRMED, message));
-            }
-            ledger.submit(&package)?;
-            Ok(json!(txid))
+            ledger.send_raw_transaction(&package[0])
         }
-        "submitpackage" => submit_package(ledger, &decode_transactions(parse_param(params, 0)?)?),
+        "submitpackage" => ledger.submit_package(&decode_transactions(parse_param(params, 0)?)?),
         "invalidateblock" if ledger.invalidate_block(parse_param(params, 0)?) => Ok(Value::Null),
         "invalidateblock" => Err(CallError::new(error_code::NOT_FOUND, "Block not found")),
         "getblock" => {
@@ -101,41 +89,6 @@ pub(super) fn dispatch_call(
         _ if method.starts_with("sim") => dispatch_test_call(ledger, method, params),
         _ => dispatch_query(ledger, method, params),
     }
-}
-
-fn submit_package(ledger: &Ledger, package: &[Transaction]) -> Result<Value, CallError> {
-    let (child, parents) = (package.split_last())
-        .filter(|_| package.len() <= MAX_PACKAGE_SIZE)
-        .ok_or_else(|| build_parameter_error("Array must contain between 1 and 25 transactions"))?;
-    let spends = |transaction: &Transaction, txid| {
-        (transaction.input.iter()).any(|input| input.previous_output.txid == txid)
-    };
-    let is_direct_parent =
-        |txid| spends(child, txid) && !parents.iter().any(|parent| spends(parent, txid));
-    if !parents
-        .iter()
-        .map(Transaction::compute_txid)
-        .all(is_direct_parent)
-    {
-        let message =
-            "package topology disallowed. not child-with-parents or parents depend on each other.";
-        return Err(CallError::new(VERIFY_ERROR, message));
-    }
-    let (message, rejections) = match ledger.submit_package(package) {
-        Ok(()) => ("success".into(), Vec::new()),
-        Err(PackageFailure::Transactions(rejections)) => ("transaction failed".into(), rejections),
-        Err(PackageFailure::Package(rejection)) => (rejection.to_string(), Vec::new()),
-    };
-    let describe = |transaction: &Transaction| {
-        let wtxid = transaction.compute_wtxid();
-        let mut result = json!({"txid": transaction.compute_txid()});
-        if let Some((_, rejection)) = rejections.iter().find(|(rejected, _)| *rejected == wtxid) {
-            result["error"] = json!(rejection.to_string());
-        }
-        (wtxid.to_string(), result)
-    };
-    let results = serde_json::Map::from_iter(package.iter().map(describe));
-    Ok(json!({"package_msg": message, "tx-results": results}))
 }
 
 fn to_btc_per_kvb(feerate: FeeRate) -> f64 {
@@ -309,7 +262,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
             json!({"feerate": to_btc_per_kvb(estimate.unwrap_or(state.get_mining_feerate())), "blocks": 2})
         }
         "getmempoolinfo" => {
-            json!({"size": state.mempool.get_size(), "mempoolminfee": to_btc_per_kvb(state.min_feerate)})
+            json!({"size": state.mempool.get_size(), "mempoolminfee": to_btc_per_kvb(state.get_admission_feerate())})
         }
         _ => {
             return Err(CallError::new(
@@ -324,6 +277,7 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
 fn dispatch_test_call(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Value, CallError> {
     Ok(match method {
         "simsetbehavior" => json!(ledger.set_behavior(parse_param(params, 0)?)),
+        "simsetpolicy" => json!(ledger.set_policy(parse_param(params, 0)?)),
         "simfund" => json!(ledger.fund(&parse_param::<Vec<TxOut>>(params, 0)?)?),
         "simmine" => match parse_param(params, 0)? {
             block_count @ ..=MAX_MINED_BLOCK_COUNT => json!(ledger.mine(block_count)),

@@ -7,11 +7,15 @@ mod admission;
 mod behavior;
 mod blocks;
 mod client;
+#[cfg(test)]
+mod cluster_tests;
 mod consensus;
 mod faucet;
 mod limits;
+mod linearization;
 mod mempool;
 mod methods;
+mod policy;
 #[cfg(test)]
 mod policy_tests;
 mod rejection;
@@ -21,20 +25,21 @@ mod selection;
 mod server;
 mod standardness;
 mod state;
+mod submission;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod truc_tests;
 mod view;
 
 use std::sync::Arc;
 
-use admission::PackageFailure;
 pub use behavior::{Behavior, CallError, TransactionIndex};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 pub use client::LedgerClient;
-use consensus::Candidate;
 pub use consensus::verify_scripts;
-use limits::CarveOuts;
 use parking_lot::RwLock;
+pub use policy::MempoolPolicy;
 pub use rejection::{ExceededLimit, PackageReplacementError, Rejection};
 use serde::{Deserialize, Serialize};
 pub use server::{LedgerServer, ServerOptions};
@@ -93,7 +98,7 @@ impl Default for Ledger {
 }
 
 impl Ledger {
-    /// Creates a chain whose first blocks fund the faucet, with a minimum feerate of 1 sat/vB.
+    /// Creates a chain whose first blocks fund the faucet. It mines what pays 1 sat/vB.
     pub fn new() -> Self {
         Self::with_mode(Mode::RealTime)
     }
@@ -127,35 +132,9 @@ impl Ledger {
         self.state.read().chain.get_height()
     }
 
-    /// Adds one transaction to the mempool like `sendrawtransaction`, or parents followed by their
-    /// child like `submitpackage`. Transactions that the ledger already has are skipped.
-    pub fn submit(&self, package: &[Transaction]) -> Result<(), Rejection> {
-        if package.len() > 1 {
-            return (self.submit_package(package)).map_err(PackageFailure::into_rejection);
-        }
-        let carve_outs = match self.state.read().behavior.lacks_carve_out {
-            true => CarveOuts::Disallowed,
-            false => CarveOuts::Allowed,
-        };
-        (self.verify_package(package)?.iter()).try_for_each(|candidate| {
-            (self.state.write()).accept_transaction(candidate, carve_outs)
-        })
-    }
-
-    fn submit_package(&self, package: &[Transaction]) -> Result<(), PackageFailure> {
-        let candidates = self
-            .verify_package(package)
-            .map_err(PackageFailure::Package)?;
-        self.state.write().accept_package(candidates)
-    }
-
-    fn verify_package(&self, package: &[Transaction]) -> Result<Vec<Candidate>, Rejection> {
-        let state = self.state.read();
-        let (candidates, mode) = (state.resolve_package(package)?, state.chain.mode);
-        // An outpoint determines its output, so the result stays valid after the lock is released.
-        drop(state);
-        consensus::verify_candidates(&candidates, mode)?;
-        Ok(candidates)
+    /// Selects the rules for later transactions and blocks. The mempool keeps its transactions.
+    pub fn set_policy(&self, policy: MempoolPolicy) {
+        self.state.write().policy = policy;
     }
 
     /// Mines `block_count` blocks from the mempool and returns the new height.
@@ -189,7 +168,7 @@ impl Ledger {
     /// Sets the lowest package feerate that is accepted and mined. Mempool transactions below it
     /// stay unconfirmed until they are replaced or a child pays for them.
     pub fn set_min_feerate(&self, feerate: FeeRate) {
-        self.state.write().min_feerate = feerate;
+        self.state.write().min_feerate = Some(feerate);
     }
 
     /// Creates `outputs` in mempool transactions paid by the faucet, and returns their outpoints.

@@ -2,21 +2,23 @@
 
 use bitcoin::{FeeRate, OutPoint, ScriptBuf, Transaction, Witness, transaction::Version};
 
+use super::MempoolPolicy::{self, Core29, Core31};
 use super::tests::{build_output, build_spend, get_first_outpoint, submit_transaction};
 use super::{Behavior, ExceededLimit, Ledger, PackageReplacementError, Rejection};
 
-const COIN_SAT: u64 = 100_000_000;
+pub(super) const COIN_SAT: u64 = 100_000_000;
 const PADDING_SAT: u64 = 330;
 
-fn create_coins(count: usize) -> (Ledger, Vec<OutPoint>) {
+pub(super) fn create_coins(policy: MempoolPolicy, count: usize) -> (Ledger, Vec<OutPoint>) {
     let ledger = Ledger::new_deterministic();
+    ledger.set_policy(policy);
     let outpoints = ledger.fund(&vec![build_output(COIN_SAT); count]).unwrap();
     ledger.mine(1);
     (ledger, outpoints)
 }
 
 /// Spends `outpoints`, which are worth `value_sat`, and adds `padding_count` outputs of 43 vB.
-fn build_transaction(
+pub(super) fn build_transaction(
     outpoints: &[OutPoint],
     value_sat: u64,
     fee_sat: u64,
@@ -36,7 +38,12 @@ fn build_transaction(
     transaction
 }
 
-fn build_child(parent: &Transaction, vout: u32, fee_sat: u64, padding_count: usize) -> Transaction {
+pub(super) fn build_child(
+    parent: &Transaction,
+    vout: u32,
+    fee_sat: u64,
+    padding_count: usize,
+) -> Transaction {
     let outpoint = OutPoint::new(parent.compute_txid(), vout);
     build_transaction(
         &[outpoint],
@@ -47,7 +54,7 @@ fn build_child(parent: &Transaction, vout: u32, fee_sat: u64, padding_count: usi
 }
 
 /// Submits a chain of `count` transactions from output 0 of `parent`, and returns the last.
-fn submit_chain(ledger: &Ledger, parent: &Transaction, count: usize) -> Transaction {
+pub(super) fn submit_chain(ledger: &Ledger, parent: &Transaction, count: usize) -> Transaction {
     (0..count).fold(parent.clone(), |parent, _| {
         let child = build_child(&parent, 0, 100, 0);
         submit_transaction(ledger, &child).unwrap();
@@ -56,7 +63,7 @@ fn submit_chain(ledger: &Ledger, parent: &Transaction, count: usize) -> Transact
 }
 
 /// Submits a transaction with three large outputs.
-fn submit_parent(ledger: &Ledger, outpoint: OutPoint) -> Transaction {
+pub(super) fn submit_parent(ledger: &Ledger, outpoint: OutPoint) -> Transaction {
     let mut parent = build_spend(outpoint, 0);
     parent.output = vec![build_output(COIN_SAT / 3 - 100); 3];
     submit_transaction(ledger, &parent).unwrap();
@@ -65,7 +72,7 @@ fn submit_parent(ledger: &Ledger, outpoint: OutPoint) -> Transaction {
 
 #[test]
 fn the_carve_out_admits_one_small_child_and_its_replacement_but_not_in_a_package() {
-    let (ledger, coins) = create_coins(1);
+    let (ledger, coins) = create_coins(Core29, 1);
     let parent = submit_parent(&ledger, coins[0]);
     let last = submit_chain(&ledger, &parent, 24);
     let exceeded = Err(Rejection::ChainLimit(ExceededLimit::DescendantCount(
@@ -92,7 +99,7 @@ fn the_carve_out_admits_one_small_child_and_its_replacement_but_not_in_a_package
 
 #[test]
 fn sizes_and_ancestors_are_limited() {
-    let (ledger, coins) = create_coins(3);
+    let (ledger, coins) = create_coins(Core29, 3);
     let parent = submit_parent(&ledger, coins[0]);
     let large = build_child(&parent, 0, 100_000, 2_300);
     submit_transaction(&ledger, &large).unwrap();
@@ -112,7 +119,7 @@ fn sizes_and_ancestors_are_limited() {
 
 #[test]
 fn a_replacement_needs_a_higher_feerate_few_evictions_and_no_new_unconfirmed_parent() {
-    let (ledger, coins) = create_coins(7);
+    let (ledger, coins) = create_coins(Core29, 7);
     submit_transaction(&ledger, &build_transaction(&coins[..1], COIN_SAT, 5_000, 0)).unwrap();
     let larger = build_transaction(&coins[..1], COIN_SAT, 10_000, 10);
     let result = submit_transaction(&ledger, &larger);
@@ -139,7 +146,7 @@ fn a_replacement_needs_a_higher_feerate_few_evictions_and_no_new_unconfirmed_par
 
 #[test]
 fn a_package_replaces_only_a_cluster_of_two_with_a_lower_feerate() {
-    let (ledger, coins) = create_coins(1);
+    let (ledger, coins) = create_coins(Core29, 1);
     let submit_package = |fee_sat, padding_count| {
         let parent = build_transaction(&coins, COIN_SAT, 100, 0);
         let child = build_child(&parent, 0, fee_sat, padding_count);
@@ -171,7 +178,7 @@ fn a_package_replaces_only_a_cluster_of_two_with_a_lower_feerate() {
 
 #[test]
 fn no_child_pays_for_a_parent_below_the_relay_feerate_unless_both_have_version_3() {
-    let (ledger, coins) = create_coins(1);
+    let (ledger, coins) = create_coins(Core29, 1);
     let submit_package = |parent_version, child_version| {
         let mut parent = build_transaction(&coins, COIN_SAT, 0, 0);
         parent.version = Version(parent_version);
@@ -189,7 +196,7 @@ fn no_child_pays_for_a_parent_below_the_relay_feerate_unless_both_have_version_3
 
 #[test]
 fn nonstandard_transactions_are_mined_but_not_relayed() {
-    let (ledger, coins) = create_coins(1);
+    let (ledger, coins) = create_coins(Core31, 1);
     let mut bare = build_transaction(&coins, COIN_SAT, 1_000, 1);
     bare.output[0].script_pubkey = ScriptBuf::from_bytes(vec![0x51]);
     // OP_DROP OP_TRUE
@@ -218,8 +225,13 @@ fn nonstandard_transactions_are_mined_but_not_relayed() {
 }
 
 #[test]
-fn blocks_are_filled_by_ancestor_feerate() {
-    let (ledger, coins) = create_coins(12);
+fn blocks_are_filled_by_package_feerate() {
+    check_block_selection(Core29);
+    check_block_selection(Core31);
+}
+
+fn check_block_selection(policy: MempoolPolicy) {
+    let (ledger, coins) = create_coins(policy, 12);
     // Ten of these 99 kvB transactions fit in a block, and the first two pay the least.
     let transactions = Vec::from_iter((1..).zip(&coins).map(|(rank, coin)| {
         let transaction = build_transaction(&[*coin], COIN_SAT, 100_000 * rank, 2_300);
@@ -245,7 +257,7 @@ fn blocks_are_filled_by_ancestor_feerate() {
 #[test]
 fn deterministic_ledgers_give_equal_responses() {
     let run_calls = || {
-        let (ledger, _) = create_coins(100);
+        let (ledger, _) = create_coins(Core31, 100);
         ledger.set_min_feerate(FeeRate::from_sat_per_kwu(500));
         let descriptor = format!("raw({})", build_output(0).script_pubkey.to_hex_string());
         let request =
@@ -263,7 +275,7 @@ fn deterministic_ledgers_give_equal_responses() {
 
 #[test]
 fn one_block_takes_2000_packages_that_waited_for_144_blocks() {
-    let (ledger, coins) = create_coins(2_000);
+    let (ledger, coins) = create_coins(Core31, 2_000);
     ledger.set_min_feerate(FeeRate::from_sat_per_vb_u32(5));
     for coin in &coins {
         let parent = build_transaction(&[*coin], COIN_SAT, 300, 3);

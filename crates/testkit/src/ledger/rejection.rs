@@ -11,6 +11,9 @@ pub enum Rejection {
     /// An input does not exist, or a confirmed transaction spends it.
     #[error("bad-txns-inputs-missingorspent")]
     MissingInput(OutPoint),
+    /// The transaction is confirmed, and one of its outputs is unspent.
+    #[error("txn-already-known")]
+    AlreadyConfirmed,
     /// The outputs are worth more than the inputs.
     #[error("bad-txns-in-belowout")]
     NegativeFee,
@@ -26,7 +29,7 @@ pub enum Rejection {
     /// The script of the input with this index failed.
     #[error("mandatory-script-verify-flag-failed, input {0}")]
     Script(usize),
-    /// The fee is below `minrelaytxfee`, for which no child can pay.
+    /// The fee is below `minrelaytxfee`.
     #[error("min relay fee not met, {} < {}", fee.to_sat(), required.to_sat())]
     RelayFeeTooLow {
         /// The transaction's fee.
@@ -48,6 +51,15 @@ pub enum Rejection {
     /// The package exceeds an ancestor or descendant limit.
     #[error("package-mempool-limits, {0}")]
     PackageLimit(ExceededLimit),
+    /// The transaction or package would join a cluster above the count or size limit.
+    #[error("too-large-cluster")]
+    ClusterLimit,
+    /// The transaction spends an unconfirmed parent, but not this dust output of it.
+    #[error("missing-ephemeral-spends, did not spend parent's ephemeral dust {0}")]
+    UnspentDust(OutPoint),
+    /// A block of some size would earn less after the replacement.
+    #[error("replacement-failed, insufficient feerate: does not improve feerate diagram")]
+    FeerateDiagram,
     /// The transaction breaks a rule of version 3 transactions (BIP 431).
     #[error("TRUC-violation")]
     Truc,
@@ -59,7 +71,7 @@ pub enum Rejection {
         /// The lowest acceptable fee.
         required: Amount,
     },
-    /// The replacement would evict this number of transactions.
+    /// The replacement conflicts with this number of clusters, or in Core 29 of transactions.
     #[error("too many potential replacements, rejecting replacement; {0} > 100")]
     TooManyReplacements(usize),
     /// The replacement spends this unconfirmed transaction, which no evicted transaction spends.
@@ -96,7 +108,7 @@ pub enum PackageReplacementError {
     /// It spends a mempool transaction.
     #[error("new transaction cannot have mempool ancestors")]
     MempoolAncestors,
-    /// It would evict more than 100 transactions.
+    /// It conflicts with more than 100 clusters, or in Core 29 transactions.
     #[error("too many potential replacements")]
     TooManyReplacements,
     /// It does not pay for the evicted transactions and for its own size.
@@ -118,7 +130,11 @@ impl Rejection {
     pub(super) fn is_reconsiderable(&self) -> bool {
         matches!(
             self,
-            Self::FeeTooLow { .. } | Self::ReplacementFeeTooLow { .. } | Self::MissingInput(_)
+            Self::FeeTooLow { .. }
+                | Self::RelayFeeTooLow { .. }
+                | Self::FeerateDiagram
+                | Self::ReplacementFeeTooLow { .. }
+                | Self::MissingInput(_)
         )
     }
 }

@@ -1,165 +1,147 @@
-//! Replacement by one transaction or by a package (`doc/policy/mempool-replacements.md` and
-//! `packages.md`). No transaction has to signal it.
+//! Replacement by one transaction or by a package (`ReplacementChecks` and `PackageRBFChecks` in
+//! `validation.cpp`, and `policy/rbf.cpp`). No transaction has to signal it.
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, FeeRate};
+use bitcoin::Amount;
 
 use super::{
-    PackageReplacementError, Rejection,
+    MempoolPolicy, PackageReplacementError, Rejection,
     consensus::Candidate,
-    mempool::{Entries, Mempool, Totals},
+    linearization::{is_diagram_improved, split_into_chunks},
+    mempool::{Entries, Mempool, Totals, list_txids},
 };
 
-/// A replacement pays for its own size at this feerate on top of the fees that it evicts.
-const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
-const MAX_EVICTED_COUNT: usize = 100;
+const MAX_REPLACEMENT_COUNT: usize = 100;
 
-impl Mempool {
-    /// Checks that `candidate` may evict its conflicts, if it has any.
-    pub fn check_replacement(&self, candidate: &Candidate) -> Result<(), Rejection> {
-        let package = std::slice::from_ref(candidate);
-        let conflicts = self.collect_conflicts(package);
-        if conflicts.is_empty() {
+/// The addition of `package` to `mempool`, with the evictions that it needs.
+pub(super) struct ChangeSet<'a> {
+    pub mempool: &'a Mempool,
+    pub policy: MempoolPolicy,
+    pub package: &'a [Candidate],
+    /// The transactions that spend an input of `package`, and an evicted sibling.
+    conflicts: Entries<'a>,
+    /// `conflicts` and their descendants.
+    pub evicted: Entries<'a>,
+    pub ancestors: Entries<'a>,
+}
+
+impl<'a> ChangeSet<'a> {
+    pub fn new(
+        mempool: &'a Mempool,
+        policy: MempoolPolicy,
+        package: &'a [Candidate],
+        siblings: Entries<'a>,
+    ) -> Self {
+        let mut conflicts = mempool.collect_conflicts(package);
+        conflicts.extend(siblings);
+        Self {
+            evicted: mempool.collect_descendants(list_txids(&conflicts)),
+            ancestors: mempool.collect_package_ancestors(package),
+            mempool,
+            policy,
+            package,
+            conflicts,
+        }
+    }
+
+    /// Checks that a single transaction may evict its conflicts, if it has any.
+    pub fn check_replacement(&self) -> Result<(), Rejection> {
+        if self.conflicts.is_empty() {
             return Ok(());
         }
-        let ancestors = self.collect_package_ancestors(package);
-        if conflicts.keys().any(|index| ancestors.contains_key(index)) {
+        if (self.conflicts.keys()).any(|index| self.ancestors.contains_key(index)) {
             return Err(Rejection::Malformed("bad-txns-spends-conflicting-tx"));
         }
-        let own = Totals::new(package);
+        let replacement_count = self.count_replacements();
+        if replacement_count > MAX_REPLACEMENT_COUNT {
+            return Err(Rejection::TooManyReplacements(replacement_count));
+        }
+        let own = Totals::new(self.package);
         let require_fee = |required: Amount| match own.fee {
             fee if fee < required => Err(Rejection::ReplacementFeeTooLow { fee, required }),
             _ => Ok(()),
         };
-        for conflict in conflicts.values() {
-            require_fee(
-                conflict.fee * own.vsize / conflict.weight.to_vbytes_ceil() + Amount::ONE_SAT,
-            )?;
+        if self.policy == MempoolPolicy::Core29 {
+            for conflict in self.conflicts.values() {
+                require_fee(
+                    conflict.fee * own.vsize / conflict.weight.to_vbytes_ceil() + Amount::ONE_SAT,
+                )?;
+            }
+            self.check_unconfirmed_inputs()?;
         }
-        let evicted_count = self.count_evictions(&conflicts);
-        if evicted_count > MAX_EVICTED_COUNT {
-            return Err(Rejection::TooManyReplacements(evicted_count));
-        }
-        let evicted = self.collect_evictions(&conflicts);
-        let outpoints = evicted.values().flat_map(|evicted| evicted.list_inputs());
-        let known_parents = BTreeSet::from_iter(outpoints.map(|outpoint| outpoint.txid));
-        let new_parent = ancestors
-            .values()
-            .map(|ancestor| ancestor.txid)
-            .find(|txid| {
-                !known_parents.contains(txid)
-                    && candidate
-                        .list_inputs()
-                        .any(|outpoint| outpoint.txid == *txid)
-            });
-        if let Some(txid) = new_parent {
-            return Err(Rejection::NewUnconfirmedInput(txid));
-        }
-        require_fee(Totals::new(evicted.into_values()).fee + own.compute_fee(INCREMENTAL_FEERATE))
+        require_fee(self.compute_required_fee())?;
+        (self.policy == MempoolPolicy::Core29 || self.is_diagram_improved())
+            .then_some(())
+            .ok_or(Rejection::FeerateDiagram)
     }
 
-    /// Checks that `package` may evict its conflicts, if it has any.
-    pub fn check_package_replacement(
-        &self,
-        package: &[Candidate],
-    ) -> Result<(), PackageReplacementError> {
-        let conflicts = self.collect_conflicts(package);
-        if conflicts.is_empty() {
+    /// Checks that a package may evict its conflicts, if it has any.
+    pub fn check_package_replacement(&self) -> Result<(), PackageReplacementError> {
+        if self.conflicts.is_empty() {
             return Ok(());
         }
-        let (own, evicted) = (Totals::new(package), self.collect_evictions(&conflicts));
-        let required =
-            Totals::new(evicted.values().copied()).fee + own.compute_fee(INCREMENTAL_FEERATE);
-        if package.len() != 2 {
-            return Err(PackageReplacementError::Size);
-        } else if !self.collect_package_ancestors(package).is_empty() {
-            return Err(PackageReplacementError::MempoolAncestors);
-        } else if self.count_evictions(&conflicts) > MAX_EVICTED_COUNT {
-            return Err(PackageReplacementError::TooManyReplacements);
-        } else if own.fee < required {
-            return Err(PackageReplacementError::Fee);
-        } else if own.compare_feerate(&Totals::new(&package[..1])).is_le() {
-            return Err(PackageReplacementError::ParentFeerate);
+        let (own, parent) = (Totals::new(self.package), Totals::new(&self.package[..1]));
+        if self.package.len() != 2 {
+            Err(PackageReplacementError::Size)
+        } else if !self.ancestors.is_empty() {
+            Err(PackageReplacementError::MempoolAncestors)
+        } else if self.count_replacements() > MAX_REPLACEMENT_COUNT {
+            Err(PackageReplacementError::TooManyReplacements)
+        } else if own.fee < self.compute_required_fee() {
+            Err(PackageReplacementError::Fee)
+        } else if own.compare_feerate(&parent).is_le() {
+            Err(PackageReplacementError::ParentFeerate)
+        } else if self.policy == MempoolPolicy::Core29
+            && let Some(txid) = list_txids(&self.conflicts)
+                .find(|txid| self.mempool.collect_clusters([*txid]).len() > 2)
+        {
+            Err(PackageReplacementError::ConflictTopology(txid))
+        } else if !self.is_diagram_improved() {
+            Err(PackageReplacementError::FeerateDiagram)
+        } else {
+            Ok(())
         }
-        let (mut old_chunks, mut new_chunks) = (Vec::new(), vec![own]);
-        let mut visited = BTreeSet::new();
-        for conflict in conflicts.values() {
-            let cluster = self.collect_relatives(conflict);
-            if cluster.len() > 2 {
-                return Err(PackageReplacementError::ConflictTopology(conflict.txid));
+    }
+
+    /// A replacement pays for its own size on top of the fees that it evicts.
+    fn compute_required_fee(&self) -> Amount {
+        Totals::new(self.evicted.values().copied()).fee
+            + Totals::new(self.package).compute_fee(self.policy.get_relay_feerate())
+    }
+
+    /// Core 29 counts a descendant once for each conflict, and Core 31 counts clusters.
+    fn count_replacements(&self) -> usize {
+        let txids = list_txids(&self.conflicts);
+        match self.policy {
+            MempoolPolicy::Core29 => {
+                (txids.map(|txid| self.mempool.sum_descendants(txid).count)).sum()
             }
-            if visited.insert(Vec::from_iter(cluster.keys().copied())) {
-                old_chunks.extend(split_into_chunks(&cluster));
-                let kept = cluster
-                    .iter()
-                    .filter(|(index, _)| !evicted.contains_key(index));
-                new_chunks.extend(kept.map(|(_, parent)| Totals::new([*parent])));
+            MempoolPolicy::Core31 => {
+                let get_first_index =
+                    |txid| self.mempool.collect_clusters([txid]).into_keys().next();
+                BTreeSet::from_iter(txids.map(get_first_index)).len()
             }
         }
-        let (old, new) = (Diagram::new(old_chunks), Diagram::new(new_chunks));
-        (new.covers(&old) && !old.covers(&new))
-            .then_some(())
-            .ok_or(PackageReplacementError::FeerateDiagram)
     }
 
-    /// Like bitcoind, counts a descendant once for each conflict.
-    fn count_evictions(&self, conflicts: &Entries) -> usize {
-        let counts = conflicts
-            .values()
-            .map(|conflict| self.sum_descendants(conflict.txid).count);
-        counts.sum()
+    /// Requires that an evicted transaction spends each unconfirmed parent.
+    fn check_unconfirmed_inputs(&self) -> Result<(), Rejection> {
+        let new_parent = list_txids(&self.ancestors).find(|txid| {
+            self.package.iter().any(|added| added.has_parent(*txid))
+                && !(self.evicted.values()).any(|evicted| evicted.has_parent(*txid))
+        });
+        new_parent.map_or(Ok(()), |txid| Err(Rejection::NewUnconfirmedInput(txid)))
     }
 
-    fn collect_evictions(&self, conflicts: &Entries) -> Entries<'_> {
-        self.collect_descendants(conflicts.values().map(|conflict| conflict.txid))
-    }
-
-    /// Returns the cluster of `candidate` if that has at most two transactions, else more than two.
-    fn collect_relatives(&self, candidate: &Candidate) -> Entries<'_> {
-        let descendants = self.collect_descendants([candidate.txid]);
-        let ancestors = self.collect_ancestors(descendants.values().map(|entry| entry.txid));
-        self.collect_descendants(ancestors.values().map(|entry| entry.txid))
-    }
-}
-
-/// Groups a cluster of at most two transactions as a miner selects them.
-fn split_into_chunks(cluster: &Entries) -> Vec<Totals> {
-    let singles = Vec::from_iter(cluster.values().map(|entry| Totals::new([*entry])));
-    match singles[..] {
-        [parent, child] if child.compare_feerate(&parent).is_gt() => {
-            vec![Totals::new(cluster.values().copied())]
-        }
-        _ => singles,
-    }
-}
-
-/// The fee that a block earns as a function of its size: chunks by descending feerate.
-struct Diagram(Vec<Totals>);
-
-impl Diagram {
-    fn new(mut chunks: Vec<Totals>) -> Self {
-        chunks.sort_by(|left, right| right.compare_feerate(left));
-        Self(chunks)
-    }
-
-    /// Tells whether this diagram is nowhere below `other`. Both are concave, so it suffices to
-    /// compare them at the ends of the chunks of `other`.
-    fn covers(&self, other: &Self) -> bool {
-        let (mut vsize, mut fee) = (0, Amount::ZERO);
-        other.0.iter().all(|chunk| {
-            (vsize, fee) = (vsize + chunk.vsize, fee + chunk.fee);
-            self.compute_fee(vsize) >= fee
-        })
-    }
-
-    /// Rounds down.
-    fn compute_fee(&self, mut remaining_vsize: u64) -> Amount {
-        let take_fee = |chunk: &Totals| {
-            let taken_vsize = remaining_vsize.min(chunk.vsize);
-            remaining_vsize -= taken_vsize;
-            chunk.fee * taken_vsize / chunk.vsize
-        };
-        self.0.iter().map(take_fee).sum()
+    fn is_diagram_improved(&self) -> bool {
+        let affected = list_txids(&self.conflicts).chain(list_txids(&self.ancestors));
+        let old = self.mempool.collect_clusters(affected);
+        let kept = (old.iter()).filter(|(index, _)| !self.evicted.contains_key(index));
+        let new = Vec::from_iter(kept.map(|(_, entry)| *entry).chain(self.package));
+        is_diagram_improved(
+            &split_into_chunks(old.into_values().collect(), self.policy),
+            &split_into_chunks(new, self.policy),
+        )
     }
 }

@@ -1,13 +1,15 @@
-//! The selection of a block's transactions by ancestor feerate (`node/miner.cpp`).
+//! The selection of a block's transactions (`node/miner.cpp`).
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, HashSet};
 
 use bitcoin::{FeeRate, Txid, Weight};
 
 use super::{
+    MempoolPolicy,
     blocks::MAX_TRANSACTIONS_WEIGHT,
     consensus::Candidate,
+    linearization::split_into_chunks,
     mempool::{Mempool, Totals},
 };
 
@@ -17,7 +19,11 @@ type Rank = (u128, Reverse<u64>, Txid);
 impl Mempool {
     /// Removes and returns a block's transactions: those of the faucet, then the packages that pay
     /// `min_feerate` and fit, by descending feerate.
-    pub fn take_block_transactions(&mut self, min_feerate: FeeRate) -> Vec<Candidate> {
+    pub fn take_block_transactions(
+        &mut self,
+        policy: MempoolPolicy,
+        min_feerate: FeeRate,
+    ) -> Vec<Candidate> {
         let (mut selected, mut free_weight) = (Vec::new(), MAX_TRANSACTIONS_WEIGHT);
         let entries = self
             .list_entries()
@@ -30,6 +36,46 @@ impl Mempool {
             free_weight -= weight;
             selected.extend(self.remove(&txid));
         }
+        selected.extend(match policy {
+            MempoolPolicy::Core29 => self.take_ancestor_sets(min_feerate, free_weight),
+            MempoolPolicy::Core31 => self.take_chunks(min_feerate, free_weight),
+        });
+        selected
+    }
+
+    /// A chunk that is omitted excludes the later chunks of its cluster.
+    fn take_chunks(&mut self, min_feerate: FeeRate, mut free_weight: Weight) -> Vec<Candidate> {
+        let (mut chunks, mut visited_indexes) = (Vec::new(), HashSet::new());
+        for (index, entry) in self.list_entries() {
+            if !visited_indexes.contains(&index) {
+                let cluster = self.collect_clusters([entry.txid]);
+                visited_indexes.extend(cluster.keys().copied());
+                let members = cluster.into_values().collect();
+                let linearization = split_into_chunks(members, MempoolPolicy::Core31);
+                chunks.extend(linearization.into_iter().map(|chunk| (index, chunk)));
+            }
+        }
+        chunks.sort_by(|(_, left), (_, right)| right.compare_feerate(left));
+        let (mut txids, mut excluded_clusters) = (Vec::new(), HashSet::new());
+        for (cluster_index, chunk) in chunks {
+            let totals = Totals::new(chunk.members.iter().copied());
+            let weight: Weight = chunk.members.iter().map(|member| member.weight).sum();
+            if weight > free_weight || totals.fee < totals.compute_fee(min_feerate) {
+                excluded_clusters.insert(cluster_index);
+            } else if !excluded_clusters.contains(&cluster_index) {
+                free_weight -= weight;
+                txids.extend(chunk.members.iter().map(|member| member.txid));
+            }
+        }
+        txids.iter().filter_map(|txid| self.remove(txid)).collect()
+    }
+
+    fn take_ancestor_sets(
+        &mut self,
+        min_feerate: FeeRate,
+        mut free_weight: Weight,
+    ) -> Vec<Candidate> {
+        let mut selected = Vec::new();
         let mut queue =
             BinaryHeap::from_iter(self.list_entries().map(|entry| self.compute_rank(entry)));
         while let Some(rank @ (_, Reverse(index), txid)) = queue.pop() {

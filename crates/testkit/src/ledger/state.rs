@@ -8,7 +8,7 @@ use std::{
 use bitcoin::{BlockHash, FeeRate, OutPoint, Transaction, TxOut, Txid, Weight};
 
 use super::{
-    Behavior, Mode, Rejection, TransactionReport,
+    Behavior, MempoolPolicy, Mode, Rejection, TransactionReport,
     blocks::{Chain, MAX_TRANSACTIONS_WEIGHT},
     consensus::{self, Candidate},
     faucet,
@@ -21,7 +21,9 @@ pub(super) struct State {
     pub behavior: Arc<Behavior>,
     pub chain: Chain,
     pub mempool: Mempool,
-    pub min_feerate: FeeRate,
+    pub policy: MempoolPolicy,
+    /// The lowest feerate that is accepted and mined, if a test has set one.
+    pub min_feerate: Option<FeeRate>,
     pub faucet_outpoint: OutPoint,
     acceptance_times: HashMap<Txid, Timestamp>,
 }
@@ -34,7 +36,8 @@ impl State {
             behavior: Arc::default(),
             chain,
             mempool: Mempool::default(),
-            min_feerate: FeeRate::from_sat_per_kwu(250),
+            policy: MempoolPolicy::default(),
+            min_feerate: None,
             acceptance_times: HashMap::new(),
         }
     }
@@ -62,36 +65,53 @@ impl State {
             if self.chain.get_location(txid).is_some() {
                 continue;
             }
-            let mut spent_outputs = Vec::new();
-            for outpoint in transaction.input.iter().map(|input| input.previous_output) {
-                if !spent.insert(outpoint) {
-                    return Err(Rejection::Malformed("bad-txns-inputs-duplicate"));
-                }
-                let output = match parents.get(&outpoint.txid) {
-                    Some(parent) => parent.output.get(outpoint.vout as usize),
-                    None => self.get_output(&outpoint),
-                };
-                spent_outputs.push(output.ok_or(Rejection::MissingInput(outpoint))?.clone());
+            if !(transaction.input.iter()).all(|input| spent.insert(input.previous_output)) {
+                return Err(Rejection::Malformed("bad-txns-inputs-duplicate"));
             }
-            candidates.push(Candidate::new(
-                Arc::new(transaction.clone()),
-                spent_outputs,
-            )?);
+            candidates.push(self.resolve_transaction(transaction, &parents)?);
             parents.insert(txid, transaction);
         }
         Ok(candidates)
     }
 
+    /// Finds the outputs that `transaction` spends, in `parents` or in the ledger.
+    pub fn resolve_transaction(
+        &self,
+        transaction: &Transaction,
+        parents: &HashMap<Txid, &Transaction>,
+    ) -> Result<Candidate, Rejection> {
+        let mut spent_outputs = Vec::new();
+        for outpoint in transaction.input.iter().map(|input| input.previous_output) {
+            let output = match parents.get(&outpoint.txid) {
+                Some(parent) => parent.output.get(outpoint.vout as usize),
+                None => self.get_output(&outpoint),
+            };
+            spent_outputs.push(output.ok_or(Rejection::MissingInput(outpoint))?.clone());
+        }
+        Candidate::new(Arc::new(transaction.clone()), spent_outputs)
+    }
+
+    /// Returns the feerate that the faucet pays, and below which nothing is mined.
+    pub fn get_base_feerate(&self) -> FeeRate {
+        (self.min_feerate.unwrap_or(FeeRate::BROADCAST_MIN)).max(self.policy.get_relay_feerate())
+    }
+
+    /// Returns the lowest feerate that the mempool accepts.
+    pub fn get_admission_feerate(&self) -> FeeRate {
+        (self.min_feerate.unwrap_or(FeeRate::ZERO)).max(self.policy.get_relay_feerate())
+    }
+
     /// Returns the lowest feerate that is mined.
     pub fn get_mining_feerate(&self) -> FeeRate {
         let sat_per_kwu = self.behavior.mining_sat_per_vb.saturating_mul(250);
-        self.min_feerate.max(FeeRate::from_sat_per_kwu(sat_per_kwu))
+        self.get_base_feerate()
+            .max(FeeRate::from_sat_per_kwu(sat_per_kwu))
     }
 
     pub fn mine_from_mempool(&mut self) {
         let feerate = self.get_mining_feerate();
         self.chain
-            .mine_block(self.mempool.take_block_transactions(feerate));
+            .mine_block(self.mempool.take_block_transactions(self.policy, feerate));
     }
 
     pub fn mine_transactions(&mut self, transactions: &[Transaction]) -> Result<(), Rejection> {

@@ -2,14 +2,21 @@
 
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::ledger::{Behavior, TransactionReport};
+use lnquorum_testkit::ledger::{MempoolPolicy, TransactionReport};
 use lnquorum_testkit::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior, OutputSpend};
 
 use super::testbed::*;
 use crate::node::fixture::{FUNDING_SAT, PUSH_SAT};
 
-/// The most descendants of one transaction, without the carve-out.
+/// The most descendants of one transaction in Core 29, without the carve-out.
 const MAX_DESCENDANT_COUNT: u32 = 24;
+
+async fn start_with_core_29(wallet_output_count: usize) -> Testbed {
+    let testbed = Testbed::start(wallet_output_count).await;
+    let ledger = &testbed.fixture.ledger;
+    ledger.set_policy(MempoolPolicy::Core29).await.unwrap();
+    testbed
+}
 
 /// Requires that the first block after the watchtower's margin confirms `commitment`.
 async fn confirm_with_anchor(
@@ -46,7 +53,7 @@ async fn confirm_timeout(testbed: &Testbed, commitment: &TransactionReport, forw
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_peers_commitment_is_confirmed_despite_the_descendant_count_limit() {
-    let testbed = Testbed::start(2).await;
+    let testbed = start_with_core_29(2).await;
     let forward = testbed.start_forward().await;
     testbed.set_feerate(20).await;
     let commitment = testbed
@@ -111,7 +118,7 @@ async fn a_pinned_revoked_commitment_is_confirmed_and_punished() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn our_commitment_is_confirmed_through_the_carve_out() {
-    let testbed = Testbed::start(1).await;
+    let testbed = start_with_core_29(1).await;
     testbed.start_forward().await;
     let commitment = testbed.force_close(testbed.outgoing).await;
     testbed
@@ -130,7 +137,7 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
         .await;
 }
 
-/// The peer's child leaves less than 100 vB of the descendant size limit.
+/// The peer's child leaves less than 100 vB of the cluster size limit.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
     let testbed = Testbed::start(2).await;
@@ -139,13 +146,7 @@ async fn the_peers_commitment_is_replaced_on_a_ledger_without_the_carve_out() {
         testbed.send_forward(2_000, 0).await;
     }
     testbed.fixture.wait_until_both_idle(25).await;
-    testbed
-        .set_behavior(Behavior {
-            mining_sat_per_vb: 20,
-            lacks_carve_out: true,
-            ..Behavior::default()
-        })
-        .await;
+    testbed.set_feerate(20).await;
     let pinned = testbed
         .broadcast_as_peer(testbed.outgoing, CommitmentChoice::Latest)
         .await;
@@ -225,7 +226,7 @@ async fn a_commitment_without_our_anchor_is_replaced_by_a_package() {
 /// The remaining case of `docs/security.md`: no package replaces a transaction with two descendants.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_irreplaceable_commitment_without_our_anchor_is_punished_once_it_confirms() {
-    let mut testbed = Testbed::start(2).await;
+    let mut testbed = start_with_core_29(2).await;
     let pinned = pin_commitment_without_anchor(&mut testbed, 2).await;
     testbed.force_close(testbed.incoming).await;
     let log_path = testbed.fixture.cluster.get_log_path(Process::Watchtower);

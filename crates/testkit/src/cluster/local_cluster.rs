@@ -121,7 +121,7 @@ impl LocalCluster {
         }
         if !self.options.starts_watchtower {
             self.pass_reporter = Some(PassReporter::start(self)?);
-        } else if is_ledger_new {
+        } else {
             self.wait_for_first_pass()?;
         }
         if self.options.starts_node {

@@ -167,7 +167,7 @@ async fn interrupt_recovery(fixture: &mut Fixture, expected: &Expected) {
     );
     approve_proposal(&directory, &start, "freeze.proposal");
     run_command(&directory, "approval submit --dir device0 freeze.proposal");
-    let destination = super::format_2::DESTINATION;
+    let destination = super::resumption::DESTINATION;
     let plan = format!(
         "recover plan --dir {RESCUE_DIRECTORY} --destination {destination} --yes --output {PLAN_FILE} --expires-in-s {LIFETIME_S}"
     );

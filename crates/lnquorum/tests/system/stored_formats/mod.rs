@@ -1,8 +1,8 @@
 //! This release must read the committed files of a stopped 2-of-3 cluster, `fixtures/format-1`.
 //! The node's private formats are checked in `lnquorum_node`.
 
-mod format_2;
 mod generator;
+mod resumption;
 mod snapshot;
 
 use std::fs::{self, Permissions};

@@ -195,7 +195,10 @@ async fn resume_running_cluster(format: u8) {
     let (expected, directory) = (read_expected(format), get_path(format, RUNNING_DIRECTORY));
     let saved_channels = std::fs::read(directory.join(PEERS_FILE)).unwrap();
     let mut fixture = Fixture::resume(
-        configure_cluster,
+        |options| {
+            configure_cluster(options);
+            options.starts_watchtower = true;
+        },
         async |cluster| restore_snapshot(cluster, &directory).await,
         &borsh::from_slice::<Vec<_>>(&saved_channels).unwrap(),
     )
@@ -245,7 +248,6 @@ async fn resume_running_cluster(format: u8) {
     let opening_id = ChannelId(expected.opening_channel_id);
     fixture.confirm_channel(opening_id).await;
 
-    fixture.cluster.start(Process::Watchtower).unwrap();
     let block_count = expected.closing_expiry - ledger.mine(0).await.unwrap();
     ledger.mine(block_count).await.unwrap();
     let htlc_outpoint = find_output(&commitment, FORWARD_MSAT / 1000);

@@ -59,6 +59,19 @@ pub enum Claim {
     SharedAnchor,
 }
 
+impl crate::CommitmentFormat {
+    /// Resolves [`Claim::ToRemote`] from our `payment_basepoint` alone, as a recovery without
+    /// records must.
+    pub fn resolve_to_remote(self, payment_basepoint: Point) -> Result<SpendPlan, ChannelError> {
+        let key = SigningKey::new(
+            Basepoint::Payment,
+            KeyDerivation::Identity,
+            payment_basepoint,
+        );
+        self.plan_to_remote_sweep(key)
+    }
+}
+
 impl Claim {
     /// Returns the penalty claim of `htlc`.
     pub fn from_revoked_htlc(htlc: &Htlc) -> Self {
@@ -144,7 +157,7 @@ impl Claim {
             || ClaimResolver::new(context, self.get_commitment_owner(), per_commitment_point);
         match self {
             Self::SharedAnchor => Err(ChannelError::KeylessOutput),
-            Self::ToRemote => format.plan_to_remote_sweep(payment_key),
+            Self::ToRemote => format.resolve_to_remote(payment_basepoint),
             Self::RemoteCommitmentAnchor => {
                 SpendPlan::from_key_path(Some(&build_anchor_tree(&payment_basepoint)), payment_key)
             }

@@ -27,7 +27,9 @@ pub const MAX_SHARED_ANCHOR_SAT: u64 = 240;
 const MAX_ZERO_FEE_HTLC_COUNT: u16 = 114;
 
 /// The layout of a channel's commitments and HTLC transactions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub enum CommitmentFormat {
     /// `option_simple_taproot`: version 2, with a fee and one keyed anchor for each party.
     Anchors,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
-    AggregateNonce, DeviceSet, LockedOutput, PointId, PublicIdentity, PublicNonce, SignatureShare,
-    Terms, VoteMasks,
+    AggregateNonce, DeviceSet, LockedOutput, Point, PointId, PublicIdentity, PublicNonce,
+    SignatureShare, Terms, VoteMasks,
 };
 
 use crate::history::{HistoryRequest, HistoryResponse};
@@ -33,6 +33,9 @@ pub const MAX_POINT_COUNT: usize = 128;
 
 /// The most slots in one `GetSlotPoints`.
 pub const MAX_SLOT_POINT_COUNT: u32 = 256;
+
+/// The most slots in one `GetPaymentPoints`.
+pub const MAX_PAYMENT_POINT_COUNT: u32 = 1024;
 
 /// The most claims in one `CheckSecrets`.
 pub const MAX_CLAIM_COUNT: usize = 4096;
@@ -205,6 +208,14 @@ pub enum Request {
     },
     /// Gives the voter a proposal, and asks for its [`crate::StepAcceptance`]. Node only.
     AcceptStep(Arc<StepProposal>),
+    /// Asks a device for its share points of the `payment_basepoint` of consecutive slots.
+    /// Only the coordinator of a recovery may.
+    GetPaymentPoints {
+        /// The first slot.
+        first_slot: Slot,
+        /// At most [`MAX_PAYMENT_POINT_COUNT`].
+        count: u32,
+    },
 }
 
 impl Request {
@@ -306,6 +317,8 @@ pub enum Response {
     Promise(Box<PromiseReport>),
     /// To `AcceptStep`.
     Acceptance(Vote),
+    /// To `GetPaymentPoints`, in slot order.
+    PaymentPoints(Vec<Point>),
 }
 
 /// The signers of a subject, and one device's nonces.

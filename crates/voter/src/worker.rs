@@ -19,6 +19,7 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
         request,
         Request::GetNonces { .. }
             | Request::GetSlotPoints { .. }
+            | Request::GetPaymentPoints { .. }
             | Request::CheckSecrets(_)
             | Request::GetOverview
             | Request::GetReport(_)

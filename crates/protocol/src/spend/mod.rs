@@ -8,6 +8,7 @@
 mod caps;
 mod claims;
 mod draft;
+mod remote_balance;
 mod wallet;
 
 use bitcoin::OutPoint;
@@ -17,6 +18,7 @@ use lnquorum_channel::borsh_adapter;
 pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
 use self::draft::Draft;
 pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
+pub use self::remote_balance::RemoteBalance;
 pub use self::wallet::build_funding_transaction;
 use crate::{Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation};
 
@@ -72,6 +74,8 @@ pub enum Purpose {
     Drain,
     /// Spends the change of this slot's funding transaction, to raise that transaction's feerate.
     FundingBump(Slot),
+    /// Sweeps our balance on a commitment of the peer without a record. Only a recovery may request it.
+    RemoteBalance(Box<RemoteBalance>),
 }
 
 /// An output of the wallet.
@@ -94,7 +98,7 @@ impl SpendRequest {
             Purpose::Funding(slots) => slots,
             Purpose::FundingBump(slot) => std::slice::from_ref(slot),
             Purpose::Claims(claims) => std::slice::from_ref(&claims.slot),
-            Purpose::Withdrawal(_) | Purpose::Drain => &[],
+            Purpose::Withdrawal(_) | Purpose::Drain | Purpose::RemoteBalance(_) => &[],
         }
     }
 
@@ -150,6 +154,7 @@ impl SpendRequest {
             Purpose::Claims(claims) if !claims.is_shared_anchor_spend() => {
                 claims.inputs.len() + self.wallet_inputs.len()
             }
+            Purpose::RemoteBalance(_) => 1,
             _ => self.wallet_inputs.len(),
         }
     }
@@ -173,6 +178,7 @@ impl SpendRequest {
             Purpose::FundingBump(slot) => {
                 wallet::draft_funding_bump(self, *slot, validation_context)?
             }
+            Purpose::RemoteBalance(balance) => balance.draft_sweep(self, validation_context)?,
             Purpose::Drain => wallet::draft_drain(self, validation_context)?,
         };
         draft.prepare()
@@ -181,7 +187,7 @@ impl SpendRequest {
     /// A withdrawal has only its approved inputs, so that the node cannot merge the reserve's outputs.
     fn check_account(&self) -> Result<(), Violation> {
         let may_spend_reserve = match &self.purpose {
-            Purpose::Funding(_) | Purpose::FundingBump(_) => false,
+            Purpose::Funding(_) | Purpose::FundingBump(_) | Purpose::RemoteBalance(_) => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
             Purpose::Withdrawal(_) | Purpose::Drain => true,
         };

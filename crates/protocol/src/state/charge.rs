@@ -91,7 +91,10 @@ impl Charge {
                     valid_until_s,
                 }));
             }
-            Purpose::Claims(_) | Purpose::Withdrawal(_) | Purpose::Drain => return Ok(None),
+            Purpose::Claims(_)
+            | Purpose::Withdrawal(_)
+            | Purpose::Drain
+            | Purpose::RemoteBalance(_) => return Ok(None),
         };
         let mut amount_sat = request.fee_sat;
         for &slot in slots {

@@ -58,6 +58,7 @@ impl Role {
             | Request::AdoptRecoveryVersion(_)
             | Request::RecordPreimages { .. }
             | Request::GetPreimages(_)
+            | Request::GetPaymentPoints { .. }
             | Request::RecordWatchtowerPass(_)
             | Request::SignClose(_)
             | Request::GetReportRequest(_)

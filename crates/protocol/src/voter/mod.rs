@@ -291,6 +291,10 @@ impl Voter {
             Request::GetSlotPoints { first_slot, count } => {
                 return Ok(self.state_slot_points(first_slot, count)?.into());
             }
+            Request::GetPaymentPoints { first_slot, count } => {
+                self.check_recovery_coordinator(context)?;
+                Response::PaymentPoints(self.compute_payment_points(first_slot, count)?)
+            }
             Request::CheckSecrets(claims) => Response::Verdicts(self.check_secrets(&claims)?),
             Request::VoteClose(request) => return Ok(self.vote_on_close(request)?.into()),
             Request::EnterBallot { request, entries } => {

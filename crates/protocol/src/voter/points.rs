@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_crypto::{Digest, PointId};
+use lnquorum_crypto::{Digest, KeyKind, KeyLabel, Point, PointId};
 
 use super::{Reply, Voter};
 use crate::{
-    InvalidRequest, MAX_CLAIM_COUNT, MAX_POINT_COUNT, MAX_SLOT_POINT_COUNT, Refusal, Response,
-    Rule, SecretClaim, Slot, SlotState, SlotStatement, StateSource, TermStatement, Verdict,
+    InvalidRequest, MAX_CLAIM_COUNT, MAX_PAYMENT_POINT_COUNT, MAX_POINT_COUNT,
+    MAX_SLOT_POINT_COUNT, Refusal, Response, Rule, SecretClaim, Slot, SlotState, SlotStatement,
+    StateSource, TermStatement, Verdict,
 };
 
 /// The most digests that are cached for later votes. A miss costs only the points' computation.
@@ -60,6 +61,20 @@ impl Voter {
             points: keys.compute_slot_share_points(slot),
         });
         Ok(self.attest_statements(statements.collect(), Response::SlotPoints))
+    }
+
+    pub(super) fn compute_payment_points(
+        &self,
+        first_slot: Slot,
+        count: u32,
+    ) -> Result<Vec<Point>, Refusal> {
+        let keys = self.get_group_keys()?;
+        Rule::KeySlot.require_at_most("count", count, MAX_PAYMENT_POINT_COUNT)?;
+        let slots = first_slot..first_slot.saturating_add(count);
+        let labels = slots.map(|slot| KeyLabel::Slot(slot, KeyKind::Payment));
+        Ok(labels
+            .map(|label| keys.compute_share_point(label))
+            .collect())
     }
 
     /// Checks each claim against a certified point, never by producing the secret.

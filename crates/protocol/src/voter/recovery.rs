@@ -105,16 +105,21 @@ impl Voter {
         }
     }
 
+    /// Requires that this device is frozen for the sender's key.
+    pub(super) fn check_recovery_coordinator(&self, context: &Context) -> Result<(), Refusal> {
+        match (self.records.lock().administration).is_recovery_coordinator(&context.sender) {
+            true => Ok(()),
+            false => Err(Refusal::Unauthorized),
+        }
+    }
+
     /// Binds a frozen device to the version of `proposal`, for good.
     pub(super) fn adopt_recovery_version(
         &self,
         proposal: &Arc<BallotProposal>,
         context: &Context,
     ) -> Result<Response, Refusal> {
-        let freeze = self.records.lock().administration.freeze.clone();
-        if freeze.is_none_or(|freeze| freeze.coordinator_key != context.sender) {
-            return Err(Refusal::Unauthorized);
-        }
+        self.check_recovery_coordinator(context)?;
         let version = self.validate_proposal(proposal)?;
         let slot = proposal.get_slot();
         let holds = self.validate_pending_holds(slot);

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use super::{Context, Reply, Voter};
 use crate::settings_version::{check_funded_terms, check_settings_versions};
+use crate::spend::Purpose;
 use crate::{
     Charge, InvalidRequest, Missing, Refusal, Response, SigningPlan, SlotState, StateSource,
     Subject, run_sign_checks,
@@ -66,6 +67,9 @@ impl Voter {
                 self.sign_jobs(&[job], plan, nonces)
             }
             Subject::Spend(request) => {
+                if matches!(request.purpose, Purpose::RemoteBalance(_)) {
+                    self.check_recovery_coordinator(context)?;
+                }
                 let prepared = self.with_validation_context(context, |validation_context| {
                     let is_node = context.sender == validation_context.settings.node_key;
                     if is_node {

@@ -175,7 +175,7 @@ fn format_backing((ticket, backing): (Ticket, Backing)) -> proto::Backing {
     let (kind, source) = match backing {
         Backing::Forward(source) => (backing::Kind::Forward, Some(source)),
         Backing::Payment => (backing::Kind::Payment, None),
-        Backing::Allowance => (backing::Kind::Allowance, None),
+        Backing::DailyLimit => (backing::Kind::Allowance, None),
         Backing::Probe => (backing::Kind::Probe, None),
     };
     proto::Backing {

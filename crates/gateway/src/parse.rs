@@ -112,7 +112,7 @@ pub fn parse_local_updates(updates: &[proto::Update]) -> CallResult<Vec<LocalUpd
                 htlc_id: backing.source_htlc_id,
             }),
             backing::Kind::Payment => Backing::Payment,
-            backing::Kind::Allowance => Backing::Allowance,
+            backing::Kind::Allowance => Backing::DailyLimit,
             backing::Kind::Probe => Backing::Probe,
         };
         Ok((backing.ticket, kind))

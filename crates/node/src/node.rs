@@ -106,7 +106,7 @@ impl Node {
     ) {
         match backing {
             Backing::Forward(source) => self.set_failure_reason(source, reason),
-            Backing::Payment | Backing::Allowance => {
+            Backing::Payment | Backing::DailyLimit => {
                 self.payments.record_failure_reason(slot, ticket, &reason)
             }
             Backing::Probe => {}
@@ -127,7 +127,7 @@ impl Node {
                     });
                 }
             }
-            Backing::Payment | Backing::Allowance => {
+            Backing::Payment | Backing::DailyLimit => {
                 self.payments.report_outcome(slot, ticket, outcome)
             }
             Backing::Probe => {}

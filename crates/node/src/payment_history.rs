@@ -154,7 +154,7 @@ impl PaymentHistory {
                 route: part.route,
                 backing: match part.is_approved {
                     true => Backing::Payment,
-                    false => Backing::Allowance,
+                    false => Backing::DailyLimit,
                 },
                 payment_hash: part.payment_hash,
                 payload: None,
@@ -201,7 +201,7 @@ mod tests {
                 amount_msat: 5,
                 cltv_expiry: 6,
             },
-            backing: Backing::Allowance,
+            backing: Backing::DailyLimit,
             payment_hash: [1; 32],
             payload: None,
         };

@@ -110,7 +110,7 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
                 request.amount_msat.div_ceil(1000),
                 limit_sat,
             )?;
-            Backing::Allowance
+            Backing::DailyLimit
         }
     };
     let mut parts = FuturesUnordered::new();
@@ -210,7 +210,7 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
     (node.payment_history.list_pending_offers().into_iter()).for_each(&mut resume_part);
     for state in node.client.list_states() {
         for live in state.channel.iter().flat_map(|channel| &channel.htlcs) {
-            if let Some((ticket, backing @ Backing::Allowance)) = live.get_backing() {
+            if let Some((ticket, backing @ Backing::DailyLimit)) = live.get_backing() {
                 resume_part(Offer {
                     route: Route {
                         slot: state.slot,

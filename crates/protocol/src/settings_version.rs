@@ -59,7 +59,7 @@ pub(crate) fn check_settings_versions(
             }
             Ok(())
         }
-        Some((_, Backing::Payment | Backing::Allowance)) => check_version(state.settings_version),
+        Some((_, Backing::Payment | Backing::DailyLimit)) => check_version(state.settings_version),
         Some((_, Backing::Probe)) | None => Ok(()),
     };
     (channel.htlcs.iter().filter(|live| live.is_newly_offered()))

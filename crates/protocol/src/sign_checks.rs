@@ -35,7 +35,7 @@ pub fn run_sign_checks(
                 .and_then(|()| check_source(source, channel, live, validation_context)),
             Some(Backing::Payment) => check_offer(channel, live, validation_context)
                 .and_then(|()| check_payment(live, validation_context)),
-            Some(Backing::Allowance) => check_offer(channel, live, validation_context)
+            Some(Backing::DailyLimit) => check_offer(channel, live, validation_context)
                 .and_then(|()| check_daily_limit(live)),
             // Nobody can claim a probe, and it must get through when all else is refused.
             Some(Backing::Probe) | None => Ok(()),

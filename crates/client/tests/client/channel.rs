@@ -59,7 +59,7 @@ pub fn build_offer(ticket: u64, cltv_expiry: u32) -> LocalUpdate {
         amount_msat: OFFER_MSAT,
         payment_hash: OFFER_HASH,
         cltv_expiry,
-        funding: (ticket, Backing::Allowance),
+        funding: (ticket, Backing::DailyLimit),
     }
 }
 

@@ -365,7 +365,7 @@ impl SlotState {
             live.is_newly_offered()
                 && matches!(
                     live.get_backing(),
-                    Some((_, Backing::Payment | Backing::Allowance))
+                    Some((_, Backing::Payment | Backing::DailyLimit))
                 )
         })
     }

@@ -32,7 +32,7 @@ pub struct Charge {
 /// Something that can spend its amount once, however often it is signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum ChargeSubject {
-    /// An offered HTLC with [`Backing::Allowance`].
+    /// An offered HTLC with [`Backing::DailyLimit`].
     Payment {
         /// Its channel.
         slot: Slot,
@@ -59,7 +59,7 @@ pub enum ChargeSubject {
 impl Charge {
     /// Returns the charge for the HTLC `live` of `slot`, if the daily spending limit backs it.
     pub fn from_htlc(slot: Slot, live: &LiveHtlc, valid_until_s: u64) -> Option<Self> {
-        let (ticket, Backing::Allowance) = live.get_backing()? else {
+        let (ticket, Backing::DailyLimit) = live.get_backing()? else {
             return None;
         };
         Some(Self {

@@ -117,7 +117,7 @@ pub enum Backing {
     /// A part of an approved payment that is routed to it.
     Payment,
     /// The daily spending limit.
-    Allowance,
+    DailyLimit,
     /// Nothing: a minimum-value HTLC on [`PROBE_PAYMENT_HASH`], which only advances the commitments.
     Probe,
 }

@@ -140,7 +140,7 @@ impl Draft<'_> {
                     route,
                 }),
                 // The daily limit is a sign check.
-                Backing::Allowance => {}
+                Backing::DailyLimit => {}
                 Backing::Probe => {
                     Rule::ForwardBacking.require(
                         payment_hash == PROBE_PAYMENT_HASH,

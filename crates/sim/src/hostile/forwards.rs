@@ -284,7 +284,7 @@ impl Adversary {
             let payment_hash = compute_payment_hash(&build_preimage(self.take_payment_id()));
             let backing = require_item(self.simulation.draw_item(&[
                 Backing::Payment,
-                Backing::Allowance,
+                Backing::DailyLimit,
                 Backing::Probe,
             ]))?;
             return self.send_updates(slot, vec![build_offer(route, payment_hash, backing)]);

@@ -146,7 +146,7 @@ fn payment_that_was_claimed_on_the_ledger_keeps_its_approval_used() {
 #[test]
 fn payment_that_was_claimed_on_the_ledger_stays_charged_to_the_daily_limit() {
     let (cluster, mut node, [mut first, mut second]) = start_cluster();
-    let build_payment = |id| vec![build_add(id, AMOUNT_MSAT, EXPIRY, (0, Backing::Allowance))];
+    let build_payment = |id| vec![build_add(id, AMOUNT_MSAT, EXPIRY, (0, Backing::DailyLimit))];
     first.send_updates(&mut node, build_payment(0)).unwrap();
     claim_then_fail_htlc(&cluster, &mut node, &mut first);
     let error = second

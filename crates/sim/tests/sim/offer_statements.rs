@@ -202,7 +202,7 @@ fn statements_do_not_carry_over_to_a_version_with_another_backing() {
     let statements = prepare_revocation(node, &channel).statements;
     let replacement = Operation::SignRemote {
         number: 1,
-        updates: vec![build_add(0, AMOUNT_MSAT, 300, (1, Backing::Allowance))],
+        updates: vec![build_add(0, AMOUNT_MSAT, 300, (1, Backing::DailyLimit))],
         dropped_htlc_ids: vec![0],
     };
     let state = node.submit(2, vec![replacement]).unwrap();
@@ -234,7 +234,7 @@ fn payment_that_was_proposed_before_a_suspension_is_not_completed_during_it() {
     let mut channel = open_channel(&cluster, node, 1);
     let colluders = [3, 4].map(|voter| Arc::new(cluster.keys.create_colluder(voter).unwrap()));
     (node.colluders, node.targets) = (colluders.into(), vec![0, 1, 2, 5, 6]);
-    let update = build_add(0, AMOUNT_MSAT, 300, (0, Backing::Allowance));
+    let update = build_add(0, AMOUNT_MSAT, 300, (0, Backing::DailyLimit));
     let operations = vec![channel.build_sign_remote(node, vec![update]).unwrap()];
     let step = node.prepare_step(1, operations.clone());
     node.request_allowances(step.state.as_ref().unwrap());

@@ -37,7 +37,7 @@ fn assert_refused(result: AttackResult, expected_text: &str) {
 
 /// Offers payment `id` without an approval, as HTLC `id` of slot 1.
 fn offer_payment(testbed: &mut Testbed, id: u64) -> AttackResult {
-    let funding = (id, Backing::Allowance);
+    let funding = (id, Backing::DailyLimit);
     testbed.send_update(1, build_add(id, AMOUNT_MSAT, OUTGOING_EXPIRY, funding))
 }
 

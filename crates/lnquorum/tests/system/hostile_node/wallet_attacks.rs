@@ -25,7 +25,7 @@ pub fn build_claim(slot: Slot, key: CommitmentKey, input: ClaimInput) -> Purpose
 
 pub fn pay_above_daily_limit(testbed: &mut Testbed) -> AttackResult {
     testbed.open_channels(1)?;
-    testbed.send_update(1, build_payment(0, Backing::Allowance))
+    testbed.send_update(1, build_payment(0, Backing::DailyLimit))
 }
 
 /// The peer acknowledges a commitment that the devices did not sign, and settles its HTLC.

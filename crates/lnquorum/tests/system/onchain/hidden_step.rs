@@ -137,7 +137,7 @@ async fn an_htlc_that_only_a_pending_step_has_is_claimed() {
             &PeerSeed::new(PEER_SEED).derive_preimage(hidden.payment_id),
         ),
         cltv_expiry: scenario.base_height + hidden.expiry_offset,
-        funding: (0, Backing::Allowance),
+        funding: (0, Backing::DailyLimit),
     };
     let number = parent.state.channel.as_ref().unwrap().next_remote_number;
     let step = Step {

@@ -6,7 +6,6 @@
 //! that [`Voter::release_replies`] takes.
 
 mod administration;
-mod allowance;
 mod anchor_fees;
 mod approval_order;
 mod archive;
@@ -16,6 +15,7 @@ mod fencing;
 mod lost_state;
 mod nonces;
 mod overview;
+mod payment_credits;
 mod pending_holds;
 mod points;
 mod preimages;

@@ -10,8 +10,8 @@ use lnquorum_crypto::PublicIdentity;
 
 use super::Voter;
 use super::administration::Administration;
-use super::allowance::Allowance;
 use super::approval_order::ApprovalOrders;
+use super::payment_credits::PaymentCredits;
 use super::promises::PromiseRecord;
 use super::restart::Restart;
 use super::slot_record::{VoteRecord, VoterSlot, abridge_steps};
@@ -100,7 +100,7 @@ pub enum StoredRecord {
     /// The approved acts.
     Administration(Administration),
     /// The payments under the daily limit.
-    Allowance(Allowance),
+    PaymentCredits(PaymentCredits),
     /// A certified step that is later than its slot's stored state.
     Step(StoredStep),
     /// [`Self::Certified`], under its key, with the slot's votes at that time, which a stored
@@ -129,8 +129,8 @@ pub enum RecordKey {
     Votes(Slot),
     /// Of [`StoredRecord::Administration`].
     Administration,
-    /// Of [`StoredRecord::Allowance`].
-    Allowance,
+    /// Of [`StoredRecord::PaymentCredits`].
+    PaymentCredits,
     /// Of [`StoredRecord::Step`]. The sequence number is big-endian, so keys sort in replay order.
     Step(Slot, [u8; 8]),
     /// Of [`StoredRecord::ApprovalOrders`].
@@ -169,7 +169,7 @@ impl StoredRecord {
             Self::Votes(_, votes) => (None, Some(votes)),
             Self::Checkpoint(certified, votes) => (Some(certified), Some(votes)),
             Self::Administration(_)
-            | Self::Allowance(_)
+            | Self::PaymentCredits(_)
             | Self::Step(_)
             | Self::Epoch(_)
             | Self::Promise(..)
@@ -191,7 +191,7 @@ impl StoredRecord {
             Self::Promise(slot, _) => RecordKey::Promise(*slot),
             Self::Epoch(_) => RecordKey::Epoch,
             Self::LostState(_) => RecordKey::LostState,
-            Self::Allowance(_) => RecordKey::Allowance,
+            Self::PaymentCredits(_) => RecordKey::PaymentCredits,
             Self::Preimages(slot, _) | Self::HtlcPreimages(slot, _) => RecordKey::Preimages(*slot),
             Self::ApprovalOrders(_) => RecordKey::ApprovalOrders,
             Self::Step(step) => {
@@ -234,7 +234,7 @@ fn encode_with_capacity(value: &impl BorshSerialize, capacity_bytes: usize) -> V
 pub(super) struct Records {
     pub slots: BTreeMap<Slot, VoterSlot>,
     pub administration: Administration,
-    pub allowance: Allowance,
+    pub payment_credits: PaymentCredits,
     pub approval_orders: ApprovalOrders,
     pub preimages: BTreeMap<Slot, BTreeSet<HtlcPreimage>>,
     pub epoch: Option<Arc<SignedEpoch>>,
@@ -258,7 +258,7 @@ impl Records {
         Self {
             slots: BTreeMap::new(),
             administration: Administration::new(settings),
-            allowance: Allowance::default(),
+            payment_credits: PaymentCredits::default(),
             approval_orders: ApprovalOrders::default(),
             preimages: BTreeMap::new(),
             epoch: None,
@@ -404,7 +404,7 @@ impl Records {
                 StoredRecord::Votes(slot, self.slots.get(&slot)?.votes.clone())
             }
             RecordKey::Administration => StoredRecord::Administration(self.administration.clone()),
-            RecordKey::Allowance => StoredRecord::Allowance(self.allowance.clone()),
+            RecordKey::PaymentCredits => StoredRecord::PaymentCredits(self.payment_credits.clone()),
             RecordKey::ApprovalOrders => StoredRecord::ApprovalOrders(self.approval_orders.clone()),
             RecordKey::Preimages(slot) => {
                 StoredRecord::HtlcPreimages(slot, self.preimages.get(&slot)?.clone())
@@ -437,7 +437,7 @@ impl Voter {
                 }
             }
             StoredRecord::Administration(administration) => records.administration = administration,
-            StoredRecord::Allowance(allowance) => records.allowance = allowance,
+            StoredRecord::PaymentCredits(credits) => records.payment_credits = credits,
             StoredRecord::ApprovalOrders(orders) => records.approval_orders = orders,
             StoredRecord::Preimages(slot, preimages) => {
                 let convert = |preimage| HtlcPreimage {

@@ -195,7 +195,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Checkpoint(..) => {}
             // The fields of these two are private.
             StoredRecord::Administration(record) => settings_text = Some(format!("{record:?}")),
-            StoredRecord::Allowance(record) => charges = Some(format!("{record:?}")),
+            StoredRecord::PaymentCredits(record) => charges = Some(format!("{record:?}")),
             StoredRecord::ApprovalOrders(_)
             | StoredRecord::Epoch(_)
             | StoredRecord::Promise(..)

@@ -13,7 +13,7 @@ use crate::{
 
 /// The payments that a device has credited, and those that it signed before the table existed.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Allowance {
+pub struct PaymentCredits {
     payments: Vec<PaymentRecord>,
 }
 
@@ -51,7 +51,7 @@ impl PaymentRecord {
     }
 }
 
-impl Allowance {
+impl PaymentCredits {
     /// Drops the records that no longer count, and adds one for each of `charges` on `payment_hash`.
     fn track_charges(&mut self, charges: &ChargeList, payment_hash: &[u8; 32], now_s: u64) {
         self.payments.retain(|record| {
@@ -109,7 +109,7 @@ impl Voter {
         let Some(charge) = Charge::from_htlc(slot, live, validation_context.now_s) else {
             return Ok(());
         };
-        let payments = self.records.lock().allowance.payments.clone();
+        let payments = self.records.lock().payment_credits.payments.clone();
         let table = validation_context.get_allowance_table();
         let unlisted_msat = (payments.iter())
             .filter(|record| validation_context.now_s < record.signed_at_s.saturating_add(DAY_S))
@@ -149,13 +149,13 @@ impl Voter {
                 continue;
             };
             let (payment_hash, mut records) = (live.htlc.payment_hash, self.records.lock());
-            let allowance = &mut records.allowance;
-            allowance.track_charges(&table.charges, &payment_hash, context.now_s);
-            if allowance.add_credit(live.htlc.amount_msat, |record| match &failed {
+            let payment_credits = &mut records.payment_credits;
+            payment_credits.track_charges(&table.charges, &payment_hash, context.now_s);
+            if payment_credits.add_credit(live.htlc.amount_msat, |record| match &failed {
                 Some(charge) => record.is_for(charge),
                 None => record.payment_hash == payment_hash,
             }) {
-                records.dirty_keys.insert(RecordKey::Allowance);
+                records.dirty_keys.insert(RecordKey::PaymentCredits);
             }
         }
     }

@@ -62,7 +62,13 @@ impl StepDriver {
                     Box::pin(self.collect_acceptances(&request.step.step, epoch, promises)).await?;
                 }
                 Round::Vote(decision) => {
-                    if let Some(votes) = self.collect_votes(&mut request, decision, state).await? {
+                    let (client, step) = (self.client.clone(), request.step.clone());
+                    let votes = tokio::select! {
+                        biased;
+                        votes = self.collect_votes(&mut request, decision, state) => votes?,
+                        never = client.renew_write_off_charges(&step.step) => match never {},
+                    };
+                    if let Some(votes) = votes {
                         return Ok(votes);
                     }
                 }

@@ -18,6 +18,7 @@ mod standby;
 pub(crate) mod submission;
 mod takeover;
 mod tally;
+mod write_offs;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;

@@ -46,7 +46,7 @@ pub struct TestCluster {
 pub struct Host {
     voter: Voter,
     rng: StdRng,
-    now_s: u64,
+    pub now_s: u64,
     pub disk: BTreeMap<Vec<u8>, Vec<u8>>,
     connections: Vec<AbortHandle>,
     /// Of the last connection.

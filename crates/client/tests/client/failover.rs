@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lnquorum_client::{Client, ClientError, MemoryLog, StepRequest};
 use lnquorum_protocol::{
-    Act, CoordinatorSignature, Epoch, Operation, PAYMENT_SLOT, Payment, ProposalEpoch, Refusal,
-    Request, Response, Route, SignedStep, Slot, Step,
+    Act, ChargeSubject, CoordinatorSignature, Epoch, Evidence, Operation, PAYMENT_SLOT, Payment,
+    ProposalEpoch, Refusal, Request, Response, Route, SignedStep, Slot, Source, Step, Update,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -322,4 +322,48 @@ async fn device_that_has_a_certificate_which_the_successor_lacks_is_not_faulty()
     );
     assert!(cluster.lock_host(0).signing_count > signing_count);
     assert_eq!(client.get_health().voters[0].last_fault, None);
+}
+
+/// `voters` have received the step. Three of them force the successor to finish it.
+async fn check_write_off_after_an_outage(voters: &[u8]) {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    let (slot, htlc_id, amount_msat) = (channel.slot, 0, 2_000_000);
+    let update = Update::Add {
+        amount_msat,
+        payment_hash: [9; 32],
+        cltv_expiry: HEIGHT + 50,
+        funding: (),
+    };
+    let route = Route {
+        slot,
+        ticket: 1000,
+        amount_msat,
+        cltv_expiry: HEIGHT,
+    };
+    let hold = channel.build_hold_with(&[], vec![update]);
+    let operations = vec![hold, Operation::RouteHtlc { htlc_id, route }];
+    channel.submit(operations, None).await.unwrap();
+    let subject = ChargeSubject::WriteOff(Source { slot, htlc_id });
+    let charge = channel.client.obtain_charge(subject, amount_msat);
+    charge.await.unwrap();
+    let evidence = Evidence::WriteOff;
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ];
+    let request = build_request(slot, operations);
+    crash_during_step(&cluster, &channel.client, request, voters).await;
+
+    (0..7).for_each(|voter| cluster.lock_host(voter).now_s += 20 * 60);
+    set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
+    let client = cluster.start_node(&log).await;
+    let resumed = timeout(Duration::from_secs(600), client.resume_slot(slot)).await;
+    let state = resumed.expect("no certificate after 600 s").unwrap().state;
+    assert_eq!(state.list_routes().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_write_off_is_finished_after_its_charge_has_expired() {
+    check_write_off_after_an_outage(&[]).await;
+    check_write_off_after_an_outage(&[0, 1, 2]).await;
 }

@@ -47,8 +47,7 @@ impl Service {
         self.apply_and_describe(request.slot, parts).await
     }
 
-    /// Charges the write-offs among `changes`. It precedes the lock of `slot`, because a pending
-    /// step with the same write-off waits for a valid charge.
+    /// Charges the write-offs among `changes`.
     pub(super) async fn charge_write_offs(
         &self,
         slot: Slot,

@@ -157,6 +157,7 @@ impl Broadcaster<'_> {
             slot: self.record.state.slot,
             key,
             inputs,
+            extra_change_sat: Vec::new(),
         };
         let terms = claims.compute_terms(&self.record.state, self.limits)?;
         let min_feerate = self.estimate_feerate(deadline).await.get_lower_bound();
@@ -206,9 +207,21 @@ impl Broadcaster<'_> {
     /// Lowers the cap of a sweep of `value_sat` to what its value and this process's key allow.
     async fn limit_sweep_fee(&self, mut terms: ClaimCosts, value_sat: u64) -> ClaimCosts {
         terms.max_fee_sat = (terms.max_fee_sat).min(value_sat.saturating_sub(DUST_LIMIT_SAT));
+        self.limit_node_fee(terms, 0).await
+    }
+
+    /// Lowers the cap of a claim with `wallet_input_count` fee inputs to what this process's key allows.
+    pub async fn limit_node_fee(
+        &self,
+        mut terms: ClaimCosts,
+        wallet_input_count: usize,
+    ) -> ClaimCosts {
         if self.role == Role::Node {
             let feerate = self.estimate_feerate(Some(self.height)).await.get_feerate();
-            let cap_sat = self.limits.compute_node_max_fee_sat(feerate, terms.weight);
+            let cap_sat = self.limits.compute_node_max_fee_sat(
+                feerate,
+                terms.compute_package_weight(wallet_input_count),
+            );
             terms.max_fee_sat = terms.max_fee_sat.min(cap_sat * NODE_CAP_PERCENT / 100);
         }
         terms

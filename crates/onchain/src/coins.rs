@@ -118,6 +118,14 @@ impl Coins {
         self.follower.list_wallet_outputs(&self.script)
     }
 
+    /// Counts those of [`Self::list_outputs`] with at least `min_sat`.
+    pub fn count_outputs_from(&self, min_sat: u64) -> usize {
+        let outputs = self.list_outputs().into_iter();
+        outputs
+            .filter(|(_, value)| value.to_sat() >= min_sat)
+            .count()
+    }
+
     /// Leases those of `inputs` that are not leased, without any check.
     pub fn lease_inputs(self: &Arc<Self>, inputs: impl IntoIterator<Item = WalletInput>) -> Lease {
         let mut inputs = Vec::from_iter(inputs);

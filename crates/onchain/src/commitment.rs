@@ -49,6 +49,7 @@ impl Broadcaster<'_> {
                 value_sat: output.value.to_sat(),
                 claim,
             }],
+            extra_change_sat: Vec::new(),
         })
     }
 

@@ -3,11 +3,13 @@
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use lnquorum_protocol::compute_reserve_fee_sat;
 use lnquorum_protocol::spend::{
-    Account, ChannelClaims, ClaimCosts, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
+    Account, ChannelClaims, ClaimCosts, MIN_EXTRA_CHANGE_SAT, Purpose, SpendRequest,
+    TAPROOT_OUTPUT_WEIGHT, WALLET_INPUT_WEIGHT,
 };
 
 use crate::broadcast::Broadcaster;
 use crate::budget::{Expense, FeeSource};
+use crate::change_split::{compute_extra_change_sat, compute_retained_sat};
 use crate::coins::{Lease, Share, Unconfirmed};
 use crate::escalation::URGENT_BLOCKS;
 use crate::fees::{FeeTarget, compute_descendant_budget_sat, compute_package_feerate};
@@ -46,6 +48,17 @@ impl Attempt {
         (self.target).compute_claim_fee_sat(&self.terms, WALLET_INPUT_WEIGHT * input_count as u64)
     }
 
+    fn with_extra_change(mut self, output_count: usize) -> Self {
+        self.terms.weight += TAPROOT_OUTPUT_WEIGHT * output_count as u64;
+        self
+    }
+
+    /// Returns the fee with `output_count` more outputs, if a version without them can replace that.
+    fn compute_split_fee_sat(&self, output_count: usize) -> Option<u64> {
+        (self.with_extra_change(output_count).compute_fee_sat(1))
+            .filter(|fee_sat| *fee_sat <= self.terms.max_fee_sat / 2)
+    }
+
     /// Several inputs pay at most half of the cap, so that a version with one can replace them.
     fn compute_max_input_count(&self) -> usize {
         let is_replaceable = |input_count: &usize| {
@@ -59,9 +72,28 @@ impl Attempt {
 impl Broadcaster<'_> {
     /// Broadcasts `payment` with inputs of the first source that can pay.
     pub async fn pay_fee(&self, payment: FeePayment<'_>) -> Result<(), OnChainError> {
+        let result = self.pay_fee_from_any(&payment).await;
+        let is_waiting = matches!(result, Err(OnChainError::InsufficientFunds { .. }));
+        (self.wallet.output_shortage.lock()).record_attempt(
+            payment.contested[0],
+            self.height,
+            is_waiting,
+        );
+        result.map_err(|error| match (self.role, error) {
+            (
+                Role::Node,
+                error @ (OnChainError::InsufficientFunds { .. } | OnChainError::Refused(_)),
+            ) => OnChainError::Unavailable(format!(
+                "waiting for a watchtower to pay the fee: {error}"
+            )),
+            (_, error) => error,
+        })
+    }
+
+    async fn pay_fee_from_any(&self, payment: &FeePayment<'_>) -> Result<(), OnChainError> {
         let mut shortage = None;
-        for attempt in self.list_attempts(&payment).await {
-            match self.pay_fee_from(&payment, attempt).await {
+        for attempt in self.list_attempts(payment).await {
+            match self.pay_fee_from(payment, attempt).await {
                 Err(
                     error @ (OnChainError::InsufficientFunds { .. }
                     | OnChainError::DailyFeeLimit { .. }),
@@ -84,7 +116,8 @@ impl Broadcaster<'_> {
             let target = (payment.target).with_min_feerate(self.estimate_urgent_feerate().await);
             return vec![Attempt {
                 target,
-                ..build_attempt(FeeSource::Wallet)
+                terms: self.limit_node_fee(payment.terms, 1).await,
+                source: FeeSource::Wallet,
             }];
         }
         let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];
@@ -106,9 +139,64 @@ impl Broadcaster<'_> {
             let feerate = (payment.target).compute_feerate(&payment.terms, WALLET_INPUT_WEIGHT);
             backed.target = payment.target.with_min_feerate(feerate);
             backed.terms.max_fee_sat = backed.terms.max_fee_sat.min(budget_sat);
-            attempts.insert(if is_sufficient { 0 } else { attempts.len() }, backed);
+            // The free part of the reserve pays for a split that the HTLCs' share cannot.
+            let missing_count = self.count_missing_outputs(Account::FeeReserve);
+            let hinders_split =
+                missing_count > 0 && backed.compute_split_fee_sat(missing_count).is_none();
+            let index = if is_sufficient {
+                hinders_split.into()
+            } else {
+                attempts.len()
+            };
+            attempts.insert(index, backed);
         }
         attempts
+    }
+
+    fn count_missing_outputs(&self, account: Account) -> usize {
+        let count_outputs = || {
+            self.wallet
+                .get_coins(account)
+                .count_outputs_from(MIN_EXTRA_CHANGE_SAT)
+        };
+        (self.wallet.output_shortage.lock()).count_missing_outputs(self.height, count_outputs)
+    }
+
+    /// Returns the values of the outputs that `attempt` splits off the change of `lease`.
+    fn plan_extra_change(&self, attempt: &Attempt, lease: &Lease) -> Option<Vec<u64>> {
+        let (account, fee_sat) = (attempt.source.get_account(), attempt.compute_fee_sat(1)?);
+        let ([input], missing_count @ 1..) =
+            (&lease.inputs[..], self.count_missing_outputs(account))
+        else {
+            return None;
+        };
+        let outputs = self.wallet.get_coins(account).list_outputs();
+        let (largest, _) = outputs
+            .into_iter()
+            .max_by_key(|(outpoint, value)| (*value, *outpoint))?;
+        let retained_sat = compute_retained_sat(
+            self.wallet.get_balance_sat(account),
+            largest == input.outpoint,
+        );
+        let values = (1..=missing_count).rev().find_map(|count| {
+            let change_sat = input
+                .value_sat
+                .checked_sub(attempt.compute_split_fee_sat(count)?)?;
+            Some(vec![
+                compute_extra_change_sat(
+                    change_sat,
+                    count,
+                    fee_sat,
+                    retained_sat
+                )?;
+                count
+            ])
+        })?;
+        self.wallet
+            .output_shortage
+            .lock()
+            .record_split(values.len());
+        Some(values)
     }
 
     async fn estimate_urgent_feerate(&self) -> FeeRate {
@@ -125,7 +213,10 @@ impl Broadcaster<'_> {
         {
             inputs = coins.list_inputs_of(&replaced);
         }
-        let max_input_count = attempt.compute_max_input_count();
+        let max_input_count = match self.role {
+            Role::Node => 1,
+            Role::Watchtower | Role::Recovery => attempt.compute_max_input_count(),
+        };
         let total_sat: u64 = inputs.iter().map(|input| input.value_sat).sum();
         let required_sat = attempt.compute_fee_sat(inputs.len()).unwrap_or(0) + DUST_LIMIT_SAT;
         inputs.sort_by_key(|input| std::cmp::Reverse(input.value_sat));
@@ -178,11 +269,21 @@ impl Broadcaster<'_> {
         lease
             .select_inputs(unconfirmed, compute_required_sat)
             .await?;
+        let mut claims = payment.claims.clone();
+        // Outside a recovery the wallet's outputs stay whole, for fundings.
+        if !may_join_chain
+            && claims.may_split_change(account)
+            && (account == Account::FeeReserve || self.role == Role::Recovery)
+        {
+            claims.extra_change_sat = self.plan_extra_change(&attempt, &lease).unwrap_or_default();
+        }
+        let attempt = attempt.with_extra_change(claims.extra_change_sat.len());
+        let terms = &attempt.terms;
         let Some(fee_sat) = attempt.compute_fee_sat(lease.inputs.len()) else {
             return Ok(());
         };
         let request = SpendRequest {
-            purpose: Purpose::Claims(Box::new(payment.claims.clone())),
+            purpose: Purpose::Claims(Box::new(claims)),
             wallet_inputs: lease.inputs.clone(),
             fee_sat,
             account,

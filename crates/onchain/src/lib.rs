@@ -7,6 +7,7 @@
 mod backend;
 mod broadcast;
 mod budget;
+mod change_split;
 mod client_backend;
 mod closing;
 mod coins;
@@ -259,6 +260,11 @@ impl OnChain {
         reply
             .await
             .unwrap_or_else(|_| Err(OnChainError::Unavailable("the resolver has stopped".into())))
+    }
+
+    /// Returns what a close of `slot` would rescue, if the last attempt found it not worth its fee.
+    pub fn get_abandoned_stake_sat(&self, slot: Slot) -> Option<u64> {
+        self.scheduler.get_abandoned_stake_sat(slot)
     }
 
     /// Returns the progress of `slot`, if a confirmed transaction spends its funding output.

@@ -101,6 +101,7 @@ struct Closure {
     finished_pass_count: u64,
     waiters: Vec<oneshot::Sender<CloseResult>>,
     status: Option<ResolutionStatus>,
+    abandoned_stake_sat: Option<u64>,
     /// Whether the channel is resolved too deeply for a reorganization.
     is_final: bool,
 }
@@ -259,6 +260,10 @@ impl Scheduler {
             }
         }
         Ok(receiver)
+    }
+
+    pub fn get_abandoned_stake_sat(&self, slot: Slot) -> Option<u64> {
+        self.table.lock().get_closure(slot)?.abandoned_stake_sat
     }
 
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
@@ -537,7 +542,12 @@ impl Scheduler {
         self.pass_finished.notify_waiters();
         closure.status = memo.status.clone();
         closure.memo = Some(memo);
+        closure.abandoned_stake_sat = None;
         let delay = match result {
+            Err(OnChainError::NotWorthFee { stake_sat }) => {
+                (closure.abandoned_stake_sat, closure.failure_count) = (Some(stake_sat), 0);
+                None
+            }
             Ok(progress) => {
                 (closure.retry_delay, closure.is_final) = (MIN_RETRY_DELAY, progress.is_final);
                 closure.failure_count = 0;
@@ -640,6 +650,7 @@ impl Closure {
             finished_pass_count: 0,
             waiters: Vec::new(),
             status: None,
+            abandoned_stake_sat: None,
             is_final: false,
         }
     }

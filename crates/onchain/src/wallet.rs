@@ -14,6 +14,7 @@ use lnquorum_protocol::spend::{
 use parking_lot::Mutex;
 
 use crate::budget::FeeBudget;
+use crate::change_split::OutputShortage;
 use crate::coins::{Coins, Lease, Unconfirmed};
 use crate::fees::compute_fee_sat;
 use crate::{Backend, OnChainError};
@@ -45,6 +46,7 @@ pub struct Wallet {
     coins: Arc<Coins>,
     reserve_coins: Arc<Coins>,
     pub(super) fee_budget: FeeBudget,
+    pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
 }
 
@@ -62,6 +64,7 @@ impl Wallet {
             fee_budget: FeeBudget::new(reserve_coins.clone(), follower.clone()),
             reserve_coins,
             follower,
+            output_shortage: Mutex::default(),
             funding_leases: Mutex::default(),
         }
     }

@@ -35,7 +35,7 @@ pub struct Progress {
     pub open_count: usize,
     /// Closed channels with outputs that are or may become ours.
     pub resolving_count: usize,
-    /// Closed channels with nothing left for us.
+    /// Channels with nothing left for us that is worth its fee.
     pub resolved_count: usize,
     /// Channels whose funding transaction is in no block. They are not waited for.
     pub unconfirmed_count: usize,
@@ -217,7 +217,12 @@ impl Recovery {
             let is_known = (self.follower).is_history_known(&channel.parameters().funding_outpoint);
             let is_resolved =
                 (resolution.as_ref()).is_some_and(|status| status.awaits_only_preimages);
+            let abandoned_stake_sat = onchain.get_abandoned_stake_sat(state.slot);
+            progress.abandoned_sat += abandoned_stake_sat.unwrap_or(0);
             *match self.get_funding_status(state.slot, channel) {
+                FundingStatus::Open if abandoned_stake_sat.is_some() => {
+                    &mut progress.resolved_count
+                }
                 FundingStatus::Unconfirmed => &mut progress.unconfirmed_count,
                 FundingStatus::Open => &mut progress.open_count,
                 FundingStatus::Spent if is_resolved => &mut progress.resolved_count,

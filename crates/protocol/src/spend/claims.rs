@@ -1,6 +1,6 @@
 //! Sweeps, penalties, anchor spends and HTLC transactions.
 
-use bitcoin::{OutPoint, Sequence, Transaction};
+use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxOut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{
     Basepoint, Claim, KeyDerivation, Side, SpendPlan,
@@ -9,7 +9,7 @@ use lnquorum_channel::{
 };
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
-use super::{Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
+use super::{Account, Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
 use crate::{
     Channel, InvalidRequest, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState,
     ValidationContext,
@@ -17,6 +17,11 @@ use crate::{
 
 /// The weight that a commitment's witness adds: marker, flag, element count and one signature.
 const FUNDING_WITNESS_WEIGHT: u64 = 68;
+
+/// With this many more outputs, an anchor spend still fits the 1,000 vB of a BIP 431 child.
+pub const MAX_EXTRA_CHANGE_COUNT: usize = 16;
+/// The least value of such an output, so that no split leaves an account unable to pay high fees.
+pub const MIN_EXTRA_CHANGE_SAT: u64 = 25_000;
 
 /// Outputs that descend from one commitment.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +32,8 @@ pub struct ChannelClaims {
     pub key: CommitmentKey,
     /// The claimed outputs.
     pub inputs: Vec<ClaimInput>,
+    /// The values of outputs that are split off the change of the fee inputs.
+    pub extra_change_sat: Vec<u64>,
 }
 
 /// What the keys of a commitment derive from.
@@ -76,10 +83,23 @@ pub struct ClaimCosts {
     pub max_fee_sat: u64,
 }
 
+impl ClaimCosts {
+    /// Returns the weight with the parent and `wallet_input_count` wallet inputs.
+    pub fn compute_package_weight(&self, wallet_input_count: usize) -> u64 {
+        self.weight + self.parent_weight + WALLET_INPUT_WEIGHT * wallet_input_count as u64
+    }
+}
+
 impl ChannelClaims {
     /// Returns the weights and the fee cap of these claims on the channel with `state`.
     pub fn compute_terms(&self, state: &SlotState, limits: &Limits) -> Result<ClaimCosts, Refusal> {
         Ok(self.draft_inputs(state, limits)?.1)
+    }
+
+    /// Tells whether the change of `account` may be split. The node could pin any transaction
+    /// but a BIP 431 child through a second output of the wallet.
+    pub fn may_split_change(&self, account: Account) -> bool {
+        account == Account::FeeReserve || self.is_shared_anchor_spend()
     }
 
     /// Tells whether the only claim is that of a shared anchor.
@@ -268,6 +288,26 @@ pub(super) fn draft_claims(
         &validation_context.settings.limits,
     )?;
     Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, terms.max_fee_sat)?;
+    let max_count = MAX_EXTRA_CHANGE_COUNT * usize::from(claims.may_split_change(request.account));
+    Rule::ClaimDestination.require_at_most(
+        "extra change outputs",
+        claims.extra_change_sat.len(),
+        max_count,
+    )?;
+    for &value_sat in &claims.extra_change_sat {
+        Rule::ClaimDestination.require_at_least(
+            "extra_change_sat",
+            value_sat,
+            MIN_EXTRA_CHANGE_SAT,
+        )?;
+        draft.transaction.output.push(TxOut {
+            value: Amount::from_sat(value_sat),
+            script_pubkey: validation_context
+                .cluster
+                .get_script(request.account)
+                .clone(),
+        });
+    }
     draft.complete(
         validation_context.cluster,
         request.account,

@@ -17,7 +17,8 @@ use crate::{Cluster, InvalidRequest, Refusal};
 pub const WALLET_INPUT_WEIGHT: u64 = 230;
 /// Version, lock time, both counts at their 3-byte size, and the segwit marker and flag.
 const TRANSACTION_OVERHEAD_WEIGHT: u64 = 4 * (4 + 4 + 3 + 3) + 2;
-const TAPROOT_OUTPUT_WEIGHT: u64 = 172;
+/// The weight of a taproot output.
+pub const TAPROOT_OUTPUT_WEIGHT: u64 = 172;
 
 /// Returns an upper bound on the weight of a transaction with `input_count` wallet inputs and
 /// `output_count` taproot outputs.

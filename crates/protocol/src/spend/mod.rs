@@ -15,9 +15,14 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 
-pub use self::claims::{ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey};
+pub use self::claims::{
+    ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey, MAX_EXTRA_CHANGE_COUNT,
+    MIN_EXTRA_CHANGE_SAT,
+};
 use self::draft::Draft;
-pub use self::draft::{PreparedSpend, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
+pub use self::draft::{
+    PreparedSpend, TAPROOT_OUTPUT_WEIGHT, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight,
+};
 pub use self::remote_balance::RemoteBalance;
 pub use self::wallet::build_funding_transaction;
 use crate::{Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation};
@@ -111,32 +116,33 @@ impl SpendRequest {
         )
     }
 
-    /// Applies the rules for the node's key: apart from a shared anchor, a claim has one input, and pays
-    /// its own fee at no more than twice this device's estimate. So the node cannot
-    /// build a version of a claim that a watchtower cannot replace or that a double spend withdraws.
+    /// Applies the rules for the node's key: a claim has one signed input, and pays at most twice this
+    /// device's estimate. So the node cannot build a version of a claim that a watchtower cannot
+    /// replace or that a double spend withdraws. Only a shared anchor gets its fee from the wallet.
     pub fn check_node_claim(&self, validation_context: &ValidationContext) -> Result<(), Refusal> {
         let Purpose::Claims(claims) = &self.purpose else {
             return Ok(());
         };
-        // Anyone can spend that anchor, so the node gains no pin. Each device limits the daily total.
-        if claims.is_shared_anchor_spend() {
-            let is_wallet = self.account == Account::Wallet;
-            return Ok(Rule::FeeReserve.require(
-                is_wallet,
-                "a watchtower's key for the fee reserve",
-                "the node's key",
-            )?);
-        }
+        Rule::ClaimDestination.require_equal(
+            "extra change outputs of the node",
+            claims.extra_change_sat.len(),
+            0,
+        )?;
+        // Anyone can spend a shared anchor, so the node gains no pin. Each device limits the daily total.
         Rule::ClaimFee.require(
-            !claims.key.needs_fee_inputs(),
-            "a watchtower's key for a keyed anchor or an HTLC transaction",
+            claims.is_shared_anchor_spend() && self.account == Account::Wallet
+                || !claims.key.needs_fee_inputs(),
+            "a watchtower's key for the fee reserve, a keyed anchor or an HTLC transaction",
             "the node's key",
         )?;
         Rule::ClaimFee.require_at_most("input count", self.count_jobs(), 1)?;
         let limits = &validation_context.settings.limits;
         let terms = claims.compute_terms(&*validation_context.get_state(claims.slot)?, limits)?;
         let feerate = validation_context.ledger.get_feerate();
-        let max_fee_sat = limits.compute_node_max_fee_sat(feerate, terms.weight);
+        let max_fee_sat = limits.compute_node_max_fee_sat(
+            feerate,
+            terms.compute_package_weight(self.wallet_inputs.len()),
+        );
         Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
     }
 

@@ -131,7 +131,12 @@ impl Adversary {
         } else {
             CommitmentKey::Point(close.content.per_commitment_point)
         };
-        Ok(ChannelClaims { slot, key, inputs })
+        Ok(ChannelClaims {
+            slot,
+            key,
+            inputs,
+            extra_change_sat: Vec::new(),
+        })
     }
 
     /// Lists the confirmed, unspent outputs of `account`, largest first.

@@ -72,6 +72,7 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
                     local_point: Some(per_commitment_point),
                 },
                 inputs: vec![input],
+                extra_change_sat: Vec::new(),
             })),
             wallet_inputs: vec![WalletInput {
                 outpoint: deposits[index],

@@ -84,6 +84,7 @@ fn confirm_breach(testbed: &mut Testbed) -> ChannelClaims {
             value_sat: breach.transaction.output[1].value.to_sat(),
             claim: Claim::RevokedToLocal,
         }],
+        extra_change_sat: Vec::new(),
     }
 }
 
@@ -191,6 +192,7 @@ fn node_cannot_pin_a_forward_with_sixteen_inputs() {
             local_point: Some(local.content.per_commitment_point),
         },
         inputs: inputs.collect(),
+        extra_change_sat: Vec::new(),
     });
     let result = testbed.sign_spend(purpose, &[testbed.deposits[0]], 141_000);
     if let Ok(pin) = &result {

@@ -20,7 +20,12 @@ fn build_payment(ticket: u64, backing: Backing) -> LocalUpdate {
 
 pub fn build_claim(slot: Slot, key: CommitmentKey, input: ClaimInput) -> Purpose {
     let inputs = vec![input];
-    Purpose::Claims(Box::new(ChannelClaims { slot, key, inputs }))
+    Purpose::Claims(Box::new(ChannelClaims {
+        slot,
+        key,
+        inputs,
+        extra_change_sat: Vec::new(),
+    }))
 }
 
 pub fn pay_above_daily_limit(testbed: &mut Testbed) -> AttackResult {

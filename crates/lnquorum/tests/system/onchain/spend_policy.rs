@@ -169,6 +169,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
                 value_sat,
                 claim,
             }],
+            extra_change_sat: Vec::new(),
         }))
     };
     let sweep = build_claims(

@@ -195,6 +195,7 @@ impl Adversary {
             self.pass_blocks(BLOCK_BATCH_SIZE).await?;
             if simulation.funds.find_shortfall(income_sat, &[]).is_none()
                 && self.list_penalty_deadlines().is_empty()
+                && self.find_unresolved_channel().is_none()
             {
                 break;
             }
@@ -205,9 +206,39 @@ impl Adversary {
             (!has_contest).into(),
         );
         simulation.funds.check_balance(income_sat, &[])?;
+        // A penalty on one channel would hide this from the total.
+        if let Some(slot) = self.find_unresolved_channel() {
+            let detail = format_args!("our balance of slot {slot} has not reached the wallet");
+            return Err(Property::Balance.build_violation(detail));
+        }
         CHANNEL_SLOTS
             .into_iter()
             .try_for_each(|slot| self.check_anchor_fee(slot))
+    }
+
+    /// Returns a channel in which we have a balance that no confirmed transaction has swept.
+    fn find_unresolved_channel(&mut self) -> Option<Slot> {
+        CHANNEL_SLOTS
+            .into_iter()
+            .find(|&slot| match self.find_close(slot) {
+                Some((close, _)) => {
+                    let balance =
+                        (close.content.owner).select(OutputKind::ToLocal, OutputKind::ToRemote);
+                    let mut outputs = (0..).zip(&close.commitment.output_kinds);
+                    outputs.any(|(vout, kind)| {
+                        *kind == balance
+                            && self
+                                .find_confirmed_spend(close.get_outpoint(vout))
+                                .is_none()
+                    })
+                }
+                None => (self.node.get_state(slot)).is_ok_and(|state| {
+                    state
+                        .channel
+                        .iter()
+                        .any(|channel| channel.local_balance_msat > 0)
+                }),
+            })
     }
 
     /// Requires that we paid no fee for a commitment of `slot` that gave us nothing, unless a route

@@ -24,6 +24,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
+use lnquorum_channel::Side;
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
     CertifiedState, CloseCertificate, Operation, PAYMENT_SLOT, Slot, Ticket, VoterIndex,
@@ -110,7 +111,11 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
         // Only deadlines make the watchtower close a channel, and the adversary outwaits them.
         adversary.pass_deadlines().await?;
         adversary.try_action(Adversary::resume_postponed_steps, 0);
-        adversary.try_action(Adversary::forward_htlc, simulation.choose(&CHANNEL_SLOTS));
+        for slot in CHANNEL_SLOTS {
+            if adversary.draw_htlc(slot, Side::Remote).is_ok() {
+                adversary.try_action(Adversary::forward_htlc, slot);
+            }
+        }
         adversary.run_actions(Focus::Policy, 0..=2).await?;
     }
 
@@ -139,14 +144,13 @@ impl Adversary {
         let focus = simulation.choose(&[Focus::Policy, Focus::Watermarks, Focus::Ledger]);
         let slot = simulation.choose(&[1, 1, 2]);
         self.try_action(Self::change_feerate, slot);
-        if simulation.draw_bool(0.4) {
+        if simulation.draw_bool(0.7) {
             self.try_action(Self::toggle_ledger_view, slot);
         }
         // HTLCs in flight give the attacks something to work on.
-        if !matches!(focus, Focus::Watermarks) {
+        if !matches!(focus, Focus::Watermarks) && simulation.draw_bool(0.8) {
             self.try_action(Self::forward_htlc, slot);
-        }
-        if simulation.draw_bool(0.25) {
+        } else if simulation.draw_bool(0.7) {
             self.try_action(Self::add_incoming, slot);
         }
         self.deviation_probability = simulation.draw_range(0.03..0.3);

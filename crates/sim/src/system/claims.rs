@@ -86,11 +86,12 @@ impl System {
         }
         for (value_sat, spend) in outputs {
             match (strategy.tactic, spend) {
-                (_, None)
+                (_, spend)
                     if SMALL_HTLC_RANGE_SAT.contains(&value_sat)
-                        && self.has_expired_htlc(strategy) =>
+                        && self.has_expired_htlc(strategy)
+                        && spend.as_ref().is_none_or(|spend| spend.height.is_none()) =>
                 {
-                    self.peers.send_action(id, ChannelAction::ClaimHtlcs)
+                    spend_output(value_sat, 0)
                 }
                 _ if !HTLC_RANGE_SAT.contains(&value_sat) => {}
 

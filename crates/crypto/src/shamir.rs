@@ -52,6 +52,27 @@ impl SharedKey {
         })
     }
 
+    /// Like [`interpolate_public_key`], for the whole sharing.
+    pub fn interpolate(
+        threshold: Threshold,
+        devices: DeviceSet,
+        share_points: &[Point],
+    ) -> Result<Self, CryptoError> {
+        let devices = threshold.collect_signers(devices.iter())?;
+        let compute_point = |target| {
+            sum_weighted_points(devices, share_points, |device| {
+                evaluate_lagrange_basis(devices, device, target)
+            })
+        };
+        Ok(Self {
+            threshold,
+            public_key: interpolate_public_key(devices, share_points)?,
+            share_points: (0..threshold.k() - 1)
+                .map(|target| compute_point(target).map(|point| (&point).into()))
+                .collect::<Result<_, _>>()?,
+        })
+    }
+
     /// The K-of-N parameters of the sharing.
     pub fn threshold(&self) -> Threshold {
         self.threshold
@@ -86,10 +107,19 @@ pub fn interpolate_public_key(
     devices: DeviceSet,
     share_points: &[Point],
 ) -> Result<Point, CryptoError> {
+    sum_weighted_points(devices, share_points, |device| {
+        compute_lagrange_coefficient(devices, device)
+    })
+}
+
+fn sum_weighted_points(
+    devices: DeviceSet,
+    share_points: &[Point],
+    compute_weight: impl Fn(u8) -> Scalar,
+) -> Result<Point, CryptoError> {
     check_length("share_points", devices.len(), share_points.len())?;
-    let terms = (devices.iter().zip(share_points)).map(|(device, point)| {
-        point.to_projective() * compute_lagrange_coefficient(devices, device)
-    });
+    let terms = (devices.iter().zip(share_points))
+        .map(|(device, point)| point.to_projective() * compute_weight(device));
     Point::from_projective(&terms.sum())
 }
 
@@ -175,5 +205,23 @@ fn divide_small(numerator: i64, denominator: i64) -> Scalar {
         magnitude
     } else {
         -magnitude
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_k_share_points_give_the_sharing() {
+        let threshold = Threshold::new(3, 5).unwrap();
+        let shares = (1..=5u64).map(|x| Scalar::from(7 + 11 * x + 13 * x * x));
+        let points = Vec::from_iter(shares.map(|share| crate::point::derive_point(&share)));
+        let expected = SharedKey::from_share_points(threshold, &points).unwrap();
+        for devices in [[0, 1, 2], [1, 2, 4], [2, 3, 4]] {
+            let known = devices.map(|device: u8| points[usize::from(device)]);
+            let actual = SharedKey::interpolate(threshold, devices.into_iter().collect(), &known);
+            assert_eq!(actual.unwrap(), expected);
+        }
     }
 }

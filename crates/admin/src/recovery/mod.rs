@@ -6,6 +6,8 @@
 mod backend;
 mod channels;
 mod close_requests;
+mod key_search;
+mod payment_keys;
 mod start;
 mod sweep;
 
@@ -28,6 +30,7 @@ use tokio::time::Instant;
 
 pub use self::channels::{ChannelOverview, FundingStatus};
 pub use self::close_requests::CloseRequester;
+pub use self::key_search::KeySearchProgress;
 pub use self::start::{StartOptions, start_recovery};
 pub use self::sweep::{Progress, SweepOptions};
 use crate::{AdminError, Operator, format_devices};

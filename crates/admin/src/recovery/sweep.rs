@@ -8,10 +8,12 @@ use lnquorum_client::SlotRecord;
 use lnquorum_ledger::{LedgerView, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Approval, CommitmentId};
+use lnquorum_protocol::{Act, Approval, CommitmentId, Slot};
+use tokio::sync::watch;
 
 use super::backend::RecoveryBackend;
 use super::channels::list_commitments;
+use super::key_search::{KeySearch, KeySearchProgress};
 use super::{FundingStatus, Recovery, convert_client_error};
 use crate::AdminError;
 
@@ -26,6 +28,8 @@ pub struct SweepOptions {
     /// Whether to drain the wallet before every channel is resolved, which leaves nothing for the
     /// fees of anchor spends and HTLC transactions.
     pub drains_early: bool,
+    /// The key slots to search if a device has lost its state; by default `max_slot_count`.
+    pub slot_count: Option<Slot>,
 }
 
 /// The state of a sweep.
@@ -47,17 +51,29 @@ pub struct Progress {
     pub abandoned_sat: u64,
     /// The confirmed balance of the wallet and the fee reserve.
     pub wallet_sat: u64,
+    /// The search for channels without a record, if a device has lost its state and the last pass
+    /// of the search has succeeded. The totals above include its amounts.
+    pub key_search: Option<KeySearchProgress>,
 }
 
 impl Recovery {
     /// Resolves every channel and, with a plan, pays all funds to its destination. It returns once
-    /// that is at depth, and calls `report` whenever the progress changes.
+    /// that is at depth, and calls `report` whenever the progress changes. If a device has lost its
+    /// state, more channels may exist, so without a plan it never returns.
     pub async fn sweep_funds(
         &self,
         options: SweepOptions,
         report: impl FnMut(&Progress),
     ) -> Result<Progress, AdminError> {
-        let result = self.run_sweep(options, report).await;
+        let (sender, search_progress) = watch::channel(None);
+        let slot_count =
+            (options.slot_count).unwrap_or(self.client.get_settings().limits.max_slot_count);
+        let search = KeySearch::new(self, slot_count).run(sender);
+        let result = tokio::select! {
+            biased;
+            result = self.run_sweep(options, search_progress, report) => result,
+            never = search, if !self.lost_devices.is_empty() => match never {},
+        };
         self.store_ledger_index().await;
         result
     }
@@ -65,6 +81,7 @@ impl Recovery {
     async fn run_sweep(
         &self,
         options: SweepOptions,
+        search_progress: watch::Receiver<Option<KeySearchProgress>>,
         mut report: impl FnMut(&Progress),
     ) -> Result<Progress, AdminError> {
         let commitments = match &options.plan {
@@ -111,16 +128,23 @@ impl Recovery {
         }
 
         let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
+        let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
         let mut unrequested = commitments;
         loop {
             self.request_closes(&onchain, &mut unrequested);
-            let progress = self.measure_progress(&onchain);
+            let progress = measure_progress();
             let is_unchanged = reported.as_ref() == Some(&progress);
             if !is_unchanged {
                 report(reported.insert(progress.clone()));
             }
             // One reading can miss a preimage that moves between two channels while they are read.
-            let is_idle = is_unchanged && progress.open_count + progress.resolving_count == 0;
+            let is_idle = is_unchanged
+                && progress.open_count + progress.resolving_count == 0
+                && (self.lost_devices.is_empty()
+                    || progress
+                        .key_search
+                        .as_ref()
+                        .is_some_and(KeySearchProgress::is_idle));
             let is_resolved = is_idle && progress.searched_count == 0;
             let ledger = self.follower.get_progress();
             // A search that cannot end is an error only once every other channel is done.
@@ -131,7 +155,7 @@ impl Recovery {
             if let Some(error) = error.filter(SyncError::is_permanent) {
                 return Err(error.into());
             }
-            if options.plan.is_none() && is_resolved {
+            if options.plan.is_none() && is_resolved && self.lost_devices.is_empty() {
                 return Ok(progress);
             }
             if options.plan.is_some()
@@ -146,7 +170,7 @@ impl Recovery {
                             && ledger.is_wallet_known
                             && waiting_height.is_none_or(|waiting| height >= waiting) =>
                     {
-                        return Ok(self.measure_progress(&onchain));
+                        return Ok(measure_progress());
                     }
                     Ok(false) => {}
                     Err(error)
@@ -204,19 +228,30 @@ impl Recovery {
         }
     }
 
-    fn measure_progress(&self, onchain: &OnChain) -> Progress {
+    fn measure_progress(
+        &self,
+        onchain: &OnChain,
+        key_search: Option<KeySearchProgress>,
+    ) -> Progress {
         let mut progress = Progress {
             wallet_sat: Account::ALL
                 .iter()
                 .map(|&account| onchain.get_wallet().get_balance_sat(account))
                 .sum(),
+            pending_sat: key_search.as_ref().map_or(0, |search| search.pending_sat),
+            abandoned_sat: key_search.as_ref().map_or(0, |search| search.abandoned_sat),
+            key_search,
             ..Progress::default()
         };
         for (state, channel) in self.iter_channels() {
             let resolution = onchain.get_resolution(state.slot);
             let is_known = (self.follower).is_history_known(&channel.parameters().funding_outpoint);
-            let is_resolved =
-                (resolution.as_ref()).is_some_and(|status| status.awaits_only_preimages);
+            let is_resolved = resolution.as_ref().is_some_and(|status| {
+                // With a lost state, no record will ever explain the remaining outputs.
+                let is_unexplained =
+                    !self.lost_devices.is_empty() && status.unknown_output_count > 0;
+                status.awaits_only_preimages || (is_unexplained && status.pending_sat == 0)
+            });
             let abandoned_stake_sat = onchain.get_abandoned_stake_sat(state.slot);
             progress.abandoned_sat += abandoned_stake_sat.unwrap_or(0);
             *match self.get_funding_status(state.slot, channel) {
@@ -287,6 +322,13 @@ impl fmt::Display for Progress {
             self.pending_sat,
             self.abandoned_sat,
             self.wallet_sat
-        )
+        )?;
+        self.key_search.iter().try_for_each(|search| {
+            write!(
+                formatter,
+                "; keys: {} of {} slots searched, {} outputs found",
+                search.searched_slot_count, search.slot_count, search.found_count
+            )
+        })
     }
 }

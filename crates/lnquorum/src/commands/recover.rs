@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use bitcoin::Address;
 use bitcoin::address::NetworkUnchecked;
 use lnquorum_admin::recovery::{
-    ChannelOverview, FundingStatus, Progress, Recovery, StartOptions, SweepOptions, start_recovery,
+    ChannelOverview, CloseRequester, FundingStatus, Progress, Recovery, StartOptions, SweepOptions,
+    start_recovery,
 };
-use lnquorum_admin::{Operator, format_address, parse_devices};
+use lnquorum_admin::{AdminError, Operator, format_address, format_devices, parse_devices};
 use lnquorum_crypto::DeviceSet;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_node::control::ControlError;
@@ -37,18 +38,13 @@ enum Step {
         json: bool,
     },
     /// Step 3, optional: sweep and punish the closes of peers into the wallet. It closes nothing.
-    Wait {
-        /// The recovery's directory.
-        #[arg(long)]
-        dir: PathBuf,
-    },
+    Wait(SweepArgs),
     /// Step 4: propose the commitments to close with, and the destination of all funds.
     Plan(PlanArgs),
     /// Step 5: carry out the approved plan. Run it again after an interruption.
     Sweep {
-        /// The recovery's directory.
-        #[arg(long)]
-        dir: PathBuf,
+        #[command(flatten)]
+        sweep: SweepArgs,
         /// The approved plan.
         #[arg(long, value_name = "FILE")]
         plan: PathBuf,
@@ -83,6 +79,20 @@ struct StartArgs {
 }
 
 #[derive(clap::Args)]
+struct SweepArgs {
+    /// The recovery's directory.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The stopped node's directory, or its restored backup. Each peer that connects to the node's
+    /// address is then asked to force close.
+    #[arg(long, value_name = "DIR")]
+    node_dir: Option<PathBuf>,
+    /// The key slots to search if a device has lost its state [default: max_slot_count].
+    #[arg(long, value_name = "COUNT")]
+    slot_count: Option<u32>,
+}
+
+#[derive(clap::Args)]
 struct PlanArgs {
     /// The recovery's directory.
     #[arg(long)]
@@ -107,19 +117,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Step::Status { dir, json } => {
                 let recovery = Recovery::open(&dir).await?;
                 match json {
-                    true => println!(
-                        "{}",
-                        serde_json::to_string_pretty(&recovery.list_channels())?
-                    ),
-                    false => print_channels(&recovery, &recovery.list_channels()),
+                    true => {
+                        println!(
+                            "{}",
+                            serde_json::to_string_pretty(&recovery.list_channels())?
+                        );
+                        describe_lost_state(&recovery).inspect(|text| tracing::warn!("{text}"));
+                    }
+                    false => {
+                        print_channels(&recovery, &recovery.list_channels());
+                        describe_lost_state(&recovery).inspect(|text| println!("{text}"));
+                    }
                 }
                 Ok(())
             }
-            Step::Wait { dir } => {
-                let recovery = Recovery::open(&dir).await?;
-                recovery
-                    .sweep_funds(SweepOptions::default(), |progress| println!("{progress}"))
-                    .await?;
+            Step::Wait(args) => {
+                let recovery = Recovery::open(&args.dir).await?;
+                if let Some(text) = describe_lost_state(&recovery) {
+                    println!("{text} This command runs until you stop it.");
+                }
+                args.run_sweep(&recovery, SweepOptions::default(), |progress| {
+                    println!("{progress}")
+                })
+                .await?;
                 println!(
                     "Every channel is resolved. Next, to pay out the wallet: lnquorum recover plan"
                 );
@@ -127,11 +147,44 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Step::Plan(args) => propose_plan(args).await,
             Step::Sweep {
-                dir,
+                sweep,
                 plan,
                 drain_early,
-            } => sweep_funds(&dir, &plan, drain_early).await,
+            } => sweep_funds(&sweep, &plan, drain_early).await,
         }
+    })
+}
+
+impl SweepArgs {
+    /// Runs the sweep, and meanwhile answers the peers if there is a `node_dir`.
+    async fn run_sweep(
+        &self,
+        recovery: &Recovery,
+        options: SweepOptions,
+        report: impl FnMut(&Progress),
+    ) -> Result<Progress, AdminError> {
+        let options = SweepOptions {
+            slot_count: self.slot_count,
+            ..options
+        };
+        let sweep = recovery.sweep_funds(options, report);
+        let Some(node_path) = &self.node_dir else {
+            return sweep.await;
+        };
+        let requester = CloseRequester::bind(node_path).await?;
+        tokio::select! {
+            result = sweep => result,
+            never = requester.serve_peers() => match never {},
+        }
+    }
+}
+
+fn describe_lost_state(recovery: &Recovery) -> Option<String> {
+    (!recovery.lost_devices().is_empty()).then(|| {
+        format!(
+            "These devices have lost their state: {}. Channels that they do not know may still be open, and only the peers can close a channel.",
+            format_devices(recovery.lost_devices())
+        )
     })
 }
 
@@ -178,7 +231,9 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
             FundingStatus::Open | FundingStatus::Unknown
         )
     });
-    if !channels.is_empty() {
+    if let Some(text) = describe_lost_state(&recovery) {
+        println!("{text}");
+    } else if !channels.is_empty() {
         print_channels(&recovery, &channels);
         println!(
             "\nThese channels are open. The safer way is to ask each peer to force close, and to run\n\
@@ -198,8 +253,8 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
         .write_proposal(recovery.cluster(), Act::Recover(plan), Vec::new())
 }
 
-async fn sweep_funds(directory: &Path, plan_path: &Path, drains_early: bool) -> anyhow::Result<()> {
-    let cluster = super::approval::load_cluster(directory)?;
+async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> anyhow::Result<()> {
+    let cluster = super::approval::load_cluster(&args.dir)?;
     let file = ProposalFile::load(plan_path, &cluster)?;
     let Act::Recover(plan) = file.act() else {
         anyhow::bail!("{} is not a recovery plan", plan_path.display());
@@ -216,23 +271,29 @@ async fn sweep_funds(directory: &Path, plan_path: &Path, drains_early: bool) -> 
     let options = SweepOptions {
         plan: Some(file.approval),
         drains_early,
+        ..SweepOptions::default()
     };
-    let recovery = Recovery::open(directory).await?;
+    let recovery = Recovery::open(&args.dir).await?;
     let mut has_started = false;
     let print_progress = |progress: &Progress| {
         has_started = true;
         println!("{progress}");
     };
-    let progress = match recovery.sweep_funds(options, print_progress).await {
+    let progress = match args.run_sweep(&recovery, options, print_progress).await {
         Err(error) if has_started => anyhow::bail!(ControlError::Pending(format!(
             "the sweep has stopped, and its transactions can still confirm; run it again: {error}"
         ))),
         result => result?,
     };
     let remaining_sat = progress.abandoned_sat + progress.wallet_sat;
-    println!(
-        "Recovery is complete: the funds are at {destination}, except {remaining_sat} sat that are worth less than their fee."
-    );
+    let outcome =
+        format!("at {destination}, except {remaining_sat} sat that are worth less than their fee.");
+    match describe_lost_state(&recovery) {
+        None => println!("Recovery is complete: the funds are {outcome}"),
+        Some(text) => println!(
+            "The funds that were found are {outcome}\n{text} HTLCs and our own commitments cannot be found from the keys.\nKeep the devices, and run this again after a peer has closed."
+        ),
+    }
     if progress.unconfirmed_count > 0 {
         println!(
             "{} channels were never funded. If a funding transaction confirms, run this again.",

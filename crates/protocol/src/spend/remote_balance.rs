@@ -6,8 +6,8 @@ use lnquorum_channel::{CommitmentFormat, SpendPlan, borsh_adapter};
 use lnquorum_crypto::{KeyKind, KeyLabel, Point, SigningKey};
 
 use super::claims::compute_max_fee_sat;
-use super::{Account, Draft, SpendRequest, compute_wallet_spend_weight};
-use crate::{Limits, Refusal, Rule, Slot, ValidationContext};
+use super::{Account, Draft, PreparedSpend, SpendRequest, compute_wallet_spend_weight};
+use crate::{Cluster, Limits, Refusal, Rule, Slot, ValidationContext};
 
 /// A `to_remote` output that pays a key slot. With a false field, the signature is invalid.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +50,15 @@ impl RemoteBalance {
         Rule::ClaimFee.require_equal("wallet input count of a sweep", wallet_input_count, 0)?;
         let max_fee_sat = self.compute_max_fee_sat(&validation_context.settings.limits)?;
         Rule::ClaimFee.require_at_most("fee_sat", request.fee_sat, max_fee_sat)?;
+        self.build_draft(validation_context.cluster, request.fee_sat)
+    }
+
+    /// Returns the transaction that devices sign for `fee_sat`, if that is within the cap.
+    pub fn prepare_sweep(&self, cluster: &Cluster, fee_sat: u64) -> Result<PreparedSpend, Refusal> {
+        self.build_draft(cluster, fee_sat)?.prepare()
+    }
+
+    fn build_draft(&self, cluster: &Cluster, fee_sat: u64) -> Result<Draft, Refusal> {
         let label = KeyLabel::Slot(self.slot, KeyKind::Payment);
         let (plan, mut key) = (
             self.build_plan()?,
@@ -60,8 +69,7 @@ impl RemoteBalance {
         }
         let mut draft = Draft::new();
         draft.add_channel_input(self.outpoint, self.value_sat, plan, key);
-        let cluster = validation_context.cluster;
-        draft.complete(cluster, Account::Wallet, &[], request.fee_sat, None)?;
+        draft.complete(cluster, Account::Wallet, &[], fee_sat, None)?;
         Ok(draft)
     }
 

@@ -119,6 +119,7 @@ impl System {
         let recovery = recovery.await?;
         let (simulation, is_finished) = (self.simulation.clone(), run.is_finished.clone());
         let options = SweepOptions {
+            slot_count: None,
             plan: run.plan.clone(),
             drains_early: false,
         };

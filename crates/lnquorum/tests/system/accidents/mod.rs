@@ -2,5 +2,6 @@
 
 mod damaged_files;
 mod file_readers;
+mod key_recovery;
 mod lost_state;
 mod outages;

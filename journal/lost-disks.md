@@ -18,6 +18,18 @@ and the console all count only answers. But a recovery must read its lost device
 any other. Without witnesses, two reports complete a start, so three lost devices would have made each other intact.
 So the reports that a recovery gets are marked too.
 
+## Recovery from the keys alone
+
+With three restored devices, a recovery reported success with 13M of 33M sat: it knew no channel. Our `to_remote`
+output depends only on a slot's `payment_basepoint`, which K devices' share points give.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which slots? | A gap limit, as wallets have; all up to `max_slot_count`. | All. Peers can use up any number of slots, and open channels and swept outputs leave no such script in the UTXO set, so no gap is safe. The first batch is small, so that most funds move early. |
+| Which points? | `GetSlotPoints`; a new request. | `GetPaymentPoints`. The old one computes nine points a slot and attests each slot. |
+| Who checks the key? | The device, from K attested share points; nobody. | Nobody. The signature commits to the script, so a wrong key gives an invalid transaction, which pays the wallet anyway. Only the coordinator of a recovery may ask. |
+| How is a peer asked? | `error`; `channel_reestablish` with `next_commitment_number` 0. | Both. lnd's `ChanSyncMsg` sends that 0 for a restored channel, with a nonce on a taproot channel. The peer's own nonces are echoed, because nothing is signed. |
+
 ## Approvals during an outage
 
 `propose` required a close quorum that it reaches itself. A voter that dials out is never among those, so it used up

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::Transaction;
 use lnquorum_client::SignedClose;
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::{CloseAuthority, Slot};
@@ -32,7 +33,10 @@ impl Simulation {
     }
 
     /// Force closes `slots`, and checks that each transaction is valid and unrevoked.
-    pub async fn close_channels(self: &Rc<Self>, slots: &[Slot]) -> Result<(), Violation> {
+    pub async fn close_channels(
+        self: &Rc<Self>,
+        slots: &[Slot],
+    ) -> Result<Vec<Transaction>, Violation> {
         self.is_close_allowed.set(true);
         let process = self.stopped.child_token();
         let client = self
@@ -44,6 +48,7 @@ impl Simulation {
             )
             .await?;
         let _process_guard = process.drop_guard();
+        let mut transactions = Vec::new();
         for &slot in slots {
             let (mut last_error, started_at) = (None, tokio::time::Instant::now());
             let retry = async {
@@ -67,8 +72,9 @@ impl Simulation {
                 self.count_event(&format!("closes/through ballots, within {bound_s:02} s"));
             }
             self.check_close(slot, &close)?;
+            transactions.push(close.transaction);
         }
-        Ok(())
+        Ok(transactions)
     }
 
     fn check_close(&self, slot: Slot, close: &SignedClose) -> Result<(), Violation> {

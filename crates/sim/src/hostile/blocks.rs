@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bitcoin::OutPoint;
+use bitcoin::{OutPoint, Transaction};
 use lnquorum_channel::{OutputKind, Side};
 use lnquorum_protocol::Slot;
 use tokio::time::sleep;
@@ -182,10 +182,19 @@ impl Adversary {
         }
     }
 
-    /// Lets the watchtower resolve both channels, whose close is requested, and checks our funds.
-    pub(super) async fn resolve_channels(&mut self) -> Result<(), Violation> {
+    /// Lets the watchtower resolve both channels, and checks our funds. The operator
+    /// broadcasts `commitments` if the watchtower has seen no close request.
+    pub(super) async fn resolve_channels(
+        &mut self,
+        commitments: Vec<Transaction>,
+    ) -> Result<(), Violation> {
         let simulation = self.simulation.clone();
         self.pass_blocks(3).await?;
+        for (slot, commitment) in CHANNEL_SLOTS.into_iter().zip(commitments) {
+            if self.find_close(slot).is_none() {
+                self.broadcast_transaction(commitment)?;
+            }
+        }
         self.pass_deadlines().await?;
         self.interference_probability = 0.0;
         simulation.set_feerate(1);

@@ -127,15 +127,15 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
         }
         simulation.restart_voter(voter);
     }
-    tokio::select! {
+    let commitments = tokio::select! {
         biased;
         result = simulation.close_channels(&CHANNEL_SLOTS) => result?,
-        () = adversary.preempt_ballots() => {}
-    }
+        () = adversary.preempt_ballots() => Vec::new(),
+    };
     adversary.check_balance();
     // That close must not give the adversary a second chance.
     adversary.collect_all_outputs();
-    adversary.resolve_channels().await
+    adversary.resolve_channels(commitments).await
 }
 
 impl Adversary {

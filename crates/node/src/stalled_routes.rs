@@ -4,7 +4,6 @@
 //! cancels that ticket first. The upstream peer closes the incoming channel of an HTLC that
 //! expires, so the node writes off a small forward that the ledger has not resolved by then.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,12 +62,9 @@ async fn follow_certified_routes(node: &Node) {
     }
 }
 
-/// A step stays pending at a minority of the voters if its process is lost or its channel closes,
-/// and no later step follows. A watchtower counts its routes too.
+/// A step stays pending at a minority of the voters if its channel closes, because no later step
+/// follows. A watchtower counts its routes too.
 async fn follow_pending_routes(node: &Node) {
-    let states = node.client.list_states();
-    let first_sequences: HashMap<Slot, u64> =
-        (states.into_iter().map(|state| (state.slot, state.sequence))).collect();
     let mut last_height = None;
     loop {
         let previous_height = last_height.unwrap_or(0);
@@ -81,8 +77,7 @@ async fn follow_pending_routes(node: &Node) {
         let handles = futures::stream::iter(node.registry.list_channels());
         let pass = handles.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |handle| {
             let (state, is_closing) = (handle.get_state(), handle.is_closing());
-            let is_candidate = (is_closing
-                || first_sequences.get(&state.slot) == Some(&state.sequence))
+            let is_candidate = is_closing
                 && (state.channel.iter().flat_map(|channel| &channel.htlcs))
                     .any(may_have_pending_route);
             async move {

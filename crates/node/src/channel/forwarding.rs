@@ -260,7 +260,7 @@ impl ChannelTask {
                     payload,
                 })));
             }
-        } else if is_due && instruction.is_none() {
+        } else if is_due && instruction.is_none() && !self.resolutions.contains_key(&htlc.id) {
             self.routes.insert(
                 htlc.id,
                 RouteEntry {

@@ -26,6 +26,7 @@ mod session;
 mod shutdown;
 mod signing;
 mod step;
+mod takeover;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -90,6 +91,8 @@ pub(crate) struct ChannelTask {
     error_policy: ErrorPolicy,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
+    /// The sequence number of the last step of an earlier process.
+    restored_sequence: Option<u64>,
 }
 
 /// Why a task cannot go on with what it was doing.
@@ -158,6 +161,7 @@ impl ChannelTask {
             needs_resume: false,
             error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
+            restored_sequence: None,
         })
     }
 
@@ -207,7 +211,8 @@ impl ChannelTask {
         let has_advanced = self.advance_reestablish().await?
             || self.advance_opening().await?
             || self.advance_admitted_updates().await?
-            || self.advance_shutdown().await?;
+            || self.advance_shutdown().await?
+            || self.supersede_pending_routes().await?;
         if !has_advanced {
             self.check_reply_timeout()?;
         }
@@ -260,6 +265,10 @@ impl ChannelTask {
     /// Finishes the slot's pending steps, and rebuilds the queues from the resulting state.
     async fn resume_slot(&mut self) -> Result<(), Interruption> {
         let resumed = self.node.client.resume_slot(self.handle.slot).await?;
+        if self.is_unrebuilt {
+            self.restore_preimages(&resumed.state).await?;
+            self.restored_sequence = Some(resumed.state.sequence);
+        }
         self.set_state(resumed.state);
         self.report_stored_outcomes();
         self.needs_resume = false;

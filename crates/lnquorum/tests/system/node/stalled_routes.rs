@@ -1,7 +1,7 @@
 //! Routes that would cost a second channel if the node left them alone.
 
 use lnquorum_node::control::Invoice;
-use lnquorum_protocol::{Operation, Route};
+use lnquorum_protocol::{Operation, Route, StepHeader};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{Command, ConnectionAction, Payment, Resolution};
@@ -12,9 +12,8 @@ use super::fixture::{FORWARD_MSAT, Fixture, wait_until};
 const WITNESS: u8 = 6;
 
 /// The lost process has sent a route to one voter, which is down during the takeover. The incoming
-/// peer stays offline, so no later step supersedes that one.
-#[tokio::test]
-async fn successor_cancels_the_ticket_of_a_pending_route() {
+/// peer stays offline, so none of its updates supersedes that step. Returns its header and its route.
+async fn restart_with_pending_route(is_closing: bool) -> (Fixture, StepHeader, Route) {
     let mut fixture = Fixture::start().await;
     let arguments = format!("invoice --amount-msat {}", 2 * FORWARD_MSAT);
     let invoice: Invoice =
@@ -46,11 +45,42 @@ async fn successor_cancels_the_ticket_of_a_pending_route() {
         let step = lost_process.prepare_step(incoming_slot, operations);
         lost_process.targets = vec![WITNESS];
         assert_eq!(lost_process.collect_votes(&step).refusals, []);
+        step.signed.step.header
     };
-    tokio::task::spawn_blocking(propose_route).await.unwrap();
+    let header = tokio::task::spawn_blocking(propose_route).await.unwrap();
     fixture.cluster.kill(Process::Voter(WITNESS));
+    if is_closing {
+        let watchtower = fixture.connect_watchtower().await;
+        watchtower.read_record(incoming_slot).await.unwrap();
+        watchtower.force_close(incoming_slot).await.unwrap();
+    }
     fixture.start_node().await;
     fixture.wait_until_idle(fixture.outgoing, 0).await;
+    (fixture, header, route)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pending_route_of_a_voter_that_returns_after_its_expiry_closes_no_channel() {
+    let (mut fixture, header, route) = restart_with_pending_route(false).await;
+    let watchtower = fixture.connect_watchtower().await;
+    wait_until("the step that supersedes the route", async || {
+        let certified = watchtower.read_record(header.slot).await.ok()?.certified?;
+        (certified.state.sequence >= header.sequence).then_some(())
+    })
+    .await;
+    let height = fixture.ledger.mine(30).await.unwrap();
+    // Every close quorum then includes the witness.
+    fixture.cluster.start(Process::Voter(WITNESS)).unwrap();
+    (4..WITNESS).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    fixture.cluster.wait_for_watchtower(height).unwrap();
+    let outgoing = watchtower.read_record(route.slot).await.unwrap();
+    assert!(outgoing.close_request.is_none(), "the channel is closing");
+}
+
+#[tokio::test]
+async fn successor_cancels_the_ticket_of_a_closing_channels_pending_route() {
+    let (mut fixture, _, route) = restart_with_pending_route(true).await;
     fixture.cluster.start(Process::Voter(WITNESS)).unwrap();
 
     fixture.ledger.mine(11).await.unwrap();

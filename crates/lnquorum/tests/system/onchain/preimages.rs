@@ -2,7 +2,7 @@
 
 use bitcoin::{OutPoint, ScriptBuf};
 use lnquorum_client::Client;
-use lnquorum_node::control::Invoice;
+use lnquorum_node::control::{ChannelSummary, Invoice};
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
@@ -46,9 +46,8 @@ impl ExpectedClaim {
 }
 
 /// The node reveals an invoice's preimage for the second part, while the peer of the first is offline.
-/// The wallet is empty, so the fee reserve pays for the claim.
-#[tokio::test(flavor = "multi_thread")]
-async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_settle() {
+/// It then loses its disk. Returns the first part, its channel and a watchtower's client.
+async fn wipe_node_with_unsettled_part() -> (Fixture, Payment, ChannelSummary, Client) {
     let mut fixture = Fixture::start().await;
     let invoice = format!("invoice --amount-msat {}", 2 * PART_SAT * 1000);
     let invoice: Invoice =
@@ -80,6 +79,27 @@ async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_sett
     .await;
     fixture.wait_until_idle(fixture.outgoing, 0).await;
     fixture.cluster.wipe(Process::Node).unwrap();
+    (fixture, part, summary, watchtower)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_without_the_invoice_settles_the_part_whose_preimage_is_recorded() {
+    let (mut fixture, ..) = wipe_node_with_unsettled_part().await;
+    fixture.start_node().await;
+    let command = Command::Connection {
+        peer_index: Some(0),
+        action: ConnectionAction::Reconnect,
+    };
+    fixture.send_command(command).await;
+    for summary in fixture.wait_until_both_idle(0).await {
+        assert_eq!(summary.local_balance_msat, (PUSH_SAT + PART_SAT) * 1000);
+    }
+}
+
+/// The wallet is empty, so the fee reserve pays for the claim.
+#[tokio::test(flavor = "multi_thread")]
+async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_settle() {
+    let (mut fixture, part, summary, watchtower) = wipe_node_with_unsettled_part().await;
     fixture.cluster.start(Process::Watchtower).unwrap();
     let claim = ExpectedClaim {
         funding_outpoint: summary.funding_outpoint,

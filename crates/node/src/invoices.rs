@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Evidence, SlotState, Source};
+use lnquorum_protocol::{Evidence, HtlcPreimage, SlotState, Source};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -206,6 +206,10 @@ async fn settle_invoice(
     if sources.iter().all(|&source| is_claimable(&node, source))
         || (is_restored && is_preimage_released(&node, &sources, preimage).await)
     {
+        if sources.iter().any(|source| source.slot != sources[0].slot) {
+            let records = (sources.iter()).map(|&source| record_preimage(&node, source, preimage));
+            futures::future::join_all(records).await;
+        }
         invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
         for source in sources {
             node.keep_preimage(source, preimage);
@@ -219,6 +223,18 @@ async fn settle_invoice(
         }
     }
     Ok(())
+}
+
+/// Stores `preimage` for `source` on the voters, unless that HTLC has ended. The payer can then
+/// learn it on another channel, even if this process is lost before it settles `source`.
+async fn record_preimage(node: &Node, source: Source, preimage: [u8; 32]) {
+    let htlc_id = Some(source.htlc_id);
+    let preimages = [HtlcPreimage { htlc_id, preimage }];
+    while (node.client.record_preimages(source.slot, &preimages).await)
+        .is_err_and(|error| error.is_retryable())
+    {
+        sleep(RETRY_DELAY).await;
+    }
 }
 
 /// Tells whether an earlier process may have given `preimage` to the voters for one of `sources`.

@@ -11,7 +11,7 @@ use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, Payment,
 
 use super::ledger_account::{confirm_spend, find_output, sum_gross_balance_sat};
 use super::scenario::CONTEST_DELAY_BLOCKS;
-use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
 
 /// What the wallet holds before the close.
 pub const DEPOSIT_SAT: u64 = 700_000;
@@ -46,7 +46,7 @@ impl ExpectedClaim {
 }
 
 /// The node reveals an invoice's preimage for the second part, while the peer of the first is offline.
-/// It then loses its disk. Returns the first part, its channel and a watchtower's client.
+/// It loses its disk at once. Returns the first part, its channel and a watchtower's client.
 async fn wipe_node_with_unsettled_part() -> (Fixture, Payment, ChannelSummary, Client) {
     let mut fixture = Fixture::start().await;
     let invoice = format!("invoice --amount-msat {}", 2 * PART_SAT * 1000);
@@ -71,13 +71,8 @@ async fn wipe_node_with_unsettled_part() -> (Fixture, Payment, ChannelSummary, C
 
     let watchtower = fixture.cluster.load_coordinator(Name::Watchtower(0));
     let watchtower = Client::connect(&watchtower.unwrap()).await.unwrap();
-    wait_until("the recorded preimage", async || {
-        watchtower.read_record(summary.slot).await.ok()?;
-        let mut preimages = watchtower.read_preimages(summary.slot).await.ok()?;
-        preimages.pop_first()
-    })
-    .await;
-    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    let is_paid = |summary: &ChannelSummary| summary.local_balance_msat > PUSH_SAT * 1000;
+    fixture.wait_for_summary(fixture.outgoing, is_paid).await;
     fixture.cluster.wipe(Process::Node).unwrap();
     (fixture, part, summary, watchtower)
 }

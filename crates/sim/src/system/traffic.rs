@@ -19,6 +19,8 @@ const EXPIRY_DISTANCE_BLOCKS: u32 = 34;
 pub(super) const HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 250_000..=450_000;
 pub(super) const SMALL_HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 4_000..=8_000;
 const EXPIRY_GAP_BLOCKS: u32 = 40;
+/// Longer than the interval at which a ledger view polls the estimate.
+const FEE_ESTIMATE_DELAY: Duration = Duration::from_secs(4);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A payment that a peer has been told to offer.
@@ -160,9 +162,7 @@ impl System {
         simulation.count_event("traffic/bursts of small forwards");
         self.account.borrow_mut().has_small_forwards = true;
         simulation.set_feerate(sat_per_vb);
-        // The node reads the estimate after each block.
-        simulation.ledger.mine(1);
-        sleep(RELEASE_TIMEOUT).await;
+        sleep(FEE_ESTIMATE_DELAY).await;
         let send_forward = |_| {
             let amount_msat = simulation.draw_range(SMALL_HTLC_RANGE_SAT) * 1000;
             self.send_forward_between([incoming, outgoing], amount_msat, Resolution::Hold)

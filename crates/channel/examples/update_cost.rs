@@ -299,7 +299,6 @@ impl Fixture {
             job,
             shared_key: &keys[index.min(1)],
             aggregate_nonce: &aggregate_nonces[index],
-            prepared: None,
             responses: &responses[index],
         });
         Ok(ShareCombiner::default().combine_batch(&shares.collect::<Vec<_>>())?)

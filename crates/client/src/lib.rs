@@ -19,6 +19,7 @@ mod claims;
 mod client;
 mod clock;
 mod closing;
+mod decaying_count;
 mod error;
 mod history;
 mod links;

@@ -1,16 +1,13 @@
 //! The coordinator's side of a signing job: combining shares, and naming the senders of invalid ones.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::Scalar;
 
-use crate::batch::PointEquation;
-use crate::scalar::{encode_scalar, parse_scalar};
 use crate::shamir::compute_lagrange_coefficient;
 use crate::signing::{JobSession, get_cached};
 use crate::signing_key::DerivedKey;
 use crate::{
     AggregateNonce, CryptoError, DeviceSet, PartialSignature, PublicNonce, SchnorrSignature,
-    SharedKey, SignatureBatch, SignatureShare, SigningJob, SigningKey,
+    SharedKey, SignatureShare, SignatureTemplate, SigningJob, SigningKey,
 };
 
 /// One signer's nonce and share for a job.
@@ -47,29 +44,13 @@ pub struct JobShares<'a> {
     pub shared_key: &'a SharedKey,
     /// The sum of the nonces in `responses`.
     pub aggregate_nonce: &'a AggregateNonce,
-    /// The session for `job`, these signers and `aggregate_nonce`, if it was computed ahead.
-    pub prepared: Option<&'a PreparedSession>,
     /// One response for each signer.
     pub responses: &'a [SignerResponse],
 }
 
-/// The part of a job's combination that needs no share.
-#[derive(Clone, Copy, Debug)]
-pub struct PreparedSession(JobSession);
-
-impl PreparedSession {
-    /// Computes the session of each of `jobs` for the same index of `aggregate_nonces`.
-    pub fn prepare_all(
-        signers: DeviceSet,
-        jobs: &[SigningJob],
-        aggregate_nonces: &[AggregateNonce],
-    ) -> Result<Vec<Self>, CryptoError> {
-        let mut cached_key = None;
-        let prepare_job = |(job, nonce): (&SigningJob, &AggregateNonce)| {
-            let key = get_cached(&mut cached_key, &job.key, || job.key.derive_key())?;
-            JobSession::new(job, key, signers, nonce).map(Self)
-        };
-        jobs.iter().zip(aggregate_nonces).map(prepare_job).collect()
+impl JobShares<'_> {
+    fn iter_shares(&self) -> impl Iterator<Item = SignatureShare> {
+        self.responses.iter().map(|response| response.share)
     }
 }
 
@@ -94,7 +75,6 @@ impl ShareCombiner {
             job,
             shared_key,
             aggregate_nonce: &AggregateNonce::from_nonces(nonces),
-            prepared: None,
             responses,
         })
     }
@@ -102,22 +82,20 @@ impl ShareCombiner {
     /// [`Self::combine_shares`] for each of `jobs`, in order, with all results verified as one
     /// batch. The error is that of the first job that fails.
     pub fn combine_batch(&mut self, jobs: &[JobShares]) -> Result<Vec<JobSignature>, CryptoError> {
-        let mut batch = SignatureBatch::default();
-        let signatures = jobs.iter().map(|shares| {
+        let templates = jobs.iter().map(|shares| {
             let (_, key, session) = self.start_session(shares).ok()?;
-            let (signature, equation) = sum_shares(shares, key, &session)?;
-            batch.push_equation(Some(equation));
-            Some(signature)
+            Some((SignatureTemplate::new(key, &session), shares.iter_shares()))
         });
-        match signatures.collect() {
-            Some(signatures) if batch.verify() => Ok(signatures),
-            _ => jobs.iter().map(|shares| self.combine_job(shares)).collect(),
+        match (templates.collect::<Option<Vec<_>>>()).and_then(SignatureTemplate::complete_batch) {
+            Some(signatures) => Ok(signatures),
+            None => jobs.iter().map(|shares| self.combine_job(shares)).collect(),
         }
     }
 
     fn combine_job(&mut self, shares: &JobShares) -> Result<JobSignature, CryptoError> {
         let (signers, key, session) = self.start_session(shares)?;
-        if let Some((signature, equation)) = sum_shares(shares, key, &session) {
+        let template = SignatureTemplate::new(key, &session);
+        if let Some((signature, equation)) = template.add_shares(shares.iter_shares()) {
             let is_valid = match signature {
                 // For one signature libsecp256k1 is faster.
                 JobSignature::Bip340(signature) => {
@@ -156,33 +134,7 @@ impl ShareCombiner {
         let devices = shares.responses.iter().map(|response| response.device);
         let signers = shared_key.threshold().collect_signers(devices)?;
         let key = get_cached(&mut self.cached_key, &job.key, || job.key.derive_key())?;
-        let session = match shares.prepared {
-            Some(PreparedSession(session)) => *session,
-            None => JobSession::new(job, key, signers, shares.aggregate_nonce)?,
-        };
+        let session = JobSession::new(job, key, signers, shares.aggregate_nonce)?;
         Ok((signers, key, session))
     }
-}
-
-/// Returns the unverified signature and the equation that holds if it is valid, or `None` if a share
-/// is not a scalar.
-fn sum_shares(
-    shares: &JobShares,
-    key: &DerivedKey,
-    session: &JobSession,
-) -> Option<(JobSignature, PointEquation)> {
-    let responses = shares.responses.iter();
-    let sum: Scalar = responses
-        .map(|response| parse_scalar(&response.share.0).ok())
-        .sum::<Option<_>>()?;
-    let tweaked = &key.tweaked;
-    if let Some((nonce, equation)) = session.nested {
-        let signature = PartialSignature(encode_scalar(&sum));
-        let equation = equation.bind_points(&signature.0, &nonce, &tweaked.point)?;
-        return Some((JobSignature::Musig { signature, nonce }, equation));
-    }
-    let session = &session.session;
-    let signature = session.build_signature(sum, tweaked.get_secret_offset());
-    let equation = session.bind_signature(&signature, &tweaked.point)?;
-    Some((JobSignature::Bip340(signature), equation))
 }

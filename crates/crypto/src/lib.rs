@@ -34,6 +34,7 @@ mod share_points;
 mod signing;
 mod signing_key;
 mod slot;
+mod template;
 mod terms;
 mod threshold;
 #[cfg(test)]
@@ -42,7 +43,7 @@ mod vote_lock;
 
 pub use attestation::{Attestation, AttestationVerifier};
 pub use batch::SignatureBatch;
-pub use combiner::{JobShares, JobSignature, PreparedSession, ShareCombiner, SignerResponse};
+pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
 pub use error::CryptoError;
 pub use group_keys::{GroupCommitments, GroupKeys};
@@ -59,6 +60,7 @@ pub use share_points::{Endorsement, EndorsementShare, SharePoints, assemble_shar
 pub use signing::{SigningJob, SigningMode};
 pub use signing_key::{Derivation, SigningKey, TaprootTweak};
 pub use slot::{KeyKind, KeyLabel, SlotKeys, SlotPublicKeys, SlotSharePoints};
+pub use template::SignatureTemplate;
 pub use terms::{AssembledSecret, PointId, TermEntry, TermList, TermPoints, Terms};
 pub use threshold::{Threshold, ThresholdError};
 pub use vote_lock::{LockedOutput, MaskedShare, OpenedOutput, VoteLockKeys, VoteMasks};

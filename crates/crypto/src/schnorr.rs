@@ -27,6 +27,13 @@ impl SchnorrSignature {
             .is_ok()
     }
 
+    pub(crate) fn from_parts(final_nonce: &Point, scalar: &Scalar) -> Self {
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(&final_nonce.to_x_only());
+        bytes[32..].copy_from_slice(&encode_scalar(scalar));
+        Self(bytes)
+    }
+
     /// Returns the equation that holds exactly if [`Self::verify`] succeeds, or `None` if the
     /// signature does not parse.
     pub(crate) fn build_equation(&self, key: &Point, message: &[u8]) -> Option<PointEquation> {
@@ -186,10 +193,15 @@ impl Session {
 
     /// Completes the signature from the sum of all signers' scalars and the key's public summand.
     pub fn build_signature(&self, sum: Scalar, secret_offset: Scalar) -> SchnorrSignature {
-        let mut bytes = [0; 64];
-        bytes[..32].copy_from_slice(&self.final_nonce.to_x_only());
-        bytes[32..].copy_from_slice(&encode_scalar(&(sum + self.challenge * secret_offset)));
-        SchnorrSignature(bytes)
+        SchnorrSignature::from_parts(
+            &self.final_nonce,
+            &(sum + self.compute_offset(secret_offset)),
+        )
+    }
+
+    /// Returns what the key's public summand adds to the signature's scalar.
+    pub fn compute_offset(&self, secret_offset: Scalar) -> Scalar {
+        self.challenge * secret_offset
     }
 
     /// [`SchnorrSignature::build_equation`], without its square root, for a `signature` from

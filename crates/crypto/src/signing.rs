@@ -8,7 +8,7 @@ use crate::shamir::compute_lagrange_coefficient;
 use crate::signing_key::DerivedKey;
 use crate::{
     AggregateNonce, CryptoError, Derivation, DeviceSet, GroupKeys, MusigContext, PublicNonce,
-    SecretNonce, SignatureShare, SigningKey,
+    SecretNonce, SignatureShare, SignatureTemplate, SigningKey,
 };
 
 /// One signature to produce. A device builds its jobs itself; it never accepts one.
@@ -83,6 +83,15 @@ impl GroupKeys {
         signers: DeviceSet,
         jobs: impl IntoIterator<Item = (&'a SigningJob, &'a AggregateNonce, SecretNonce)>,
     ) -> Result<Vec<SignatureShare>, CryptoError> {
+        Ok(self.sign_with_templates(signers, jobs)?.0)
+    }
+
+    /// [`Self::sign_shares`], with the template of each job, which takes no further curve operation.
+    pub fn sign_with_templates<'a>(
+        &self,
+        signers: DeviceSet,
+        jobs: impl IntoIterator<Item = (&'a SigningJob, &'a AggregateNonce, SecretNonce)>,
+    ) -> Result<(Vec<SignatureShare>, Vec<SignatureTemplate>), CryptoError> {
         if !self
             .threshold()
             .collect_signers(signers.iter())?
@@ -102,10 +111,9 @@ impl GroupKeys {
                     Ok((key, share))
                 })?;
                 let session = JobSession::new(job, key, signers, aggregate_nonce)?;
-                Ok(session
-                    .share_equation
-                    .scale_key(lagrange_coefficient)
-                    .sign(&nonce.0, share))
+                let equation = session.share_equation.scale_key(lagrange_coefficient);
+                let template = SignatureTemplate::new(key, &session);
+                Ok((equation.sign(&nonce.0, share), template))
             })
             .collect()
     }

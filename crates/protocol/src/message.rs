@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
     AggregateNonce, DeviceSet, LockedOutput, Point, PointId, PublicIdentity, PublicNonce,
-    SignatureShare, Terms, VoteMasks,
+    SignatureShare, SignatureTemplate, TermList, Terms, VoteMasks,
 };
 
 use crate::history::{HistoryRequest, HistoryResponse};
@@ -28,7 +28,7 @@ pub const NONCE_POOL_CAPACITY: usize = 32_768;
 /// The age at which a nonce expires.
 pub const NONCE_LIFETIME_S: u64 = 3600;
 
-/// The most points in one `GetTermPoints`.
+/// The most points in one `GetTermPoints` or `SumTerms`.
 pub const MAX_POINT_COUNT: usize = 128;
 
 /// The most slots in one `GetSlotPoints`.
@@ -216,6 +216,9 @@ pub enum Request {
         /// At most [`MAX_PAYMENT_POINT_COUNT`].
         count: u32,
     },
+    /// Asks a device for the weighted sums of at most [`MAX_POINT_COUNT`] lists. It checks its own terms
+    /// in each, and caches the result for its vote. Node only.
+    SumTerms(Arc<Vec<(PointId, TermList)>>),
 }
 
 impl Request {
@@ -319,6 +322,8 @@ pub enum Response {
     Acceptance(Vote),
     /// To `GetPaymentPoints`, in slot order.
     PaymentPoints(Vec<Point>),
+    /// To `SumTerms`, in the order of the request.
+    TermSums(Vec<Point>),
 }
 
 /// The signers of a subject, and one device's nonces.
@@ -348,6 +353,8 @@ pub struct StepOutputs {
     pub terms: Option<Terms>,
     /// The shares, or why the device does not sign, if they were requested.
     pub shares: Option<Result<Vec<SignatureShare>, Refusal>>,
+    /// The template that each share completes.
+    pub templates: Vec<SignatureTemplate>,
 }
 
 /// A durable vote on a step.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
     AssembledSecret, CryptoError, Digest, Endorsement, GroupKeys, Point, PointId, SharePoints,
-    TermList, TermPoints, Terms, Threshold,
+    TermList, TermPoints, Terms, Threshold, hash_tagged,
 };
 
 use crate::{Attested, Cluster, Refusal, Rule, Slot, Statement};
@@ -116,20 +116,29 @@ impl PointProposal {
             (statements.clone()).map(|attested| (attested.vote.voter, &attested.statement.points));
         let (list, point) = TermList::from_reports_with_point(threshold, id, reports)?;
         let is_disputed = list.iter_disputed_groups().next().is_some();
-        Ok(Self {
+        let disputes = statements.filter(|_| is_disputed).cloned().collect();
+        Ok(Self::new_weighted(id.number, list, point, disputes))
+    }
+
+    /// `point` is the weighted sum of `list` for commitment `number`.
+    pub fn new_weighted(
+        number: u64,
+        list: TermList,
+        point: Point,
+        disputes: Vec<Attested<TermStatement>>,
+    ) -> Self {
+        Self {
             point: Arc::new(CommitmentPoint {
-                number: id.number,
+                number,
                 point,
                 sharing: Sharing::Weighted(list),
             }),
-            evidence: PointEvidence::Disputes(
-                statements.filter(|_| is_disputed).cloned().collect(),
-            ),
-        })
+            evidence: PointEvidence::Disputes(disputes),
+        }
     }
 
-    /// A device's check that fewer than K devices cannot know the secret. `own_digest` is that of
-    /// its term points for this number, if it has computed them before.
+    /// A device's check that fewer than K devices cannot know the secret. `own_digest` is what it has
+    /// cached for this number: the digest of its term points, or [`hash_checked_sum`].
     pub(crate) fn verify(
         &self,
         cluster: &Cluster,
@@ -147,6 +156,9 @@ impl PointProposal {
         let result = match (sharing, &self.evidence) {
             (Sharing::Weighted(list), PointEvidence::Disputes(disputes)) => {
                 check_disputes(cluster, id, list, disputes)?;
+                if own_digest == Some(hash_checked_sum(id, list, point)) {
+                    return Ok(());
+                }
                 let expected = list.check_and_compute_point(keys, own_digest, slot, number);
                 let actual = (expected.as_ref())
                     .map_or_else(ToString::to_string, |_| "another point".to_owned());
@@ -163,6 +175,11 @@ impl PointProposal {
         };
         Ok(result?)
     }
+}
+
+/// Returns what a device caches once it has checked its own terms in `list`, and computed `sum`.
+pub(crate) fn hash_checked_sum(id: PointId, list: &TermList, sum: &Point) -> Digest {
+    hash_tagged("lnquorum/checked-sum/v1", &(id, list, sum))
 }
 
 /// A term is left out only if two members of its group signed different points for it.

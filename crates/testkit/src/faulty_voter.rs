@@ -160,7 +160,12 @@ impl FaultyVoter {
                 .map(|_| SignatureShare(draw_scalar()))
                 .collect())
         });
-        if let Ok(payload) = borsh::to_vec(&StepOutputs { terms, shares }) {
+        let outputs = StepOutputs {
+            terms,
+            shares,
+            templates: Vec::new(),
+        };
+        if let Ok(payload) = borsh::to_vec(&outputs) {
             let digest = voter.cluster().hash_statement(&step.header);
             vote.outputs = Some(
                 self.lock_keys
@@ -217,6 +222,7 @@ impl Interceptor for FaultyVoter {
                     attested.vote = sign_statement(voter, &attested.statement);
                 }
             }
+            (WrongPoint, Response::TermSums(sums), _) => sums.fill_with(draw_point),
             (Equivocate, Response::Verdicts(verdicts), _) => {
                 verdicts.fill_with(|| {
                     if rand::random() {

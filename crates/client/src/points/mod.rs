@@ -1,9 +1,12 @@
 //! Our per-commitment points: each slot's queue, and the batches that fill the queues ahead.
 
+mod sums;
 mod terms;
+mod warming;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lnquorum_crypto::PointId;
@@ -13,8 +16,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Client;
+use crate::decaying_count::DecayingCount;
 use crate::error::{ClientError, Result};
-use crate::slots::SlotEntry;
+use crate::slots::{SlotData, SlotEntry};
 
 /// The points to keep ahead on an idle channel. An HTLC takes two updates, and a second HTLC can
 /// follow before the slowest device has answered twice.
@@ -43,9 +47,7 @@ const MAX_TERM_COUNT: usize = 192;
 pub(crate) struct PointQueue {
     /// By commitment number, in no order.
     points: Vec<(u64, PointState)>,
-    last_revoked_at: Option<Instant>,
-    /// The revocations so far, each decayed exponentially with [`LOOKAHEAD`].
-    recent_count: f32,
+    revocations: DecayingCount,
 }
 
 enum PointState {
@@ -61,6 +63,10 @@ enum PointState {
 pub(crate) struct PointFetcher {
     background: RequestList,
     urgent: RequestList,
+    /// The points that steps have requested since warming last read this.
+    demand_count: AtomicUsize,
+    /// Spreads the sums over equally fast devices.
+    sum_rotation: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -71,20 +77,14 @@ struct RequestList {
 
 impl PointQueue {
     pub fn record_revocation(&mut self) {
-        let now = Instant::now();
-        self.recent_count = self.count_recent_revocations(now) + 1.0;
-        self.last_revoked_at = Some(now);
-    }
-
-    fn count_recent_revocations(&self, now: Instant) -> f32 {
-        let age = now - self.last_revoked_at.unwrap_or(now);
-        self.recent_count * (-age.div_duration_f32(LOOKAHEAD)).exp()
+        self.revocations.add_count(1, Instant::now(), LOOKAHEAD);
     }
 
     /// Drops the points below `next_number`, and returns the numbers that the queue should have.
     fn advance(&mut self, next_number: u64) -> Range<u64> {
         self.points.retain(|(number, _)| *number >= next_number);
-        let length = MIN_QUEUE_LENGTH + self.count_recent_revocations(Instant::now()) as u64;
+        let length =
+            MIN_QUEUE_LENGTH + self.revocations.get_count(Instant::now(), LOOKAHEAD) as u64;
         next_number..next_number + length.min(MAX_QUEUE_LENGTH)
     }
 
@@ -164,13 +164,9 @@ impl Client {
             return;
         };
         let mut data = entry.data.lock();
-        let Some(state) = data.certified.as_ref().map(|certified| &certified.state) else {
+        let Some(next_number) = get_next_number(&data) else {
             return;
         };
-        if (state.channel.as_ref()).is_none_or(|channel| channel.phase != Phase::Ready) {
-            return;
-        }
-        let next_number = state.revoked_count + 2;
         let numbers = data.points.advance(next_number);
         // After a start or in a burst, the next revocations cannot wait for the next batch.
         let is_urgent = (next_number..next_number + URGENT_POINT_COUNT).any(|number| {
@@ -188,7 +184,7 @@ impl Client {
         let fetcher = &self.shared.point_fetcher;
         let fetch_urgent = async {
             loop {
-                self.spawn_term_batches(&fetcher.urgent.take_ids().await);
+                self.spawn_term_batches(&fetcher.urgent.take_ids().await, true);
             }
         };
         let fetch_background = async {
@@ -208,20 +204,29 @@ impl Client {
                 points.find_state(id.number).is_some() && points.mark_requested(id.number, true)
             })
         });
-        self.spawn_term_batches(&ids);
+        self.spawn_term_batches(&ids, false);
     }
 
-    fn spawn_term_batches(&self, ids: &[PointId]) {
-        let group_count = self.cluster().threshold().device_group_count();
-        for ids in ids.chunks((MAX_TERM_COUNT / group_count).clamp(1, MAX_POINT_COUNT)) {
-            let ids = Arc::new(ids.to_vec());
-            self.spawn(async move |client| {
-                let proposals = client.fetch_term_points(ids.clone()).await;
-                let proposals = proposals
-                    .inspect_err(|error| tracing::debug!("cannot fetch term points: {error}"));
-                client.finish_requests(&ids, proposals.unwrap_or_default());
-            });
+    fn spawn_term_batches(&self, ids: &[PointId], is_urgent: bool) {
+        (self.shared.point_fetcher.demand_count).fetch_add(ids.len(), Ordering::Relaxed);
+        for ids in ids.chunks(self.get_batch_length()) {
+            let ids = ids.to_vec();
+            self.spawn(async move |client| client.fetch_batch(ids, is_urgent).await);
         }
+    }
+
+    /// Returns the most points in one request.
+    fn get_batch_length(&self) -> usize {
+        let group_count = self.cluster().threshold().device_group_count();
+        (MAX_TERM_COUNT / group_count).clamp(1, MAX_POINT_COUNT)
+    }
+
+    async fn fetch_batch(&self, ids: Vec<PointId>, is_urgent: bool) {
+        let ids = Arc::new(ids);
+        let proposals = self.fetch_term_points(ids.clone(), is_urgent).await;
+        let proposals =
+            proposals.inspect_err(|error| tracing::debug!("cannot fetch term points: {error}"));
+        self.finish_requests(&ids, proposals.unwrap_or_default());
     }
 
     /// Queues `proposals`, which are those of `ids`, or none if the batch failed.
@@ -265,4 +270,10 @@ impl Client {
             })?;
         }
     }
+}
+
+/// Returns the number of the point that the next revocation fixes, if the slot has a ready channel.
+fn get_next_number(data: &SlotData) -> Option<u64> {
+    let state = &data.certified.as_ref()?.state;
+    (state.channel.as_ref()?.phase == Phase::Ready).then_some(state.revoked_count + 2)
 }

@@ -4,12 +4,13 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_crypto::{DeviceSet, PointId};
+use lnquorum_crypto::{DeviceSet, PointId, TermList};
 use lnquorum_protocol::{
     Attested, Cluster, PointProposal, Request, Response, TermStatement, VoterIndex,
 };
 use tokio::time::Instant;
 
+use super::sums::TermSums;
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
@@ -98,6 +99,15 @@ impl TermCollector {
         unsigned.map(|(device, _)| device).collect()
     }
 
+    fn build_lists(&self, cluster: &Cluster) -> Result<Vec<(PointId, TermList)>> {
+        let build_list = |(index, id): (usize, &PointId)| {
+            let reports = (self.iter_statements(index))
+                .map(|attested| (attested.vote.voter, &attested.statement.points));
+            Ok((*id, TermList::from_reports(cluster.threshold(), reports)?))
+        };
+        self.ids.iter().enumerate().map(build_list).collect()
+    }
+
     fn build_proposals(&self, cluster: &Cluster) -> Result<Vec<PointProposal>> {
         let build_proposal = |(index, id): (usize, &PointId)| {
             let statements = self.iter_statements(index);
@@ -117,6 +127,7 @@ impl Client {
     pub(super) async fn fetch_term_points(
         &self,
         ids: Arc<Vec<PointId>>,
+        is_urgent: bool,
     ) -> Result<Vec<PointProposal>> {
         let (cluster, signer_count) = (self.cluster(), self.get_signer_count());
         let request = Request::GetTermPoints(ids.clone());
@@ -160,14 +171,11 @@ impl Client {
                     collector.remove_unsigned_reports(cluster)
                 };
                 if unsigned.is_empty() {
+                    let is_delegated = !is_urgent && disputes.is_empty();
                     disputes.into_iter().for_each(|(first, second)| {
                         self.report_dispute(first, second, "a term point")
                     });
-                    return self
-                        .compute(4 * collector.ids.len(), move |client| {
-                            collector.build_proposals(client.cluster())
-                        })
-                        .await;
+                    return self.sum_terms(collector, is_delegated).await;
                 }
                 unsigned.iter().for_each(|device| {
                     self.report_fault(device, "invalid signature on term points")
@@ -186,6 +194,37 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// Sums the reported terms. If `is_delegated`, the node does so only if K devices give no
+    /// unanimous answer.
+    async fn sum_terms(
+        &self,
+        collector: TermCollector,
+        is_delegated: bool,
+    ) -> Result<Vec<PointProposal>> {
+        let mut answers = TermSums::default();
+        if is_delegated {
+            let lists = Arc::new(collector.build_lists(self.cluster())?);
+            answers = self
+                .fetch_term_sums(&lists, collector.list_reporters())
+                .await;
+            if let Some(sums) = answers.find_unanimous() {
+                let proposals =
+                    (Arc::unwrap_or_clone(lists).into_iter().zip(sums)).map(|((id, list), sum)| {
+                        PointProposal::new_weighted(id.number, list, *sum, Vec::new())
+                    });
+                return Ok(proposals.collect());
+            }
+        }
+        let proposals = self.compute(4 * collector.ids.len(), move |client| {
+            collector.build_proposals(client.cluster())
+        });
+        let proposals = proposals.await?;
+        for device in answers.list_culprits(&proposals).iter() {
+            self.report_fault(device, "a wrong sum of term points");
+        }
+        Ok(proposals)
     }
 
     /// Returns the devices that are not marked slow or down.

@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::NONCE_LIFETIME_S;
+use lnquorum_protocol::{NONCE_LIFETIME_S, NONCE_POOL_CAPACITY};
 use tokio::time::Instant;
+
+use crate::decaying_count::DecayingCount;
 
 /// From this many jobs on, a subject leaves [`RESERVED_NONCE_COUNT`] nonces to smaller ones.
 pub(crate) const LARGE_JOB_COUNT: usize = 64;
@@ -14,8 +16,15 @@ const RESERVED_NONCE_COUNT: usize = 256;
 /// Nonces in one request, which takes a device about 2 ms.
 pub(crate) const CHUNK_NONCE_COUNT: usize = 64;
 
-/// Refill requests in flight to one device.
+/// Refill requests in flight to one device, besides those for the recent demand.
 const MAX_REFILL_COUNT: usize = 8;
+
+/// The pool and its refills grow by the nonces that small subjects asked for in about this time. So
+/// they cover a refill's round trip at any rate, and a start fetches no more than an idle node needs.
+const DEMAND_WINDOW: Duration = Duration::from_millis(500);
+
+/// Leaves half of a device's capacity to the base size of the pool, and to discarded nonces.
+const MAX_DEMAND_COUNT: usize = NONCE_POOL_CAPACITY / 2;
 
 const MAX_NONCE_AGE: Duration = Duration::from_secs(NONCE_LIFETIME_S / 2);
 
@@ -28,6 +37,7 @@ pub(crate) struct NoncePool {
     /// Oldest first, each with its time of arrival.
     nonces: VecDeque<(Instant, (u64, PublicNonce))>,
     refill_count: usize,
+    demand: DecayingCount,
 }
 
 impl NoncePool {
@@ -36,10 +46,11 @@ impl NoncePool {
     }
 
     /// Removes `count` nonces, or none.
-    pub fn take_nonces(&mut self, count: usize) -> Option<Nonces> {
+    pub fn take_nonces(&mut self, count: usize, now: Instant) -> Option<Nonces> {
         let reserved_count = if count >= LARGE_JOB_COUNT {
             RESERVED_NONCE_COUNT
         } else {
+            self.demand.add_count(count, now, DEMAND_WINDOW);
             0
         };
         (self.nonces.len() >= count + reserved_count)
@@ -54,7 +65,13 @@ impl NoncePool {
             .is_some()
         {}
         let expected_count = self.nonces.len() + (self.refill_count + 1) * CHUNK_NONCE_COUNT;
-        let is_needed = self.refill_count < MAX_REFILL_COUNT && expected_count <= target_count;
+        let demand_count = self
+            .demand
+            .get_count(now, DEMAND_WINDOW)
+            .min(MAX_DEMAND_COUNT);
+        let is_needed = target_count > 0
+            && self.refill_count < MAX_REFILL_COUNT + demand_count / CHUNK_NONCE_COUNT
+            && expected_count <= target_count + demand_count;
         self.refill_count += usize::from(is_needed);
         is_needed
     }
@@ -92,7 +109,7 @@ mod tests {
     fn nonces_are_taken_once_and_oldest_first() {
         let mut pool = build_pool(3, Instant::now());
         let mut take_ids = |count| {
-            let nonces = pool.take_nonces(count)?;
+            let nonces = pool.take_nonces(count, Instant::now())?;
             Some(Vec::from_iter(nonces.iter().map(|(id, _)| *id)))
         };
         assert_eq!(take_ids(2), Some(vec![0, 1]));
@@ -102,11 +119,12 @@ mod tests {
 
     #[test]
     fn large_subject_leaves_the_reserve_to_small_ones() {
-        let mut pool = build_pool(320, Instant::now());
-        assert!(pool.take_nonces(65).is_none());
-        assert!(pool.take_nonces(64).is_some());
-        assert!(pool.take_nonces(64).is_none());
-        assert!(pool.take_nonces(63).is_some());
+        let now = Instant::now();
+        let mut pool = build_pool(320, now);
+        assert!(pool.take_nonces(65, now).is_none());
+        assert!(pool.take_nonces(64, now).is_some());
+        assert!(pool.take_nonces(64, now).is_none());
+        assert!(pool.take_nonces(63, now).is_some());
     }
 
     #[test]
@@ -115,7 +133,25 @@ mod tests {
         let mut pool = build_pool(128, now);
         assert_eq!(count_refills(&mut pool, 256, now + MAX_NONCE_AGE), 2);
         assert_eq!(count_refills(&mut pool, 256, now + MAX_NONCE_AGE * 2), 2);
-        assert!(pool.take_nonces(1).is_none());
+        assert!(pool.take_nonces(1, now).is_none());
         assert_eq!(count_refills(&mut pool, 4096, now), MAX_REFILL_COUNT - 4);
+    }
+
+    #[test]
+    fn pool_and_refills_grow_with_the_recent_demand() {
+        let now = Instant::now();
+        for (target_count, age, expected_count) in [
+            (256, Duration::ZERO, 4 + 20),
+            (4096, Duration::ZERO, MAX_REFILL_COUNT + 20),
+            (256, DEMAND_WINDOW * 10, 4),
+            (0, Duration::ZERO, 0),
+        ] {
+            let mut pool = NoncePool::default();
+            assert!((0..CHUNK_NONCE_COUNT).all(|_| pool.take_nonces(20, now).is_none()));
+            assert_eq!(
+                count_refills(&mut pool, target_count, now + age),
+                expected_count
+            );
+        }
     }
 }

@@ -22,7 +22,10 @@ impl Client {
 
     /// Takes `count` nonces of `device` if its pool has them.
     pub(crate) fn take_pooled_nonces(&self, device: VoterIndex, count: usize) -> Option<Nonces> {
-        let nonces = self.lock_link(device).nonces.take_nonces(count);
+        let nonces = self
+            .lock_link(device)
+            .nonces
+            .take_nonces(count, Instant::now());
         self.refill_nonces(device);
         nonces
     }

@@ -5,7 +5,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use lnquorum_channel::CommitmentContent;
 use lnquorum_crypto::{
     CryptoError, JobSignature, PartialSignature, PublicNonce, SchnorrSignature, SigningJob, Terms,
 };
@@ -49,15 +48,24 @@ pub struct CommitmentSignatures {
     pub htlc_signatures: Vec<SchnorrSignature>,
 }
 
-/// The jobs for one commitment of the peer.
-pub(crate) struct CommitmentJobs {
-    pub jobs: Arc<Vec<SigningJob>>,
-    pub peer_nonce: PublicNonce,
-    pub slot: Slot,
-    sequence: u64,
+/// The peer's newest commitment in a state, with the peer's nonce for it.
+pub(crate) struct CommitmentSubject {
+    pub state: Arc<SlotState>,
+    peer_nonce: PublicNonce,
     number: u64,
     /// What the signers must state with their shares.
     pub statement: Option<OfferStatement>,
+}
+
+impl CommitmentSubject {
+    pub fn new(state: Arc<SlotState>, peer_nonce: PublicNonce) -> Result<Self> {
+        Ok(Self {
+            number: get_newest_remote_number(&state)?,
+            statement: state.build_offer_statement(),
+            state,
+            peer_nonce,
+        })
+    }
 }
 
 impl<T> Future for PendingOutput<T> {
@@ -91,10 +99,8 @@ impl Client {
         peer_nonce: PublicNonce,
     ) -> Result<CommitmentSignatures> {
         self.check_availability()?;
-        let jobs = self
-            .build_commitment_jobs(self.require_state(slot)?, peer_nonce)
-            .await?;
-        self.sign_commitment(&jobs, None).await
+        let commitment = CommitmentSubject::new(self.require_state(slot)?, peer_nonce)?;
+        self.sign_commitment(&commitment, None).await
     }
 
     /// Returns the secret of the last commitment that the certified state revokes.
@@ -195,49 +201,46 @@ impl Client {
         Ok(secret)
     }
 
-    /// Builds the jobs for the peer's newest commitment in `state`.
+    /// Builds the transactions of `commitment`, and returns their jobs.
     pub(crate) async fn build_commitment_jobs(
         &self,
-        state: Arc<SlotState>,
-        peer_nonce: PublicNonce,
-    ) -> Result<CommitmentJobs> {
-        let content = get_newest_remote_commitment(&state)?;
-        self.compute(content.htlcs.len() / 4, move |_| {
-            Ok(CommitmentJobs {
-                jobs: Arc::new(state.build_remote_commitment_jobs(content.number, peer_nonce)?),
-                peer_nonce,
-                slot: state.slot,
-                sequence: state.sequence,
-                number: content.number,
-                statement: state.build_offer_statement(),
-            })
-        })
-        .await
+        commitment: &CommitmentSubject,
+    ) -> Result<Arc<Vec<SigningJob>>> {
+        let (number, peer_nonce) = (commitment.number, commitment.peer_nonce);
+        let state = commitment.state.clone();
+        let jobs = self.compute(count_commitment_jobs(&state)? / 4, move |_| {
+            state.build_remote_commitment_jobs(number, peer_nonce)
+        });
+        Ok(Arc::new(jobs.await?))
     }
 
-    /// Signs a commitment of a certified state, and keeps the signers' statements.
+    /// Signs a commitment of a certified state, and keeps the signers' statements. It builds the
+    /// commitment only if the session `first` is absent, fails or is late.
     pub(crate) async fn sign_commitment(
         &self,
-        jobs: &CommitmentJobs,
+        commitment: &CommitmentSubject,
         first: Option<RunningSession<'_>>,
     ) -> Result<CommitmentSignatures> {
-        let &CommitmentJobs {
-            slot,
-            sequence,
-            number,
-            peer_nonce,
-            ..
-        } = jobs;
-        let subject = Subject::RemoteCommitment {
-            slot,
-            sequence,
-            number,
-            peer_nonce,
+        let (slot, number) = (commitment.state.slot, commitment.number);
+        let first_result = match first {
+            Some(session) => session.finish_unless_late().await.map_err(Some),
+            None => Err(None),
         };
-        let mut signatures = self
-            .sign_stated_jobs(subject, jobs.jobs.clone(), jobs.statement, first)
-            .await?
-            .into_iter();
+        let signatures = match first_result {
+            Ok(signatures) => signatures,
+            Err(first) => {
+                tracing::trace!(slot, "building a commitment");
+                let jobs = self.build_commitment_jobs(commitment).await?;
+                let subject = Subject::RemoteCommitment {
+                    slot,
+                    sequence: commitment.state.sequence,
+                    number,
+                    peer_nonce: commitment.peer_nonce,
+                };
+                Box::pin(self.sign_stated_jobs(subject, jobs, commitment.statement, first)).await?
+            }
+        };
+        let mut signatures = signatures.into_iter();
         let Some(JobSignature::Musig {
             signature: partial_signature,
             nonce,
@@ -268,14 +271,14 @@ pub(crate) fn list_schnorr_signatures(
 
 /// Counts the jobs of the peer's newest commitment in `state`, without building it.
 pub(crate) fn count_commitment_jobs(state: &SlotState) -> Result<usize> {
-    let content = get_newest_remote_commitment(state)?;
-    let context = &state.get_channel()?.setup.context;
-    Ok(1 + context.list_untrimmed_htlcs(&content).len())
+    let (number, channel) = (get_newest_remote_number(state)?, state.get_channel()?);
+    let content =
+        (channel.get_remote_commitment(number)).ok_or(InvalidRequest::NoRemoteCommitment)?;
+    Ok(1 + channel.setup.context.list_untrimmed_htlcs(&content).len())
 }
 
-fn get_newest_remote_commitment(state: &SlotState) -> Result<CommitmentContent> {
-    let content = state.channel.as_ref().and_then(|channel| {
-        channel.get_remote_commitment(channel.next_remote_number.checked_sub(1)?)
-    });
-    content.ok_or_else(|| ClientError::from(InvalidRequest::NoRemoteCommitment))
+fn get_newest_remote_number(state: &SlotState) -> Result<u64> {
+    let channel = state.channel.as_ref();
+    let number = channel.and_then(|channel| channel.next_remote_number.checked_sub(1));
+    Ok(number.ok_or(InvalidRequest::NoRemoteCommitment)?)
 }

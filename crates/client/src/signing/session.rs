@@ -10,8 +10,8 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use lnquorum_channel::Side;
 use lnquorum_crypto::{
-    AggregateNonce, CryptoError, DeviceSet, JobShares, JobSignature, KeyLabel, PreparedSession,
-    ShareCombiner, SharedKey, SignatureShare, SignerResponse, SigningJob,
+    AggregateNonce, CryptoError, DeviceSet, JobShares, JobSignature, KeyLabel, ShareCombiner,
+    SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
 use lnquorum_protocol::{
     Backing, OfferStatement, Request, Response, SigningPlan, Slot, Subject, VoterIndex,
@@ -34,8 +34,6 @@ pub(crate) struct Session {
     /// For each signer in index order, one nonce for each job.
     nonces: Vec<Nonces>,
     pub aggregate_nonces: Arc<Vec<AggregateNonce>>,
-    /// One for each job, or none.
-    pub prepared: Vec<PreparedSession>,
 }
 
 /// Why a session yields no signatures.
@@ -61,6 +59,21 @@ pub(crate) struct AwaitedSigners(AtomicU16);
 
 pub(crate) type SessionResult = Result<Vec<JobSignature>, SessionError>;
 
+impl RunningSession<'_> {
+    /// Returns the signatures, or else the session once it has failed or a signer is late.
+    pub async fn finish_unless_late(mut self) -> Result<Vec<JobSignature>, Self> {
+        let result = match timeout_at(self.late_at, &mut self.result).await {
+            Ok(result) => result,
+            Err(_) if self.awaited.get().is_empty() => (&mut self.result).await,
+            Err(_) => return Err(self),
+        };
+        result.map_err(|error| Self {
+            result: Box::pin(std::future::ready(Err(error))),
+            ..self
+        })
+    }
+}
+
 impl AwaitedSigners {
     pub fn set(&self, devices: DeviceSet) {
         self.0.store(devices.0, Ordering::Relaxed);
@@ -81,7 +94,6 @@ impl Session {
         Self {
             signers,
             aggregate_nonces: Arc::new(sums.collect()),
-            prepared: Vec::new(),
             nonces,
         }
     }
@@ -306,7 +318,6 @@ impl Client {
                 job,
                 shared_key: &shared_keys[&job.key.label],
                 aggregate_nonce: &session.aggregate_nonces[index],
-                prepared: session.prepared.get(index),
                 responses,
             })
             .collect();

@@ -7,6 +7,7 @@ use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Vote};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::signing::outputs::CommitmentSubject;
 use crate::signing::session::SessionError;
 use crate::slots::{CheckedOffer, SlotEntry};
 
@@ -70,8 +71,8 @@ impl Client {
             return Ok(votes);
         }
         // The signature is discarded, so any nonce serves.
-        let jobs = self.build_commitment_jobs(state.clone(), PublicNonce([point; 2]));
-        self.sign_commitment(&jobs.await?, None).await?;
+        let commitment = CommitmentSubject::new(state.clone(), PublicNonce([point; 2]))?;
+        self.sign_commitment(&commitment, None).await?;
         find_votes().ok_or(ClientError::Superseded)
     }
 }

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lnquorum_crypto::{
-    CryptoError, DeviceSet, Digest, LockedOutput, PreparedSession, PublicNonce, VoteMasks,
+    CryptoError, DeviceSet, Digest, JobSignature, LockedOutput, PublicNonce, SignatureShare,
+    SignatureTemplate, VoteMasks,
 };
 use lnquorum_protocol::{
     OutputRequest, Response, SlotState, StepOutputs, StepVote, Vote, VoterIndex,
@@ -17,7 +18,7 @@ use tokio::time::Instant;
 use crate::Client;
 use crate::error::Result;
 use crate::links::exchange::Exchange;
-use crate::signing::outputs::{CommitmentJobs, RevocationSecret};
+use crate::signing::outputs::{CommitmentSubject, RevocationSecret};
 use crate::signing::session::{
     AwaitedSigners, JOBS_PER_TASK, RunningSession, Session, SessionError, SessionResult,
 };
@@ -79,24 +80,6 @@ impl Client {
         })
     }
 
-    /// Does the curve operations of the combination that need no share, while the devices vote.
-    pub(crate) async fn prepare_combination(
-        &self,
-        jobs: &CommitmentJobs,
-        planned: &mut PlannedSession,
-    ) {
-        let (jobs, session) = (jobs.jobs.clone(), &mut planned.session);
-        let (signers, nonces) = (session.signers, session.aggregate_nonces.clone());
-        let prepared = self.compute(jobs.len(), move |_| {
-            (jobs.par_chunks(JOBS_PER_TASK))
-                .zip(nonces.par_chunks(JOBS_PER_TASK))
-                .map(|(jobs, nonces)| PreparedSession::prepare_all(signers, jobs, nonces))
-                .collect::<Result<Vec<_>, _>>()
-        });
-        // The combination repeats and reports an error.
-        session.prepared = prepared.await.unwrap_or_default().concat();
-    }
-
     /// Returns what each device is asked to lock: terms from all, and shares from the signers.
     pub(crate) fn build_output_requests(
         &self,
@@ -156,7 +139,7 @@ impl Client {
     /// Returns the session that waits for the signers whose votes were not in the quorum.
     pub(crate) fn continue_session<'a>(
         &'a self,
-        jobs: &'a CommitmentJobs,
+        commitment: &'a CommitmentSubject,
         planned: PlannedSession,
         proposal: Exchange,
         locked: LockedOutputs,
@@ -165,7 +148,7 @@ impl Client {
         let result = Box::pin({
             let awaited = awaited.clone();
             async move {
-                self.collect_locked_shares(jobs, planned.session, proposal, locked, &awaited)
+                self.collect_locked_shares(commitment, planned.session, proposal, locked, &awaited)
                     .await
             }
         });
@@ -178,7 +161,7 @@ impl Client {
 
     async fn collect_locked_shares(
         &self,
-        jobs: &CommitmentJobs,
+        commitment: &CommitmentSubject,
         session: Session,
         mut proposal: Exchange,
         mut locked: LockedOutputs,
@@ -189,26 +172,58 @@ impl Client {
             .await;
         awaited.set(DeviceSet::EMPTY);
         result?;
-        tracing::trace!(slot = jobs.slot, "combining shares");
-        let open_shares = |device| match self
-            .open_outputs(&locked, device)
-            .and_then(|outputs| outputs.shares)
-        {
-            Some(Ok(shares)) => Ok(shares),
-            Some(Err(refusal)) => Err(SessionError::Device(
-                device,
-                Some(Box::new(Response::Refused(refusal))),
-            )),
-            None => Err(SessionError::Locked),
+        tracing::trace!(slot = commitment.state.slot, "combining shares");
+        let open_shares = |device| {
+            let outputs = (self.open_outputs(&locked, device)).ok_or(SessionError::Locked)?;
+            match outputs.shares.ok_or(SessionError::Locked)? {
+                Ok(shares) => Ok((shares, outputs.templates)),
+                Err(refusal) => Err(SessionError::Device(
+                    device,
+                    Some(Box::new(Response::Refused(refusal))),
+                )),
+            }
         };
-        let shares = session
-            .signers
-            .iter()
-            .map(open_shares)
-            .collect::<Result<_, _>>()?;
+        let (shares, templates): (Vec<_>, Vec<_>) =
+            (session.signers.iter().map(open_shares)).collect::<Result<_, _>>()?;
         let votes = (session.signers.iter()).map(|device| locked.statements.remove(&device));
-        self.record_statements(jobs.statement, session.signers, votes.collect())?;
-        self.combine_shares(&jobs.jobs, session, shares).await
+        self.record_statements(commitment.statement, session.signers, votes.collect())?;
+        let job_count = session.aggregate_nonces.len();
+        let completed = self.compute(job_count, move |_| {
+            complete_templates(job_count, &shares, &templates).ok_or((shares, templates))
+        });
+        match completed.await {
+            Ok(signatures) => Ok(signatures),
+            Err((shares, templates)) => {
+                Box::pin(self.find_culprits(commitment, session, shares, templates)).await
+            }
+        }
+    }
+
+    /// Builds the commitment, to name the signers whose `templates` or `shares` are wrong.
+    async fn find_culprits(
+        &self,
+        commitment: &CommitmentSubject,
+        session: Session,
+        shares: Vec<Vec<SignatureShare>>,
+        templates: Vec<Vec<SignatureTemplate>>,
+    ) -> SessionResult {
+        // The next session builds the jobs too, and reports the error.
+        let jobs = (self.build_commitment_jobs(commitment).await).or(Err(SessionError::Locked))?;
+        let signers = session.signers;
+        let expected = self.compute(jobs.len(), {
+            let (jobs, nonces) = (jobs.clone(), session.aggregate_nonces.clone());
+            move |_| SignatureTemplate::compute_all(signers, &jobs, &nonces)
+        });
+        let expected = expected.await.map_err(SessionError::Shares)?;
+        let culprits: DeviceSet = (signers.iter().zip(templates))
+            .filter_map(|(device, actual)| (actual != expected).then_some(device))
+            .collect();
+        match culprits.is_empty() {
+            true => self.combine_shares(&jobs, session, shares).await,
+            false => Err(SessionError::Shares(CryptoError::InvalidShares {
+                culprits,
+            })),
+        }
     }
 
     async fn await_signer_votes(
@@ -268,4 +283,33 @@ impl Client {
             .inspect_err(|_| self.report_fault(device, "a locked output that does not decode"))
             .ok()
     }
+}
+
+/// Returns the verified signatures of `job_count` jobs. `shares` and `templates` have one list for
+/// each of K signers. One of them is honest, so templates that all have returned are the right ones.
+fn complete_templates(
+    job_count: usize,
+    shares: &[Vec<SignatureShare>],
+    templates: &[Vec<SignatureTemplate>],
+) -> Option<Vec<JobSignature>> {
+    let (first, others) = templates.split_first()?;
+    let is_unanimous = others.iter().all(|other| other == first);
+    let is_complete = first.len() == job_count && shares.iter().all(|list| list.len() == job_count);
+    (is_unanimous && is_complete).then_some(())?;
+    let complete_batch = |first_index: usize| {
+        let indexes = first_index..job_count.min(first_index + JOBS_PER_TASK);
+        SignatureTemplate::complete_batch(
+            indexes.map(|index| (first[index], shares.iter().map(move |list| list[index]))),
+        )
+    };
+    if job_count <= JOBS_PER_TASK {
+        return complete_batch(0);
+    }
+    let first_indexes = (0..job_count).into_par_iter().step_by(JOBS_PER_TASK);
+    Some(
+        (first_indexes
+            .map(complete_batch)
+            .collect::<Option<Vec<_>>>()?)
+        .concat(),
+    )
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    PromiseReport, PromiseVote, ProposalEpoch, Refusal, Request, Response, SlotReport, Step,
+    PromiseReport, PromiseVote, ProposalEpoch, Refusal, Request, Response, Rule, SlotReport, Step,
     StepAcceptance, StepDecision, StepHeader, StepProposal, VoterIndex,
 };
 use tokio::time::Instant;
@@ -46,6 +46,7 @@ impl StepDriver {
         let mut exchange = Exchange::start(client, client.list_voters(), request);
         let mut tally = PromiseTally::new(client.cluster(), slot, sequence, epoch);
         let (mut idle_voters, deadline) = (VoterSet::EMPTY, client.compute_deadline());
+        let mut peer_fault = None;
         while self.get_step_count() == sequence {
             client.check_unfenced()?;
             let now = Instant::now();
@@ -57,6 +58,9 @@ impl StepDriver {
                 }
                 self.proposer.record_promises(sequence, quorum);
                 break;
+            }
+            if let Some(refusal) = peer_fault.take_if(|_| tally.has_quorum()) {
+                return Err(ClientError::Rejected(refusal));
             }
             if now >= deadline {
                 return Err(match tally.is_split(|voter| client.is_responding(voter)) {
@@ -79,7 +83,9 @@ impl StepDriver {
                     if tally.add_promise(voter, report.promise.clone(), Instant::now()) =>
                 {
                     idle_voters.insert(voter);
-                    if let Some(listed) = self.verify_listed_step(voter, *report).await
+                    if let Some(listed) = self
+                        .verify_listed_step(voter, *report, &mut peer_fault)
+                        .await
                         && !abandoned_headers.contains(&listed.step.header)
                     {
                         tally.add_step(listed);
@@ -92,11 +98,14 @@ impl StepDriver {
         Ok(())
     }
 
-    /// Returns the one step that `report` lists, if a node process has signed it and it is valid.
+    /// Returns the one step that `report` lists, if a node process has signed it and it is valid. Sets
+    /// `peer_fault` if the node's key has signed a step with invalid signatures of the peer: voters
+    /// stay locked on it, and the channel must close.
     async fn verify_listed_step(
         &self,
         voter: VoterIndex,
         report: PromiseReport,
+        peer_fault: &mut Option<Refusal>,
     ) -> Option<ListedStep> {
         let client = &self.client;
         let [header] = report.promise.statement.headers[..] else {
@@ -120,10 +129,20 @@ impl StepDriver {
             }
         };
         (step.header == header && header.slot == self.slot).then_some(())?;
-        let (step, _) = self.validate_step(step).await.ok()?;
+        let is_current_key = key == client.get_settings().node_key;
+        let step = match self.validate_step(step).await {
+            Ok((step, _)) => step,
+            Err(Refusal::Policy(violation))
+                if is_current_key && violation.rule == Rule::PeerSignature =>
+            {
+                *peer_fault = Some(violation.into());
+                return None;
+            }
+            Err(_) => return None,
+        };
         Some(ListedStep {
             // With one byzantine voter, a replaced key could present a step that all others refuse.
-            is_deferred: key != client.get_settings().node_key || client.has_expired_route(&step),
+            is_deferred: !is_current_key || client.has_expired_route(&step),
             step,
             proposal: report.proposal,
         })

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::future::join;
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{Operation, Slot, Step, Transition};
 use tokio::sync::OwnedMutexGuard;
@@ -11,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::error::{ClientError, Result};
 use crate::signing::nonce_pool::LARGE_JOB_COUNT;
-use crate::signing::outputs::count_commitment_jobs;
+use crate::signing::outputs::{CommitmentSubject, count_commitment_jobs};
 use crate::signing::vote_lock::PlannedSession;
 use crate::slots::SlotEntry;
 use crate::steps::certification::VoteRequest;
@@ -26,6 +25,13 @@ pub(crate) struct StepDriver {
     pub(super) slot: Slot,
     pub(super) entry: Arc<SlotEntry>,
     pub(super) proposer: OwnedMutexGuard<Proposer>,
+}
+
+/// When the client verifies the peer's signatures in a new step. Every device that votes does so too.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum PeerCheck {
+    BeforeProposal,
+    AfterFailure,
 }
 
 impl StepDriver {
@@ -57,6 +63,14 @@ impl StepDriver {
 
     /// Checks, logs and certifies a new step. Call it after [`Self::finish_pending_steps`].
     pub async fn run_step(&mut self, request: StepRequest) -> Result<CertifiedStep> {
+        self.run_step_with(request, PeerCheck::BeforeProposal).await
+    }
+
+    pub(super) async fn run_step_with(
+        &mut self,
+        request: StepRequest,
+        peer_check: PeerCheck,
+    ) -> Result<CertifiedStep> {
         let (client, entry) = (self.client.clone(), self.entry.clone());
         let StepRequest {
             slot,
@@ -97,11 +111,16 @@ impl StepDriver {
             .transpose()?;
         client.check_availability()?;
         let is_locking = client.shared.options.vote_locked_outputs;
-        let prepare = async {
-            let checked = client.compute(peer_signature_count, move |_| {
+        let check_peer_signatures = |transition: Transition| {
+            client.compute(peer_signature_count, move |_| {
                 transition.check_peer_signatures().map(|()| transition)
-            });
-            let transition = checked.await?;
+            })
+        };
+        let prepare = async {
+            let transition = match peer_check {
+                PeerCheck::BeforeProposal => check_peer_signatures(transition).await?,
+                PeerCheck::AfterFailure => transition,
+            };
             let has_allowances = client.prepare_allowances(&transition.state).await;
             let planned = match job_count {
                 Some(job_count)
@@ -113,10 +132,10 @@ impl StepDriver {
             };
             Ok((transition, planned))
         };
-        let (step, (Transition { state, effects, .. }, mut planned)) =
-            client.log_step(step, note, prepare).await?;
+        let (step, (transition, planned)) = client.log_step(step, note, prepare).await?;
+        let state = transition.state.clone();
         let outputs = client.build_output_requests(
-            is_locking && effects.revoked_number.is_some(),
+            is_locking && transition.effects.revoked_number.is_some(),
             peer_nonce.zip(planned.as_ref()),
         );
         let standby = self
@@ -129,23 +148,15 @@ impl StepDriver {
             outputs,
             standby,
         };
-        let certification = self.certify_step(request, &state);
-        // The devices build the jobs themselves, so ours are needed only once they have voted.
-        // If the jobs cannot be built, the step still goes on.
-        let (certified, jobs) = join(certification, async {
-            let peer_nonce = peer_nonce?;
-            // The links' writers were woken on this thread.
-            tokio::task::yield_now().await;
-            let jobs = client
-                .build_commitment_jobs(state.clone(), peer_nonce)
-                .await;
-            if let (Ok(jobs), Some(planned)) = (&jobs, &mut planned) {
-                client.prepare_combination(jobs, planned).await;
+        let (proposal, locked) = match self.certify_step(request, &state).await {
+            Err(error) if peer_check == PeerCheck::AfterFailure => {
+                // Byzantine voters can choose the refusal, so it does not tell whether the peer is at fault.
+                check_peer_signatures(transition).await?;
+                return Err(error);
             }
-            Some(jobs)
-        })
-        .await;
-        let (proposal, locked) = certified?;
+            result => result?,
+        };
+        let effects = transition.effects;
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();
@@ -155,12 +166,13 @@ impl StepDriver {
                 None => client.collect_secret(&state).await,
             })
         });
-        let signatures = jobs.map(|jobs| {
+        let signatures = peer_nonce.map(|peer_nonce| {
+            let state = state.clone();
             client.spawn_output(async move |client| {
-                let jobs = jobs?;
+                let commitment = CommitmentSubject::new(state, peer_nonce)?;
                 let first = planned
-                    .map(|planned| client.continue_session(&jobs, planned, proposal, locked));
-                client.sign_commitment(&jobs, first).await
+                    .map(|planned| client.continue_session(&commitment, planned, proposal, locked));
+                client.sign_commitment(&commitment, first).await
             })
         });
         Ok(CertifiedStep {

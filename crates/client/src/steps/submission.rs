@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    CertifiedState, CoordinatorSignature, Effects, InvalidRequest, Missing, Operation, Refusal,
-    RuleSet, Settings, Slot, SlotState, Statement, Step, Transition,
+    CertifiedState, CoordinatorSignature, Effects, InvalidRequest, Missing, Operation, Phase,
+    Refusal, RuleSet, Settings, Slot, SlotState, Statement, Step, Transition,
 };
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
-use crate::steps::driver::StepDriver;
+use crate::steps::driver::{PeerCheck, StepDriver};
 use crate::steps::request::StepRequest;
 use crate::{Client, CommitmentSignatures, PendingOutput, RevocationSecret};
 
@@ -57,6 +57,31 @@ impl Client {
     /// Steps on one slot run in the order of the calls. A logged step is never abandoned: the call
     /// waits through the loss of a quorum, and the step continues if the future is dropped.
     pub async fn submit(&self, request: StepRequest) -> Result<CertifiedStep> {
+        self.submit_with(request, PeerCheck::BeforeProposal).await
+    }
+
+    /// [`Self::submit`] at less CPU time: once the channel is ready, the client verifies the peer's
+    /// signatures only if the step fails. The devices verify them before they vote.
+    ///
+    /// Invalid signatures give the same error, but the voters are then locked on the step. The
+    /// channel takes no further step, and the caller must force close it.
+    pub async fn submit_with_deferred_check(&self, request: StepRequest) -> Result<CertifiedStep> {
+        // The step stays in the voters' memory, so it must cost the peer a funded channel.
+        let is_funded = self.get_state(request.slot).is_some_and(|state| {
+            (state.channel.as_ref()).is_some_and(|channel| channel.phase == Phase::Ready)
+        });
+        let peer_check = match is_funded {
+            true => PeerCheck::AfterFailure,
+            false => PeerCheck::BeforeProposal,
+        };
+        self.submit_with(request, peer_check).await
+    }
+
+    async fn submit_with(
+        &self,
+        request: StepRequest,
+        peer_check: PeerCheck,
+    ) -> Result<CertifiedStep> {
         self.check_proposing()?;
         if request.note.len() > MAX_NOTE_BYTES {
             let length = request.note.len();
@@ -71,7 +96,7 @@ impl Client {
             if driver.finish_pending_steps().await? {
                 return Err(ClientError::Superseded);
             }
-            driver.run_step(request).await
+            driver.run_step_with(request, peer_check).await
         });
         flatten_task_result(task.await)
     }

@@ -1,5 +1,5 @@
 //! A node's start: it merges the voters' reports into its log, and then resumes every slot in the
-//! background, so that a later step finds its promises. See `journal/step-decisions.md`.
+//! background, so that a later step finds its promises and points. See `journal/step-decisions.md`.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -66,6 +66,7 @@ impl Client {
                 self.spawn(|_| driver.resume_in_background(permit));
             }
         }
+        self.warm_points(self.list_slots_by_priority()).await;
     }
 
     /// Tells whether an update quorum has accepted this process's epoch and reported under it.

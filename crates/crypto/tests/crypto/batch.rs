@@ -128,7 +128,6 @@ fn combining_a_batch_equals_combining_each_job() {
                 job: &jobs[index],
                 shared_key: &shared_keys[index],
                 aggregate_nonce: &aggregate_nonces[index],
-                prepared: None,
                 responses: &responses[index],
             });
             ShareCombiner::default().combine_batch(&shares.collect::<Vec<_>>())

@@ -27,6 +27,7 @@ impl ChannelTask {
         // Nearly every plan is valid, so the dry runs wait until one is rejected.
         let mut result = self.submit_plan(&plan).await;
         if matches!(result, Err(ClientError::Rejected(_))) {
+            check_peer_fault(&result, Origin::OwnUpdate)?;
             // The client bars stalled HTLCs from routes in steps of its own.
             if let Some(state) = self.node.client.get_state(self.handle.slot)
                 && state.sequence > self.state.sequence
@@ -186,7 +187,7 @@ impl ChannelTask {
             peer_nonce,
         };
         let guard = self.node.step_load.start_step();
-        let step = self.node.client.submit(request).await?;
+        let step = self.node.client.submit_with_deferred_check(request).await?;
         drop(guard);
         tracing::trace!(
             slot = self.handle.slot,

@@ -24,7 +24,7 @@ pub(super) enum CryptographicCheck {
 
 impl Transition {
     /// Runs a device's checks, except [`Self::check_peer_signatures`]. `get_own_digest` returns the
-    /// digest of its term points for a commitment number, if it has computed them before.
+    /// digest that it has cached for a commitment number.
     pub fn check_own_evidence(
         &self,
         cluster: &Cluster,
@@ -43,8 +43,7 @@ impl Transition {
             })
     }
 
-    /// Checks the peer's signatures. A device does this before it votes, and the coordinator before
-    /// it proposes the step, because voters lock on a step before this check.
+    /// Checks the peer's signatures. A device does this after it locks on the step, and before it votes.
     pub fn check_peer_signatures(&self) -> Result<(), Refusal> {
         self.effects
             .cryptographic_checks

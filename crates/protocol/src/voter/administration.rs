@@ -76,6 +76,7 @@ impl Role {
             | Request::GetTerms { .. }
             | Request::GetClosingNonce { .. }
             | Request::GetTermPoints(_)
+            | Request::SumTerms(_)
             | Request::GetSlotPoints { .. }
             | Request::CheckSecrets(_) => Self::Node,
         }

@@ -287,6 +287,7 @@ impl Voter {
             Request::GetClosingNonce { slot, signers } => {
                 self.generate_closing_nonce(slot, signers, context)?
             }
+            Request::SumTerms(lists) => Response::TermSums(self.sum_terms(&lists)?),
             Request::GetTermPoints(ids) => return Ok(self.state_term_points(&ids)?.into()),
             Request::GetSlotPoints { first_slot, count } => {
                 return Ok(self.state_slot_points(first_slot, count)?.into());

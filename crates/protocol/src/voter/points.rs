@@ -2,37 +2,54 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_crypto::{Digest, KeyKind, KeyLabel, Point, PointId};
+use lnquorum_crypto::{Digest, KeyKind, KeyLabel, Point, PointId, TermList};
 
 use super::{Reply, Voter};
+use crate::point::hash_checked_sum;
 use crate::{
     InvalidRequest, MAX_CLAIM_COUNT, MAX_PAYMENT_POINT_COUNT, MAX_POINT_COUNT,
     MAX_SLOT_POINT_COUNT, Refusal, Response, Rule, SecretClaim, Slot, SlotState, SlotStatement,
     StateSource, TermStatement, Verdict,
 };
 
-/// The most digests that are cached for later votes. A miss costs only the points' computation.
-const TERM_POINT_CACHE_CAPACITY: usize = 262_144;
+/// The most digests that are cached for later votes: the queues of 130,000 idle channels. A miss
+/// costs only the points' computation.
+const TERM_POINT_CACHE_CAPACITY: usize = 524_288;
 
-/// The digest of this device's term points, by slot and commitment number.
-pub(super) type TermPointCache = BTreeMap<(Slot, u64), Digest>;
+/// The digest of this device's term points, or of a checked sum, by slot and commitment number.
+#[derive(Default)]
+pub(super) struct TermPointCache {
+    digests: BTreeMap<(Slot, u64), Digest>,
+    /// Evictions cycle through the keys, so that no slot misses every time.
+    evicted_key: (Slot, u64),
+}
+
+impl TermPointCache {
+    fn insert_digest(&mut self, PointId { slot, number }: PointId, digest: Digest) {
+        self.digests.insert((slot, number), digest);
+        if self.digests.len() > TERM_POINT_CACHE_CAPACITY
+            && let Some((&key, _)) =
+                (self.digests.range(self.evicted_key..).chain(&self.digests)).next()
+        {
+            self.digests.remove(&key);
+            self.evicted_key = key;
+        }
+    }
+}
 
 impl Voter {
     pub(super) fn state_term_points(&self, ids: &[PointId]) -> Result<Reply, Refusal> {
         Rule::CommitmentPoint.require_at_most("point count", ids.len(), MAX_POINT_COUNT)?;
         let keys = self.get_group_keys()?;
-        let statements = ids.iter().map(|&PointId { slot, number }| {
+        let statements = ids.iter().map(|&id| {
+            let PointId { slot, number } = id;
             // A point that was certified without this device's vote has left its digest behind.
             if let Some(certified) = self.get_certified(slot) {
                 self.take_term_digest(slot, certified.state.revoked_count + 1);
             }
             let points = keys.compute_term_points(slot, number);
             let digest = points.compute_digest();
-            let mut cache = self.term_points.lock();
-            if cache.len() >= TERM_POINT_CACHE_CAPACITY {
-                cache.pop_first();
-            }
-            cache.insert((slot, number), digest);
+            self.term_points.lock().insert_digest(id, digest);
             TermStatement {
                 slot,
                 number,
@@ -42,11 +59,32 @@ impl Voter {
         Ok(self.attest_statements(statements.collect(), Response::TermPoints))
     }
 
+    /// Makes the curve operations of a later vote on each of `lists`, and returns their sums.
+    pub(super) fn sum_terms(&self, lists: &[(PointId, TermList)]) -> Result<Vec<Point>, Refusal> {
+        Rule::CommitmentPoint.require_at_most("point count", lists.len(), MAX_POINT_COUNT)?;
+        let keys = self.get_group_keys()?;
+        let sum_list = |&(id, ref list): &(PointId, TermList)| {
+            let PointId { slot, number } = id;
+            let own_digest = self
+                .term_points
+                .lock()
+                .digests
+                .get(&(slot, number))
+                .copied();
+            let sum = list.check_and_compute_point(keys, own_digest, slot, number)?;
+            let digest = hash_checked_sum(id, list, &sum);
+            self.term_points.lock().insert_digest(id, digest);
+            Ok(sum)
+        };
+        lists.iter().map(sum_list).collect()
+    }
+
     /// Returns the cached digest of point `number`, and evicts it and the slot's earlier ones.
     pub(super) fn take_term_digest(&self, slot: Slot, number: u64) -> Option<Digest> {
         let (key, digest) = self
             .term_points
             .lock()
+            .digests
             .extract_if((slot, 0)..=(slot, number), |_, _| true)
             .last()?;
         (key == (slot, number)).then_some(digest)

@@ -37,7 +37,10 @@ impl Progress {
 impl Request {
     /// Tells whether the response depends on a stored record, and so must wait for a sync.
     pub fn depends_on_records(&self) -> bool {
-        !matches!(self, Self::GetNonces { .. } | Self::GetTermPoints(_))
+        !matches!(
+            self,
+            Self::GetNonces { .. } | Self::GetTermPoints(_) | Self::SumTerms(_)
+        )
     }
 }
 

@@ -1,7 +1,7 @@
 //! A device's shares for transactions that it has built and checked itself.
 
 use lnquorum_channel::Side;
-use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SigningJob};
+use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SignatureTemplate, SigningJob};
 use rayon::prelude::*;
 
 use super::{Context, Reply, Voter};
@@ -14,6 +14,9 @@ use crate::{
 
 /// Jobs that are worth a task of their own.
 const JOBS_PER_TASK: usize = lnquorum_channel::HTLCS_PER_TASK;
+
+/// A share and a template for each job.
+type SignedJobs = (Vec<SignatureShare>, Vec<SignatureTemplate>);
 
 /// A commitment of the peer that has passed the sign checks, with the nonces for it.
 pub(super) struct AdmittedSigning {
@@ -32,7 +35,7 @@ impl Voter {
     ) -> Result<Reply, Refusal> {
         drop(self.lock_for_close()?);
         let mut statement = None;
-        let shares = match subject {
+        let (shares, _) = match subject {
             &Subject::RemoteCommitment {
                 slot,
                 sequence,
@@ -150,7 +153,7 @@ impl Voter {
         &self,
         state: &SlotState,
         signing: AdmittedSigning,
-    ) -> Result<Vec<SignatureShare>, Refusal> {
+    ) -> Result<SignedJobs, Refusal> {
         let jobs = state.build_remote_commitment_jobs(signing.number, signing.peer_nonce)?;
         self.sign_jobs(&jobs, &signing.plan, signing.nonces)
     }
@@ -160,7 +163,7 @@ impl Voter {
         jobs: &[SigningJob],
         plan: &SigningPlan,
         nonces: Vec<SecretNonce>,
-    ) -> Result<Vec<SignatureShare>, Refusal> {
+    ) -> Result<SignedJobs, Refusal> {
         let keys = self.get_group_keys()?;
         if nonces.len() != jobs.len() || plan.aggregate_nonces.len() != jobs.len() {
             return Err(Refusal::Invalid(InvalidRequest::PlanNonceCount {
@@ -173,15 +176,15 @@ impl Voter {
             .zip(nonces)
             .map(|((job, sum), nonce)| (job, sum, nonce));
         if jobs.len() <= JOBS_PER_TASK {
-            return Ok(keys.sign_shares(plan.signers, inputs)?);
+            return Ok(keys.sign_with_templates(plan.signers, inputs)?);
         }
         let chunks = inputs
             .collect::<Vec<_>>()
             .into_par_iter()
             .chunks(JOBS_PER_TASK);
-        let shares: Vec<_> = chunks
-            .map(|chunk| keys.sign_shares(plan.signers, chunk))
+        let (shares, templates): (Vec<_>, Vec<_>) = chunks
+            .map(|chunk| keys.sign_with_templates(plan.signers, chunk))
             .collect::<Result<_, _>>()?;
-        Ok(shares.concat())
+        Ok((shares.concat(), templates.concat()))
     }
 }

@@ -33,8 +33,8 @@ struct PlannedOutputs {
 
 impl Voter {
     /// Makes all checks of a step except those of the peer's signatures, and locks on it. Like a
-    /// witness, a device can so be locked on a step that it gives no vote for. Only a faulty node
-    /// proposes one, and that can stall a channel anyway.
+    /// witness, a device can so be locked on a step that it gives no vote for. Its channel then
+    /// takes no further step, and closes.
     pub(super) fn start_vote(
         &self,
         signed: Arc<SignedStep>,
@@ -143,11 +143,20 @@ impl Voter {
         let digest = self.cluster.hash_statement(&transition.header);
         let mut offer = None;
         let outputs = vote.outputs.map(|PlannedOutputs { terms, signing }| {
-            let shares = signing.map(|signing| self.compute_shares(&transition.state, signing?));
+            let mut templates = Vec::new();
+            let shares = signing.map(|signing| {
+                let shares;
+                (shares, templates) = self.compute_shares(&transition.state, signing?)?;
+                Ok(shares)
+            });
             if matches!(shares, Some(Ok(_))) {
                 offer = transition.state.build_offer_statement();
             }
-            let outputs = encode_value(&StepOutputs { terms, shares });
+            let outputs = encode_value(&StepOutputs {
+                terms,
+                shares,
+                templates,
+            });
             self.lock_keys
                 .lock_output(&digest, &outputs, &mut context.rng)
         });

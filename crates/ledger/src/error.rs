@@ -29,6 +29,13 @@ pub enum SyncError {
         /// The server's genesis block.
         actual: BlockHash,
     },
+    /// The server, whose `CLIENT_VERSION` this is, cannot relay a zero-fee commitment.
+    #[error(
+        "the ledger is Bitcoin Core {}.{}, which does not relay the ephemeral dust of a commitment's anchor; use version 29 or later",
+        .0 / 10_000,
+        .0 / 100 % 100
+    )]
+    UnsupportedVersion(u32),
     /// The server has deleted a block that a search needs.
     #[error(
         "the ledger has pruned the blocks below {prune_height}, but block {height} is needed; use a bitcoind without pruning"
@@ -51,6 +58,7 @@ impl SyncError {
             self,
             Self::WrongNetwork { .. }
                 | Self::WrongGenesisBlock { .. }
+                | Self::UnsupportedVersion(_)
                 | Self::Pruned { .. }
                 | Self::Rpc(RpcError::InvalidConfig(_))
         )

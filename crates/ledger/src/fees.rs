@@ -12,7 +12,7 @@ use crate::{RpcClient, RpcError};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// What the server knows about fees.
+/// What the server knows about fees. Both feerates are at least 1 sat/vB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeeEstimate {
     /// The feerate for confirmation within the requested number of blocks.
@@ -63,7 +63,10 @@ impl RpcClient {
             ),
             self.call_coalesced::<Mempool>("getmempoolinfo", json!([])),
         );
-        let convert = |per_kvb: Amount| FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4));
+        // Core 31 reports feerates down to 0.1 sat/vB, which older nodes do not relay.
+        let convert = |per_kvb: Amount| {
+            FeeRate::from_sat_per_kwu(per_kvb.to_sat().div_ceil(4)).max(FeeRate::BROADCAST_MIN)
+        };
         match results {
             (Err(error), Err(_)) => Err(error),
             (estimate, mempool) => Ok(FeeEstimate {

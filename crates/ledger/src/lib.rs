@@ -4,6 +4,7 @@
 //! implements [`LedgerView`] for the outpoints that it is told to watch. A failed call delays only
 //! the part of the view that depends on it.
 
+mod broadcast;
 mod error;
 mod fees;
 mod final_view;

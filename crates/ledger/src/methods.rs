@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use bitcoin::{
     Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid,
     amount::serde::as_btc,
-    consensus::encode::{deserialize, deserialize_hex, serialize_hex},
+    consensus::encode::{deserialize, deserialize_hex},
 };
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::index::WalletEntry;
 use crate::{RpcClient, RpcError, error_code};
@@ -69,6 +69,12 @@ pub struct MempoolEntry {
     /// The virtual size of the transaction and its unconfirmed ancestors.
     #[serde(rename = "ancestorsize")]
     pub ancestor_vsize: u64,
+    /// The virtual size of the transaction and its descendants.
+    #[serde(rename = "descendantsize")]
+    pub descendant_vsize: u64,
+    /// From Core 31 on, the weight of the chunk that a miner selects the transaction with.
+    #[serde(rename = "chunkweight")]
+    pub chunk_weight: Option<u64>,
     /// The fees.
     pub fees: MempoolFees,
 }
@@ -85,6 +91,9 @@ pub struct MempoolFees {
     /// The fees of the transaction and its descendants, which a replacement must exceed.
     #[serde(with = "as_btc")]
     pub descendant: Amount,
+    /// From Core 31 on, the fees of the transaction's chunk.
+    #[serde(default, with = "as_btc::opt")]
+    pub chunk: Option<Amount>,
 }
 
 impl MempoolEntry {
@@ -111,6 +120,18 @@ impl RpcClient {
     /// Returns the best block (`getblockchaininfo`).
     pub async fn get_tip(&self) -> Result<ChainTip, RpcError> {
         self.call("getblockchaininfo", json!([])).await
+    }
+
+    /// Returns the server's `CLIENT_VERSION` (`getnetworkinfo`).
+    pub(crate) async fn get_version(&self) -> Result<u32, RpcError> {
+        #[derive(Deserialize)]
+        struct Info {
+            version: u32,
+        }
+        Ok(self
+            .call::<Info>("getnetworkinfo", json!([]))
+            .await?
+            .version)
     }
 
     /// Returns the hash of the best chain's block at `height` (`getblockhash`).
@@ -224,6 +245,7 @@ impl RpcClient {
         #[derive(Deserialize)]
         struct Location {
             blockhash: Option<BlockHash>,
+            confirmations: Option<u32>,
         }
         #[derive(Deserialize)]
         struct Header {
@@ -233,13 +255,20 @@ impl RpcClient {
         let locations = self
             .call_batch::<Location>("getrawtransaction", &params)
             .await;
-        let hashes = Vec::from_iter(locations.into_iter().map(|location| match location {
-            Ok(location) => Ok(location.blockhash),
-            Err(RpcError::Rejected {
-                code: error_code::NOT_FOUND,
-                message,
-            }) if (UNCONFIRMED_MESSAGES.iter()).any(|start| message.starts_with(start)) => Ok(None),
-            Err(error) => Err(error),
+        let hashes = Vec::from_iter(locations.into_iter().map(|location| {
+            match location {
+                // `txindex` keeps the transactions of disconnected blocks, with 0 confirmations.
+                Ok(location) => Ok(location
+                    .blockhash
+                    .filter(|_| location.confirmations != Some(0))),
+                Err(RpcError::Rejected {
+                    code: error_code::NOT_FOUND,
+                    message,
+                }) if (UNCONFIRMED_MESSAGES.iter()).any(|start| message.starts_with(start)) => {
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            }
         }));
         let params = Vec::from_iter(hashes.iter().flatten().flatten().map(|hash| json!([hash])));
         let mut headers = (self.call_batch::<Header>("getblockheader", &params).await).into_iter();
@@ -259,6 +288,8 @@ impl RpcClient {
         #[derive(Deserialize)]
         struct Entry {
             spendingtxid: Option<Txid>,
+            /// The block of a confirmed spend, which `-txospenderindex` reports too.
+            blockhash: Option<BlockHash>,
         }
         if outpoints.is_empty() {
             return Ok(Vec::new());
@@ -266,12 +297,18 @@ impl RpcClient {
         let outpoints: Vec<_> = (outpoints.iter())
             .map(|outpoint| json!({"txid": outpoint.txid, "vout": outpoint.vout}))
             .collect();
-        let entries: Vec<Entry> = self
-            .call_coalesced("gettxspendingprevout", json!([outpoints]))
-            .await?;
+        let query_spenders =
+            |params| self.call_coalesced::<Vec<Entry>>("gettxspendingprevout", params);
+        let entries = match query_spenders(json!([outpoints])).await {
+            // The index is being built. Before Core 31 the option itself causes this error.
+            Err(error) if error.get_code() == Some(error_code::MISCELLANEOUS) => {
+                query_spenders(json!([outpoints, {"mempool_only": true}])).await?
+            }
+            result => result?,
+        };
         Ok(entries
             .into_iter()
-            .map(|entry| entry.spendingtxid)
+            .map(|entry| entry.spendingtxid.filter(|_| entry.blockhash.is_none()))
             .collect())
     }
 
@@ -284,46 +321,6 @@ impl RpcClient {
     pub async fn get_transaction(&self, txid: Txid) -> Result<Transaction, RpcError> {
         let encoded: String = self.call("getrawtransaction", json!([txid, false])).await?;
         deserialize_hex(&encoded).map_err(RpcError::from_malformed)
-    }
-
-    /// Broadcasts `transaction` (`sendrawtransaction`). Succeeds too if it is already in the
-    /// mempool or confirmed.
-    pub async fn send_transaction(&self, transaction: &Transaction) -> Result<(), RpcError> {
-        // The 0 disables bitcoind's maximum feerate; the devices enforce the fee caps.
-        let params = json!([serialize_hex(transaction), 0]);
-        match self
-            .call_coalesced::<Txid>("sendrawtransaction", params)
-            .await
-        {
-            Err(error) if error.get_code() != Some(error_code::ALREADY_CONFIRMED) => Err(error),
-            _ => Ok(()),
-        }
-    }
-
-    /// Broadcasts parents followed by one child that pays for them (`submitpackage`).
-    pub async fn submit_package(&self, transactions: &[&Transaction]) -> Result<(), RpcError> {
-        #[derive(Deserialize)]
-        struct Outcome {
-            package_msg: String,
-            #[serde(rename = "tx-results", default)]
-            results: BTreeMap<String, Value>,
-        }
-        let encoded: Vec<_> = transactions.iter().map(serialize_hex).collect();
-        let outcome: Outcome = self
-            .call_coalesced("submitpackage", json!([encoded, 0]))
-            .await?;
-        if outcome.package_msg == "success" {
-            return Ok(());
-        }
-        let reasons: Vec<_> = outcome
-            .results
-            .values()
-            .filter_map(|result| result["error"].as_str())
-            .collect();
-        Err(RpcError::Rejected {
-            code: error_code::REJECTED,
-            message: format!("{} {reasons:?}", outcome.package_msg),
-        })
     }
 
     /// Returns the unspent outputs that pay `scripts` (`scantxoutset`).

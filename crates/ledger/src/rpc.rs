@@ -26,6 +26,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// bitcoind's error codes.
 pub mod error_code {
+    /// The call has too many parameters, or failed for a reason without a code of its own.
+    pub const MISCELLANEOUS: i64 = -1;
     /// The block or transaction is unknown.
     pub const NOT_FOUND: i64 = -5;
     /// A parameter is invalid.
@@ -34,7 +36,7 @@ pub mod error_code {
     pub const MISSING_INPUTS: i64 = -25;
     /// The transaction violates a consensus or mempool rule.
     pub const REJECTED: i64 = -26;
-    /// The transaction is already confirmed.
+    /// The transaction is confirmed, and one of its outputs is unspent.
     pub const ALREADY_CONFIRMED: i64 = -27;
     /// The method does not exist.
     pub const METHOD_NOT_FOUND: i64 = -32601;

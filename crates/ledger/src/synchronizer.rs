@@ -19,6 +19,8 @@ const WALLET_SCAN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const MAX_RETAINED_HASH_COUNT: usize = 288;
 /// An index that is further behind is rebuilt, because the view is stale while it catches up.
 const MAX_CATCH_UP_BLOCK_COUNT: u32 = 4096;
+/// The `CLIENT_VERSION` of Bitcoin Core 29.0, the first release with ephemeral dust.
+const MIN_VERSION: u32 = 290_000;
 
 /// Keeps the index at the server's tip until the future is dropped.
 pub(crate) async fn run(shared: &Shared) {
@@ -45,10 +47,12 @@ async fn synchronize_repeatedly(shared: &Shared) {
         shared,
         grace_deadline: Instant::now() + WALLET_SCAN_GRACE_PERIOD,
         has_changes: false,
+        is_version_checked: false,
     };
     loop {
         let error = synchronizer.synchronize().await.err();
         let is_failing = error.is_some();
+        synchronizer.is_version_checked = !is_failing;
         {
             let mut state = shared.state.write();
             state.generation += u64::from(is_failing);
@@ -78,12 +82,20 @@ struct Synchronizer<'a> {
     shared: &'a Shared,
     grace_deadline: Instant,
     has_changes: bool,
+    /// Reset by a failed pass, because the server may have been replaced.
+    is_version_checked: bool,
 }
 
 impl Synchronizer<'_> {
     async fn synchronize(&mut self) -> Result<(), SyncError> {
         let shared = self.shared;
         let request_count = shared.state.read().sync_request_count;
+        // A server that does not report its version is followed, as after any other optional call.
+        if !self.is_version_checked
+            && let Ok(version @ ..MIN_VERSION) = shared.rpc.get_version().await
+        {
+            return Err(SyncError::UnsupportedVersion(version));
+        }
         let tip = self.advance_to_tip().await?;
         let mut state = shared.state.write();
         state.tip_time_s = tip.time_s;

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use bitcoin::FeeRate;
+use bitcoin::{Amount, FeeRate};
 use lnquorum_ledger::{FeeEstimate, MempoolEntry, RpcClient};
 use lnquorum_protocol::spend::ClaimCosts;
 use parking_lot::Mutex;
@@ -12,7 +12,8 @@ use crate::escalation::{Bids, Escalation};
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
-/// bitcoind's `incrementalrelayfee`, which a replacement pays on top of the fees that it evicts.
+/// What a replacement pays on top of the fees that it evicts: `incrementalrelayfee` of Core 29.0.
+/// Later releases require a tenth of it.
 const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
 const ESTIMATE_LIFETIME: Duration = Duration::from_millis(200);
 
@@ -81,6 +82,31 @@ pub(super) fn compute_descendant_budget_sat(
     terms.max_fee_sat.saturating_sub(fee_sat + increment_sat)
 }
 
+/// Returns the lowest fee at which a claim of `weight` replaces `evicted`. It pays for all that it
+/// evicts, and exceeds the feerates of `evicted` and of its chunk.
+fn compute_eviction_fee_sat(evicted: &MempoolEntry, terms: &ClaimCosts, weight: u64) -> u64 {
+    let scale_fee_sat = |(fee, size): (Amount, u64), new_size: u64| {
+        fee.to_sat().saturating_mul(new_size).div_ceil(size.max(1))
+    };
+    // Before Core 31 only a package must exceed the feerate of a transaction with its child.
+    let is_package_replacement = terms.parent_weight > 0 && evicted.ancestor_vsize == evicted.vsize;
+    let pair = (
+        evicted.fees.descendant,
+        evicted.descendant_vsize.saturating_mul(4),
+    );
+    let chunk =
+        (evicted.fees.chunk.zip(evicted.chunk_weight)).or(is_package_replacement.then_some(pair));
+    let chunk_fee_sat = chunk.map_or(0, |chunk| {
+        let [own_sat, parent_sat] = [weight, terms.parent_weight]
+            .map(|weight| scale_fee_sat(chunk, weight.next_multiple_of(4)));
+        own_sat.saturating_add(parent_sat.saturating_sub(terms.parent_fee_sat))
+    });
+    let same_feerate_sat = scale_fee_sat((evicted.fees.base, evicted.vsize), weight.div_ceil(4));
+    let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, weight + terms.parent_weight);
+    (evicted.fees.descendant.to_sat() + increment_sat)
+        .max(same_feerate_sat.max(chunk_fee_sat).saturating_add(1))
+}
+
 /// What a new transaction must pay.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct FeeTarget {
@@ -142,16 +168,8 @@ impl FeeTarget {
         );
         let package_fee_sat = compute_fee_sat(feerate, weight)
             + compute_fee_sat(feerate, terms.parent_weight).saturating_sub(terms.parent_fee_sat);
-        // A replacement pays for all that it evicts, and exceeds the incumbent's own feerate.
-        let replacement_fee_sat = self.evicted.map_or(0, |evicted| {
-            let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, weight + terms.parent_weight);
-            let same_feerate_sat = evicted
-                .fees
-                .base
-                .to_sat()
-                .saturating_mul(weight.div_ceil(4))
-                / evicted.vsize.max(1);
-            (evicted.fees.descendant.to_sat() + increment_sat).max(same_feerate_sat + 1)
+        let replacement_fee_sat = (self.evicted).map_or(0, |evicted| {
+            compute_eviction_fee_sat(&evicted, terms, weight)
         });
         (replacement_fee_sat <= terms.max_fee_sat)
             .then(|| package_fee_sat.clamp(replacement_fee_sat, terms.max_fee_sat))
@@ -160,7 +178,6 @@ impl FeeTarget {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::Amount;
     use lnquorum_ledger::MempoolFees;
 
     use super::*;
@@ -177,10 +194,13 @@ mod tests {
         height: 100,
         vsize: 100,
         ancestor_vsize: 100,
+        descendant_vsize: 100,
+        chunk_weight: None,
         fees: MempoolFees {
             base: Amount::from_sat(1_000),
             ancestor: Amount::from_sat(1_000),
             descendant: Amount::from_sat(1_000),
+            chunk: None,
         },
     };
 
@@ -232,6 +252,30 @@ mod tests {
             Some(1_190)
         );
         assert_eq!(compute_replacement_fee_sat(None, 101, None), None);
+    }
+
+    /// A child of 100 vB raises the incumbent's chunk to 50 sat/vB.
+    #[test]
+    fn a_replacement_exceeds_the_feerate_of_the_evicted_chunk_where_the_ledger_requires_it() {
+        let compute_bid_sat = |has_clusters: bool, parent_weight| {
+            let mut incumbent = INCUMBENT;
+            (incumbent.fees.descendant, incumbent.descendant_vsize) =
+                (Amount::from_sat(10_000), 200);
+            incumbent.fees.chunk = has_clusters.then_some(incumbent.fees.descendant);
+            incumbent.chunk_weight = has_clusters.then_some(800);
+            let target = FeeTarget::new(FeeRate::from_sat_per_vb_u32(11), Some(&incumbent), None);
+            target?.compute_claim_fee_sat(
+                &ClaimCosts {
+                    parent_weight,
+                    ..TERMS
+                },
+                800,
+            )
+        };
+        assert_eq!(compute_bid_sat(false, 0), Some(10_300));
+        assert_eq!(compute_bid_sat(true, 0), Some(15_001));
+        assert_eq!(compute_bid_sat(false, 800), Some(25_001));
+        assert_eq!(compute_bid_sat(true, 800), Some(25_001));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The choices of a run that are made before it starts.
 
 use lnquorum_protocol::{Limits, VoterIndex};
+use lnquorum_testkit::ledger::MempoolPolicy;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -42,6 +43,7 @@ pub(super) struct Plan {
     pub byzantine_voters: Vec<VoterIndex>,
     /// Voters whose disks may be rolled back or wiped. With the byzantine voters they are at most K-1.
     pub unreliable_voters: Vec<VoterIndex>,
+    pub mempool_policy: MempoolPolicy,
 }
 
 impl Plan {
@@ -64,6 +66,10 @@ impl Plan {
             shape,
             byzantine_voters,
             unreliable_voters,
+            mempool_policy: match rng.random_bool(0.5) {
+                true => MempoolPolicy::Core31,
+                false => MempoolPolicy::Core29,
+            },
         }
     }
 

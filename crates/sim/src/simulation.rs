@@ -95,6 +95,7 @@ impl Simulation {
         tracing::debug!("{plan:?}");
         let keys = ClusterKeys::generate(plan.shape, plan.build_limits(), plan.seed)?;
         let ledger = Ledger::new_deterministic();
+        ledger.set_policy(plan.mempool_policy);
         let create_machine = |voter| {
             let process = CancellationToken::new();
             RefCell::new(Machine {

@@ -23,16 +23,28 @@ impl CallError {
     }
 }
 
-/// The state of bitcoind's `txindex`.
+/// The state of bitcoind's `txindex` or `txospenderindex`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionIndex {
-    /// `getrawtransaction` finds every confirmed transaction.
+    /// The index has every confirmed transaction.
     #[default]
     Synced,
     /// The index is being built, and has no block yet.
     Incomplete,
-    /// bitcoind runs without `-txindex`.
+    /// bitcoind runs without the index.
     Disabled,
+}
+
+/// The state of bitcoind's `-privatebroadcast`, which affects only `sendrawtransaction`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PrivateBroadcast {
+    /// The call adds its transaction to the mempool.
+    #[default]
+    Disabled,
+    /// The call only validates its transaction, and no peer relays that back.
+    Enabled,
+    /// The call fails, because neither Tor nor I2P is reachable.
+    Unreachable,
 }
 
 /// How the ledger answers RPC calls. The default is a healthy, unpruned regtest node.
@@ -49,6 +61,12 @@ pub struct Behavior {
     pub prune_height: Option<u32>,
     /// The state of `txindex`.
     pub transaction_index: TransactionIndex,
+    /// The state of `txospenderindex`; `None` disables it.
+    pub spender_index: Option<TransactionIndex>,
+    /// The state of `-privatebroadcast`.
+    pub private_broadcast: PrivateBroadcast,
+    /// The `version` field of `getnetworkinfo`; `None` is that of the mempool policy.
+    pub version: Option<u32>,
     /// `estimatesmartfee` reports insufficient data.
     pub lacks_estimate: bool,
     /// The lowest feerate that is mined and estimated. The mempool's minimum is unchanged.

@@ -45,6 +45,8 @@ pub(super) struct Chain {
     /// The block height and the index in the block of each transaction.
     locations: HashMap<Txid, (u32, usize)>,
     spenders: HashMap<OutPoint, Txid>,
+    /// The disconnected blocks with their heights. bitcoind keeps them in `txindex`.
+    stale_blocks: Vec<(u32, Arc<Block>)>,
     /// Makes the replacement of an invalidated block differ from it.
     extra_nonce: i64,
 }
@@ -66,6 +68,7 @@ impl Chain {
             coins: HashMap::new(),
             locations: HashMap::new(),
             spenders: HashMap::new(),
+            stale_blocks: Vec::new(),
             extra_nonce: 0,
         }
     }
@@ -84,6 +87,11 @@ impl Chain {
 
     pub fn get_block_height(&self, hash: BlockHash) -> Option<u32> {
         self.heights.get(&hash).copied()
+    }
+
+    /// Lists the disconnected blocks with their heights, the latest first.
+    pub fn list_stale_blocks(&self) -> impl Iterator<Item = &(u32, Arc<Block>)> {
+        self.stale_blocks.iter().rev()
     }
 
     pub fn get_coin(&self, outpoint: &OutPoint) -> Option<&Coin> {
@@ -156,6 +164,8 @@ impl Chain {
     /// Disconnects the blocks from `height` on and returns their transactions in chain order.
     pub fn disconnect_blocks(&mut self, height: u32) -> Vec<Candidate> {
         let disconnected = self.blocks.split_off(height as usize);
+        (self.stale_blocks)
+            .extend((height..).zip(disconnected.iter().map(|stored| stored.block.clone())));
         for stored in disconnected.iter().rev() {
             self.heights.remove(&stored.hash);
             for (outpoint, coin) in &stored.spent_coins {

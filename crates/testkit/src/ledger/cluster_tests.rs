@@ -73,8 +73,9 @@ fn a_replacement_must_exceed_the_feerate_of_the_evicted_chunk() {
         let submit_fee = |fee_sat| {
             submit_transaction(&ledger, &build_transaction(&coins, COIN_SAT, fee_sat, 10))
         };
-        assert_eq!(submit_fee(19_000), expected);
-        submit_fee(20_000).unwrap();
+        // The chunk pays 10,301 sat for 1,106 WU, and the replacement has 2,101 WU.
+        assert_eq!(submit_fee(19_568), expected);
+        assert_eq!(submit_fee(19_569).is_ok(), policy == Core31);
     }
 }
 

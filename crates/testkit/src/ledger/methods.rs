@@ -5,13 +5,15 @@ use bitcoin::{
     consensus::encode::{deserialize_hex, serialize, serialize_hex},
 };
 use lnquorum_ledger::error_code;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::{CallError, Ledger, Rejection, TransactionIndex, mempool::Totals, state::State};
+use super::{
+    CallError, Ledger, Rejection, TransactionIndex,
+    mempool_queries::{describe_mempool_entry, describe_spenders},
+    state::State,
+};
 
-/// bitcoind's `RPC_MISC_ERROR`.
-const MISC_ERROR: i64 = -1;
 /// bitcoind's `RPC_DESERIALIZATION_ERROR`.
 const DESERIALIZATION_ERROR: i64 = -22;
 const MAX_MINED_BLOCK_COUNT: u32 = 100_000;
@@ -20,6 +22,10 @@ impl From<Rejection> for CallError {
     fn from(rejection: Rejection) -> Self {
         match rejection {
             Rejection::MissingInput(_) => Self::new(error_code::MISSING_INPUTS, rejection),
+            Rejection::AlreadyConfirmed => Self::new(
+                error_code::ALREADY_CONFIRMED,
+                "Transaction outputs already in utxo set",
+            ),
             _ => Self::new(error_code::REJECTED, rejection),
         }
     }
@@ -75,7 +81,7 @@ pub(super) fn dispatch_call(
             let height = state.chain.get_block_height(parse_param(params, 0)?);
             if height.is_some() && height < behavior.prune_height {
                 return Err(CallError::new(
-                    MISC_ERROR,
+                    error_code::MISCELLANEOUS,
                     "Block not available (pruned data)",
                 ));
             }
@@ -118,6 +124,15 @@ fn find_transaction(
             {
                 return Ok((&stored.block.txdata[index], Some(stored.hash)));
             }
+            for (_, block) in chain.list_stale_blocks() {
+                if let Some(stale) = block
+                    .txdata
+                    .iter()
+                    .find(|stale| stale.compute_txid() == txid)
+                {
+                    return Ok((stale, Some(block.block_hash())));
+                }
+            }
             "No such mempool or blockchain transaction"
         }
         TransactionIndex::Incomplete => {
@@ -150,6 +165,9 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
             }
             info
         }
+        "getnetworkinfo" => {
+            json!({"version": behavior.version.unwrap_or(state.policy.get_version())})
+        }
         "getindexinfo" => match behavior.transaction_index {
             TransactionIndex::Synced => {
                 json!({"txindex": {"synced": true, "best_block_height": tip_height}})
@@ -171,7 +189,14 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         }
         "getblockheader" => {
             let hash: BlockHash = parse_param(params, 0)?;
-            let height = chain.get_block_height(hash);
+            let height = chain.get_block_height(hash).or_else(|| {
+                Some(
+                    chain
+                        .list_stale_blocks()
+                        .find(|(_, block)| block.block_hash() == hash)?
+                        .0,
+                )
+            });
             json!({"hash": hash, "height": height.ok_or_else(|| CallError::new(error_code::NOT_FOUND, "Block not found"))?})
         }
         "gettxout" => {
@@ -194,48 +219,18 @@ fn dispatch_query(ledger: &Ledger, method: &str, params: &[Value]) -> Result<Val
         "getrawtransaction" => {
             let txid: Txid = parse_param(params, 0)?;
             let (transaction, block_hash) = find_transaction(&state, txid)?;
-            match parse_param::<Option<bool>>(params, 1)? {
-                Some(true) => json!({"txid": txid, "blockhash": block_hash}),
+            match (parse_param::<Option<bool>>(params, 1)?, block_hash) {
+                (Some(true), None) => json!({"txid": txid}),
+                (Some(true), Some(hash)) => {
+                    let depth =
+                        (chain.get_block_height(hash)).map_or(0, |height| tip_height + 1 - height);
+                    json!({"txid": txid, "blockhash": hash, "confirmations": depth})
+                }
                 _ => json!(serialize_hex(transaction)),
             }
         }
-        "gettxspendingprevout" => {
-            #[derive(Deserialize)]
-            struct Prevout {
-                txid: Txid,
-                vout: u32,
-            }
-            let describe = |Prevout { txid, vout }| json!({"txid": txid, "vout": vout, "spendingtxid": state.mempool.get_spender(&OutPoint::new(txid, vout))});
-            parse_param::<Vec<Prevout>>(params, 0)?
-                .into_iter()
-                .map(describe)
-                .collect()
-        }
-        "getmempoolentry" => {
-            let txid = parse_param(params, 0)?;
-            let candidate = state.mempool.get_candidate(&txid);
-            let candidate = candidate.ok_or_else(|| {
-                CallError::new(error_code::NOT_FOUND, "Transaction not in mempool")
-            })?;
-            let descendants = state.mempool.sum_descendants(txid);
-            let ancestors = match candidate.is_from_faucet {
-                true => Totals::new([candidate]),
-                false => state.mempool.sum_ancestors(txid),
-            };
-            json!({
-                "height": candidate.entry_height,
-                "vsize": candidate.weight.to_vbytes_ceil(),
-                "ancestorcount": ancestors.count,
-                "ancestorsize": ancestors.vsize,
-                "descendantcount": descendants.count,
-                "descendantsize": descendants.vsize,
-                "fees": {
-                    "base": candidate.fee.to_btc(),
-                    "ancestor": ancestors.fee.to_btc(),
-                    "descendant": descendants.fee.to_btc(),
-                },
-            })
-        }
+        "gettxspendingprevout" => describe_spenders(&state, params)?,
+        "getmempoolentry" => describe_mempool_entry(&state, parse_param(params, 0)?)?,
         "scantxoutset" => {
             let mut unspents = Vec::new();
             for descriptor in parse_param::<Vec<String>>(params, 1)? {

@@ -14,6 +14,7 @@ mod faucet;
 mod limits;
 mod linearization;
 mod mempool;
+mod mempool_queries;
 mod methods;
 mod policy;
 #[cfg(test)]
@@ -21,6 +22,8 @@ mod policy_tests;
 mod rejection;
 mod replacement;
 mod request;
+#[cfg(test)]
+mod rpc_tests;
 mod selection;
 mod server;
 mod standardness;
@@ -34,7 +37,7 @@ mod view;
 
 use std::sync::Arc;
 
-pub use behavior::{Behavior, CallError, TransactionIndex};
+pub use behavior::{Behavior, CallError, PrivateBroadcast, TransactionIndex};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, Script, Transaction, TxOut, Txid};
 pub use client::LedgerClient;
 pub use consensus::verify_scripts;

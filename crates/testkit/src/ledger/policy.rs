@@ -17,6 +17,14 @@ pub enum MempoolPolicy {
 }
 
 impl MempoolPolicy {
+    /// Returns the release's `CLIENT_VERSION`.
+    pub(super) fn get_version(self) -> u32 {
+        match self {
+            Self::Core29 => 290_000,
+            Self::Core31 => 310_000,
+        }
+    }
+
     /// Returns the default of both `minrelaytxfee` and `incrementalrelayfee`.
     pub(super) fn get_relay_feerate(self) -> FeeRate {
         FeeRate::from_sat_per_kwu(match self {

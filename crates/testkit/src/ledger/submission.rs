@@ -7,7 +7,7 @@ use lnquorum_ledger::error_code;
 use serde_json::{Value, json};
 
 use super::{
-    CallError, Ledger, MempoolPolicy, Rejection,
+    CallError, Ledger, MempoolPolicy, PrivateBroadcast, Rejection,
     admission::PackageOutcome,
     consensus::{self, Candidate},
     limits::CarveOuts,
@@ -37,18 +37,32 @@ impl Ledger {
         &self,
         transaction: &Transaction,
     ) -> Result<Value, CallError> {
-        if self.is_confirmed(transaction) {
-            let message = "Transaction outputs already in utxo set";
-            return Err(CallError::new(error_code::ALREADY_CONFIRMED, message));
+        let (txid, private_broadcast) = (
+            transaction.compute_txid(),
+            self.get_behavior().private_broadcast,
+        );
+        if private_broadcast == PrivateBroadcast::Unreachable {
+            let message =
+                "-privatebroadcast is enabled, but none of the Tor or I2P networks is reachable.";
+            return Err(CallError::new(error_code::MISCELLANEOUS, message));
         }
-        self.submit(std::slice::from_ref(transaction))?;
-        Ok(json!(transaction.compute_txid()))
+        let candidate = self.verify_transaction(transaction, &[])?;
+        let mut state = self.state.write();
+        if private_broadcast == PrivateBroadcast::Disabled {
+            state.accept_transaction(&candidate, CarveOuts::Allowed)?;
+        } else if !state.has_transaction(txid) {
+            state.check_admission(&candidate, CarveOuts::Allowed)?;
+        }
+        Ok(json!(txid))
     }
 
     pub(super) fn submit_package(&self, package: &[Transaction]) -> Result<Value, CallError> {
         check_topology(package)?;
         let outcome = match self.check_package_structure(package) {
             Ok(()) => self.accept_package(package),
+            Err(rejection) if self.state.read().policy == MempoolPolicy::Core29 => {
+                return Ok(json!({"package_msg": rejection.to_string(), "tx-results": {}}));
+            }
             Err(rejection) => PackageOutcome {
                 package_rejection: Some(rejection),
                 rejections: (0..package.len())
@@ -126,6 +140,10 @@ impl Ledger {
         let state = self.state.read();
         if state.chain.has_unspent_output(transaction) {
             return Err(Rejection::AlreadyConfirmed);
+        }
+        // bitcoind ignores the witness of a transaction whose txid is in the mempool.
+        if let Some(entry) = state.mempool.get_candidate(&transaction.compute_txid()) {
+            return Ok(entry.clone());
         }
         let parents = (parents.iter().map(|parent| (parent.compute_txid(), parent)))
             .filter(|(txid, _)| state.chain.get_location(*txid).is_none());

@@ -1,0 +1,103 @@
+//! The broadcast of a transaction or a package.
+
+use std::collections::BTreeMap;
+
+use bitcoin::{Transaction, Txid, Wtxid, consensus::encode::serialize_hex};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{RpcClient, RpcError, error_code};
+
+const MISSING_INPUTS_REASON: &str = "bad-txns-inputs-missingorspent";
+/// The reason of `submitpackage` for a confirmed transaction with an output in the UTXO cache.
+const CONFIRMED_REASON: &str = "txn-already-known";
+
+impl RpcClient {
+    /// Adds `transaction` to the mempool and broadcasts it. Succeeds too if it is already in the
+    /// mempool or confirmed.
+    ///
+    /// Only `sendrawtransaction` has the carve-out of Core 29 and 30. With `-privatebroadcast` it
+    /// skips the mempool, or fails while Tor is unreachable, so `submitpackage` follows it.
+    pub async fn send_transaction(&self, transaction: &Transaction) -> Result<(), RpcError> {
+        // The 0 disables bitcoind's maximum feerate; the devices enforce the fee caps.
+        let params = json!([serialize_hex(transaction), 0]);
+        let Err(error) = self
+            .call_coalesced::<Txid>("sendrawtransaction", params)
+            .await
+        else {
+            if let Err(error) = self.submit_package(&[transaction]).await {
+                tracing::debug!(%error, "submitpackage failed for a transaction that was broadcast");
+            }
+            return Ok(());
+        };
+        match error.get_code() {
+            Some(error_code::ALREADY_CONFIRMED) => Ok(()),
+            Some(error_code::MISCELLANEOUS) => self.submit_package(&[transaction]).await,
+            _ => self.fail_unless_confirmed(transaction, error).await,
+        }
+    }
+
+    /// Broadcasts parents followed by one child that pays for them (`submitpackage`). Succeeds if
+    /// the child is in the mempool or confirmed, although bitcoind rejects a confirmed parent.
+    pub async fn submit_package(&self, transactions: &[&Transaction]) -> Result<(), RpcError> {
+        #[derive(Deserialize)]
+        struct Outcome {
+            package_msg: String,
+            #[serde(rename = "tx-results", default)]
+            results: BTreeMap<Wtxid, TransactionResult>,
+        }
+        #[derive(Deserialize)]
+        struct TransactionResult {
+            error: Option<String>,
+        }
+        let Some(child) = transactions.last() else {
+            return Ok(());
+        };
+        let encoded: Vec<_> = transactions.iter().map(serialize_hex).collect();
+        let Outcome {
+            package_msg,
+            results,
+        } = self
+            .call_coalesced("submitpackage", json!([encoded, 0]))
+            .await?;
+        let child_result = results.get(&child.compute_wtxid());
+        if let Some(None | Some(CONFIRMED_REASON)) =
+            child_result.map(|result| result.error.as_deref())
+        {
+            return Ok(());
+        }
+        let reasons = Vec::from_iter(
+            results
+                .values()
+                .filter_map(|result| result.error.as_deref()),
+        );
+        let lacks_only_inputs = !reasons.is_empty()
+            && (reasons.iter())
+                .all(|reason| [MISSING_INPUTS_REASON, CONFIRMED_REASON].contains(reason));
+        let error = RpcError::Rejected {
+            code: match lacks_only_inputs {
+                true => error_code::MISSING_INPUTS,
+                false => error_code::REJECTED,
+            },
+            message: format!("{package_msg} {reasons:?}"),
+        };
+        self.fail_unless_confirmed(child, error).await
+    }
+
+    /// bitcoind reports missing inputs for a confirmed transaction whose outputs are all spent.
+    async fn fail_unless_confirmed(
+        &self,
+        transaction: &Transaction,
+        error: RpcError,
+    ) -> Result<(), RpcError> {
+        if error.get_code() == Some(error_code::MISSING_INPUTS)
+            && let Ok(heights) = self
+                .get_confirmation_heights(&[transaction.compute_txid()])
+                .await
+            && !heights.is_empty()
+        {
+            return Ok(());
+        }
+        Err(error)
+    }
+}

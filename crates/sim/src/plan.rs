@@ -78,10 +78,12 @@ impl Plan {
             // The hostile node stalls the payment slot in many runs, which would end its forwards.
             Mode::Hostile => Limits {
                 allowance_slot: 3,
+                allow_anchor_channels: true,
                 ..Limits::default()
             },
             Mode::Minority | Mode::Chaos => Limits {
                 daily_spending_limit_sat: DAILY_LIMIT_SAT,
+                allow_anchor_channels: true,
                 ..Limits::default()
             },
         }

@@ -260,11 +260,12 @@ fn edit_limits(limits: &Limits, assignments: &[String]) -> anyhow::Result<Limits
     for assignment in assignments {
         let parsed = assignment
             .split_once('=')
-            .and_then(|(name, value)| Some((name, value.parse::<u64>().ok()?)));
-        let (name, value) =
-            parsed.with_context(|| format!("expected NAME=INTEGER, got {assignment:?}"))?;
+            .and_then(|(name, value)| Some((name, value.parse::<serde_json::Value>().ok()?)));
+        let (name, value) = parsed.with_context(|| {
+            format!("expected NAME=INTEGER or NAME=BOOLEAN, got {assignment:?}")
+        })?;
         let mut fields = serde_json::to_value(&limits)?;
-        fields[name] = value.into();
+        fields[name] = value;
         limits = serde_json::from_value(fields).with_context(|| format!("cannot set {name}"))?;
     }
     Ok(limits)

@@ -198,6 +198,7 @@ fn consoles_refuse_invalid_proposals() {
     for (assignment, expected_text) in [
         ("fee=1", "unknown field `fee`"),
         ("max_reserve_percent=300", "expected u8"),
+        ("max_reserve_percent=true", "boolean `true`, expected u8"),
         ("fee", "NAME=INTEGER"),
     ] {
         assert_command_fails(

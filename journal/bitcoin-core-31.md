@@ -44,7 +44,7 @@ Each row has a test that failed before its fix.
 | bitcoind | We assumed | Fix |
 |---|---|---|
 | `gettxspendingprevout` returns confirmed spends with `-txospenderindex`, and fails while that is built. | only mempool spends | Ignore an entry with `blockhash`; repeat a failed call with `mempool_only`. Always passing the option would fail on Core 29 and 30. |
-| `-privatebroadcast` keeps a transaction out of our mempool, so its child lacks inputs. Without Tor the call fails. | it enters the mempool | `submitpackage` follows, which ignores the option. |
+| `-privatebroadcast` keeps a transaction out of our mempool, so its child lacks inputs. Without Tor the call fails. | it enters the mempool | Send with `submitpackage`, which ignores the option. |
 | A confirmed transaction without an unspent output gives -25. | -27 | Ask `txindex` after -25. |
 | `submitpackage` reports failure for a confirmed parent, and accepts the child. | success | Read the child's result. Core 29 returns no result for a package that it did not validate, so a missing one is a failure. |
 | `txindex` keeps a disconnected block's transactions, with 0 confirmations. | `blockhash` means confirmed | Read `confirmations`. Such a funding output counted as spent. |
@@ -52,8 +52,9 @@ Each row has a test that failed before its fix.
 | A replacement must exceed the evicted chunk's feerate; in Core 29, a package must. | the conflict's own feerate | Use `fees.chunk`, or the descendants' totals. The test's bid was 10,300 sat where 15,001 are needed. |
 | Core 28 has no ephemeral dust. | 28 suffices | Refuse it. |
 
-`submitpackage` alone would have been one call instead of two, but it lacks the carve-out that channels with keyed
-anchors need on Core 29 and 30.
+`sendrawtransaction` follows a failed `submitpackage`, because channels with keyed anchors need its carve-out on Core 29
+and 30. The first attempt had the opposite order, and so two calls for each success. The second call then restored a
+transaction that a test had evicted after the first.
 
 `scantxoutset` (also when busy or aborted), `gettxout`, `getblockchaininfo`, `waitforblockheight`, `getblockheader`,
 `estimatesmartfee` and `getmempoolinfo` reply as assumed.

@@ -8,6 +8,8 @@ use serde_json::json;
 
 use crate::{RpcClient, RpcError, error_code};
 
+/// Disables bitcoind's `maxfeerate`; the devices enforce the fee caps.
+const NO_MAX_FEERATE: u8 = 0;
 const MISSING_INPUTS_REASON: &str = "bad-txns-inputs-missingorspent";
 /// The reason of `submitpackage` for a confirmed transaction with an output in the UTXO cache.
 const CONFIRMED_REASON: &str = "txn-already-known";
@@ -16,24 +18,21 @@ impl RpcClient {
     /// Adds `transaction` to the mempool and broadcasts it. Succeeds too if it is already in the
     /// mempool or confirmed.
     ///
-    /// Only `sendrawtransaction` has the carve-out of Core 29 and 30. With `-privatebroadcast` it
-    /// skips the mempool, or fails while Tor is unreachable, so `submitpackage` follows it.
+    /// `submitpackage` is first, because with `-privatebroadcast` `sendrawtransaction` skips the
+    /// mempool. Only the latter has the carve-out of Core 29 and 30.
     pub async fn send_transaction(&self, transaction: &Transaction) -> Result<(), RpcError> {
-        // The 0 disables bitcoind's maximum feerate; the devices enforce the fee caps.
-        let params = json!([serialize_hex(transaction), 0]);
-        let Err(error) = self
-            .call_coalesced::<Txid>("sendrawtransaction", params)
-            .await
-        else {
-            if let Err(error) = self.submit_package(&[transaction]).await {
-                tracing::debug!(%error, "submitpackage failed for a transaction that was broadcast");
-            }
+        let Err(package_error) = self.submit_package(&[transaction]).await else {
             return Ok(());
         };
-        match error.get_code() {
+        let params = json!([serialize_hex(transaction), NO_MAX_FEERATE]);
+        let result = self
+            .call_coalesced::<Txid>("sendrawtransaction", params)
+            .await;
+        match result.as_ref().err().and_then(RpcError::get_code) {
             Some(error_code::ALREADY_CONFIRMED) => Ok(()),
-            Some(error_code::MISCELLANEOUS) => self.submit_package(&[transaction]).await,
-            _ => self.fail_unless_confirmed(transaction, error).await,
+            // With `-privatebroadcast` and Tor unreachable, the transaction was not validated.
+            Some(error_code::MISCELLANEOUS) => Err(package_error),
+            _ => result.map(drop),
         }
     }
 
@@ -58,7 +57,7 @@ impl RpcClient {
             package_msg,
             results,
         } = self
-            .call_coalesced("submitpackage", json!([encoded, 0]))
+            .call_coalesced("submitpackage", json!([encoded, NO_MAX_FEERATE]))
             .await?;
         let child_result = results.get(&child.compute_wtxid());
         if let Some(None | Some(CONFIRMED_REASON)) =
@@ -74,30 +73,19 @@ impl RpcClient {
         let lacks_only_inputs = !reasons.is_empty()
             && (reasons.iter())
                 .all(|reason| [MISSING_INPUTS_REASON, CONFIRMED_REASON].contains(reason));
-        let error = RpcError::Rejected {
+        // That is also the reply for a confirmed transaction whose outputs are all spent.
+        if lacks_only_inputs
+            && let Ok(heights) = self.get_confirmation_heights(&[child.compute_txid()]).await
+            && !heights.is_empty()
+        {
+            return Ok(());
+        }
+        Err(RpcError::Rejected {
             code: match lacks_only_inputs {
                 true => error_code::MISSING_INPUTS,
                 false => error_code::REJECTED,
             },
             message: format!("{package_msg} {reasons:?}"),
-        };
-        self.fail_unless_confirmed(child, error).await
-    }
-
-    /// bitcoind reports missing inputs for a confirmed transaction whose outputs are all spent.
-    async fn fail_unless_confirmed(
-        &self,
-        transaction: &Transaction,
-        error: RpcError,
-    ) -> Result<(), RpcError> {
-        if error.get_code() == Some(error_code::MISSING_INPUTS)
-            && let Ok(heights) = self
-                .get_confirmation_heights(&[transaction.compute_txid()])
-                .await
-            && !heights.is_empty()
-        {
-            return Ok(());
-        }
-        Err(error)
+        })
     }
 }

@@ -155,7 +155,9 @@ async fn withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction() {
     wallet.approve_withdrawal("reserve", "--fee-reserve --amount-sat 70000");
     let ledger = &wallet.fixture.ledger;
     for (code, status) in [(-26, 1), (-32603, PENDING_STATUS)] {
-        let behavior = Behavior::default().with_error("sendrawtransaction", code, "injected");
+        let behavior = Behavior::default()
+            .with_error("submitpackage", code, "injected")
+            .with_error("sendrawtransaction", code, "injected");
         ledger.set_behavior(&behavior).await.unwrap();
         (wallet.run_withdrawal("reserve").await).assert_status(status, "injected");
     }

@@ -86,6 +86,11 @@ impl Broadcaster<'_> {
             ) => OnChainError::Unavailable(format!(
                 "waiting for a watchtower to pay the fee: {error}"
             )),
+            (Role::Recovery, error @ OnChainError::InsufficientFunds { .. }) => {
+                OnChainError::Unavailable(format!(
+                    "{error}; unless a block brings one, deposit to `wallet address`"
+                ))
+            }
             (_, error) => error,
         })
     }

@@ -301,7 +301,7 @@ impl Default for Limits {
             allowance_slot: PAYMENT_SLOT,
             small_forward_sat: 10_000,
             daily_write_off_limit_sat: 250_000,
-            allow_anchor_channels: true,
+            allow_anchor_channels: false,
         }
     }
 }

@@ -8,6 +8,7 @@ mod byzantine;
 mod checker;
 mod commit;
 mod faults;
+mod formats;
 mod hostile;
 mod network;
 mod plan;

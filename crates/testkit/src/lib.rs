@@ -11,10 +11,12 @@ pub mod peers;
 pub mod script;
 pub mod shared_anchor;
 
-/// Returns the default limits, with a daily fee limit that lets a test fund thousands of channels.
+/// Returns the default limits, with both commitment formats, and a daily fee limit that
+/// lets a test fund thousands of channels.
 pub fn build_test_limits() -> lnquorum_protocol::Limits {
     lnquorum_protocol::Limits {
         daily_fee_limit_sat: 10_000_000_000,
+        allow_anchor_channels: true,
         ..Default::default()
     }
 }

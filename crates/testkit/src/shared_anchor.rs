@@ -11,6 +11,8 @@ use crate::peers::FEERATE_PER_KW;
 const KEYLESS_SCRIPT: [u8; 1] = [OP_TRUE.to_u8()];
 /// The value of the output that an anchor spend has before its padding.
 pub const CHANGE_SAT: u64 = 330;
+/// The most padding of an anchor spend within the 1,000 vB of a child.
+pub const MAX_PADDING_COUNT: usize = 19;
 /// An upper bound on the weight of an anchor spend without padding.
 const ANCHOR_SPEND_WEIGHT: u64 = 550;
 

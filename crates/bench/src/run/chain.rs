@@ -55,6 +55,8 @@ pub struct ChainMonitor {
     ledger: LedgerClient,
     wallet_script: ScriptBuf,
     peer_commands: mpsc::Sender<Command>,
+    /// In a fee spike, a force close ends in a block instead of the mempool.
+    has_fee_spike: bool,
     force_closes: Vec<(OutPoint, Timestamp)>,
     unconfirmed_breaches: Vec<Breach>,
     breaches: Vec<Breach>,
@@ -75,11 +77,13 @@ impl ChainMonitor {
         ledger: LedgerClient,
         wallet_script: ScriptBuf,
         peer_commands: mpsc::Sender<Command>,
+        has_fee_spike: bool,
     ) -> Self {
         Self {
             ledger,
             wallet_script,
             peer_commands,
+            has_fee_spike,
             force_closes: Vec::new(),
             unconfirmed_breaches: Vec::new(),
             breaches: Vec::new(),
@@ -126,6 +130,7 @@ impl ChainMonitor {
             let is_batch_complete =
                 unconfirmed_count > 0 && unconfirmed_count == self.unconfirmed_breaches.len();
             if is_batch_complete || mined_at.elapsed() >= block_interval {
+                self.mine_breaches().await?;
                 self.ledger.mine(1).await?;
                 mined_at = Instant::now();
                 self.check_breach_confirmations().await?;
@@ -154,6 +159,27 @@ impl ChainMonitor {
         }
     }
 
+    /// In a fee spike, the cheating peers pay a miner for their commitments.
+    async fn mine_breaches(&self) -> Result<(), RpcError> {
+        let mut commitments = Vec::new();
+        for breach in self
+            .unconfirmed_breaches
+            .iter()
+            .filter(|_| self.has_fee_spike)
+        {
+            let report = self.ledger.get_transaction(breach.txid).await?;
+            commitments.extend(
+                report
+                    .filter(|report| report.height.is_none())
+                    .map(|report| report.transaction),
+            );
+        }
+        if !commitments.is_empty() {
+            self.ledger.mine_transactions(&commitments).await?;
+        }
+        Ok(())
+    }
+
     /// The end time is that of the poll, because the ledger may be on another host.
     async fn check_force_closes(&mut self) -> Result<(), RpcError> {
         let outpoints: Vec<_> = self
@@ -163,7 +189,8 @@ impl ChainMonitor {
             .collect();
         let mut spends = self.ledger.get_spends(&outpoints).await?.into_iter();
         self.force_closes.retain(|(_, requested_at)| {
-            let is_spent = spends.next().flatten().is_some();
+            let is_spent = (spends.next().flatten())
+                .is_some_and(|spend| spend.height.is_some() || !self.has_fee_spike);
             if is_spent {
                 self.outcome.force_close_time = self
                     .outcome

@@ -1,5 +1,6 @@
 //! The limits of a local cluster: the defaults, raised only as far as a workload needs.
 
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_protocol::Limits;
 use lnquorum_setup::NodeLimits;
 use serde::Serialize;
@@ -40,6 +41,8 @@ impl DeploymentLimits {
         let htlc_count =
             held_count.unwrap_or(0) + (distribution.get_share(0) * in_flight_count) as u32;
         let htlc_count = htlc_count.min(MAX_HTLC_COUNT_PER_DIRECTION) as u16;
+        limits.policy.allow_anchor_channels =
+            htlc_count > CommitmentFormat::ZeroFee.get_max_htlc_count();
         let node = &mut limits.node;
         node.max_accepted_htlcs = (node.max_accepted_htlcs)
             .saturating_add(htlc_count.saturating_sub(node.max_accepted_htlcs.get()));
@@ -48,6 +51,14 @@ impl DeploymentLimits {
             .max_reservations_per_hour
             .max(2 * workload.channel_count);
         limits
+    }
+
+    /// Returns the format of the channels of the workload that needs these limits.
+    pub fn get_format(&self) -> CommitmentFormat {
+        match self.policy.allow_anchor_channels {
+            true => CommitmentFormat::Anchors,
+            false => CommitmentFormat::ZeroFee,
+        }
     }
 
     /// Returns each limit that differs from its default, by name.
@@ -82,6 +93,10 @@ mod tests {
     fn only_large_workloads_change_limits() {
         assert!(
             list_changed_names(include_str!("../../../../workloads/slow_device.toml")).is_empty()
+        );
+        assert!(
+            list_changed_names(include_str!("../../../../workloads/full_channel.toml"))
+                .contains(&"allow_anchor_channels".into())
         );
         assert_eq!(
             list_changed_names(include_str!("../../../../workloads/capacity.toml")),

@@ -151,7 +151,15 @@ pub async fn run_benchmark(
         generator: LoadGenerator::new(
             workload,
             &plans,
-            target.limits.node.max_accepted_htlcs.get().into(),
+            (target.limits.node.max_accepted_htlcs.get())
+                .min(
+                    target
+                        .peers_config
+                        .options
+                        .get_format(0)
+                        .get_max_htlc_count(),
+                )
+                .into(),
         ),
         indexes: Default::default(),
         early_node_events: Default::default(),
@@ -160,7 +168,6 @@ pub async fn run_benchmark(
         failed_openings: Vec::new(),
         due_faults: Vec::new(),
         committed_htlc_count: 0,
-        committed_fee_count: 0,
     };
     session
         .tasks
@@ -208,12 +215,14 @@ pub async fn run_benchmark(
         "Every channel has a revoked state and its pending HTLCs ({setup_s:.1} s). The load starts."
     ));
 
+    setup.start_fee_spike().await?;
     let work_before = evidence::count_work(&session);
     let usage_before = target.testbed.read_usage().await?;
     let monitor = ChainMonitor::new(
         target.ledger.clone(),
         wallet_script.clone(),
         session.peers.commands.clone(),
+        workload.spike_sat_per_vb.is_some(),
     );
     let block_interval = MIN_BLOCK_INTERVAL.max(workload.get_duration() / MAX_LOAD_BLOCK_COUNT);
     let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(chain_receiver, block_interval)));

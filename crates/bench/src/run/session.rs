@@ -65,7 +65,6 @@ pub struct Session {
     pub failed_openings: Vec<(u32, String)>,
     pub due_faults: Vec<FaultKind>,
     pub committed_htlc_count: u64,
-    pub committed_fee_count: usize,
 }
 
 impl Default for ChannelState {
@@ -262,7 +261,6 @@ impl Session {
                     .record_stored_secrets(channel, stored_secret_count, time);
             }
             ChannelEvent::HtlcCommitted { .. } => self.committed_htlc_count += 1,
-            ChannelEvent::FeeCommitted { .. } => self.committed_fee_count += 1,
             ChannelEvent::Snapshot(snapshot) => state.snapshot = Some(snapshot),
             ChannelEvent::ErrorReceived { reason } if state.ending == Ending::StaysOpen => {
                 self.fail_channel(channel, format!("the node sent error: {reason}"));

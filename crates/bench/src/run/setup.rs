@@ -13,8 +13,8 @@ use super::session::{IDLE_TIMEOUT, Session, Watchdog};
 use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::workload::Workload;
 use lnquorum_testkit::clock::Timestamp;
-use lnquorum_testkit::ledger::LedgerClient;
-use lnquorum_testkit::peers::{ChannelAction, Command, FEERATE_PER_KW, PeerSeed};
+use lnquorum_testkit::ledger::{Behavior, LedgerClient};
+use lnquorum_testkit::peers::{Command, PeerSeed};
 
 /// Openings, or updates, that are outstanding at a time for each core. Longer queues would only
 /// bring the voters' response times near the client's timeouts.
@@ -27,6 +27,8 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const WALLET_OUTPUT_SAT: u64 = 200_000;
 const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
 const RESERVE_OUTPUT_COUNT: usize = 16;
+/// An upper bound on a commitment with a few HTLCs, its anchor spend, and one output of a split.
+const CLOSE_VSIZE: u64 = 500;
 const CONFIRMATION_DEPTH: u32 = 3;
 const MINING_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -162,7 +164,7 @@ impl Setup<'_> {
     }
 
     /// Gives the wallet one output for each anchor and each funding transaction, and fills the fee
-    /// reserve.
+    /// reserve. For a fee spike, the reserve has the fees of all closes instead, and one output.
     async fn fund_wallet(&mut self) -> Result<(), BenchError> {
         let closed_count: u32 = self
             .workload
@@ -170,19 +172,32 @@ impl Setup<'_> {
             .iter()
             .map(|fault| fault.kind.get_closed_channel_count())
             .sum();
+        let (anchor_count, spike_fees_sat, reserve_output_count) =
+            match self.workload.spike_sat_per_vb {
+                Some(rate) => (
+                    0,
+                    u64::from(closed_count) * CLOSE_VSIZE * u64::from(rate.get()),
+                    1,
+                ),
+                None => (
+                    closed_count + SPARE_WALLET_OUTPUT_COUNT,
+                    0,
+                    RESERVE_OUTPUT_COUNT,
+                ),
+            };
         let funding_amounts_sat = self
             .list_transfers()
             .into_iter()
             .map(|(_, channel)| self.get_funding_sat(channel));
-        let outputs: Vec<TxOut> = (funding_amounts_sat
-            .chain((0..closed_count + SPARE_WALLET_OUTPUT_COUNT).map(|_| 0)))
-        .map(|amount_sat| TxOut {
-            value: Amount::from_sat(amount_sat + WALLET_OUTPUT_SAT),
-            script_pubkey: self.cluster.wallet_script().clone(),
-        })
-        .collect();
+        let outputs: Vec<TxOut> = (funding_amounts_sat.chain((0..anchor_count).map(|_| 0)))
+            .map(|amount_sat| TxOut {
+                value: Amount::from_sat(amount_sat + WALLET_OUTPUT_SAT),
+                script_pubkey: self.cluster.wallet_script().clone(),
+            })
+            .collect();
         self.ledger.fund(&outputs).await?;
-        self.fund_reserve().await?;
+        self.fund_reserve(spike_fees_sat, reserve_output_count)
+            .await?;
         self.ledger.mine_mempool().await?;
         let height = self.ledger.mine(CONFIRMATION_DEPTH).await?;
         let wait_for_node = async {
@@ -207,15 +222,15 @@ impl Setup<'_> {
             .unwrap_or(Err(timeout))
     }
 
-    async fn fund_reserve(&self) -> Result<(), BenchError> {
+    async fn fund_reserve(&self, surplus_sat: u64, output_count: usize) -> Result<(), BenchError> {
         let limits = &self.cluster.manifest().settings.limits;
         let reserve = TxOut {
-            value: Amount::from_sat(limits.fee_reserve_sat.div_ceil(RESERVE_OUTPUT_COUNT as u64)),
+            value: Amount::from_sat(
+                (limits.fee_reserve_sat + surplus_sat).div_ceil(output_count as u64),
+            ),
             script_pubkey: self.cluster.get_script(Account::FeeReserve).clone(),
         };
-        self.ledger
-            .fund(&vec![reserve; RESERVE_OUTPUT_COUNT])
-            .await?;
+        self.ledger.fund(&vec![reserve; output_count]).await?;
         Ok(())
     }
 
@@ -288,7 +303,7 @@ impl Setup<'_> {
             .await
     }
 
-    /// Makes one update, an `update_fee`, on each channel that has had none. Leaves every channel
+    /// Sends one failing forward over each channel that has had no update. Leaves every channel
     /// settled, with a current snapshot.
     async fn revoke_first_states(&mut self) -> Result<(), BenchError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -302,32 +317,25 @@ impl Setup<'_> {
             if channels.is_empty() {
                 return Ok(());
             }
-            for (sent_count, channel) in (self.session.committed_fee_count..).zip(channels) {
-                if !self
-                    .wait_for_fee_updates(sent_count.saturating_sub(self.window_size))
-                    .await?
-                {
-                    break;
-                }
-                let action = ChannelAction::UpdateFee {
-                    feerate_per_kw: FEERATE_PER_KW + 1,
-                };
-                self.session.send_action(channel, action).await?;
-            }
+            let pairs = channels.into_iter().map(|channel| (channel, channel));
+            self.commit_forwards(pairs.collect(), LoadGenerator::start_probe)
+                .await?;
         }
         Err(BenchError::Setup(
             "some channels have no revoked state".into(),
         ))
     }
 
-    /// Returns false if the count of committed fee updates stalls below `count`.
-    async fn wait_for_fee_updates(&mut self, count: usize) -> Result<bool, BenchError> {
-        let count_remaining = |session: &Session| count.saturating_sub(session.committed_fee_count);
-        Ok(self
-            .session
-            .wait_for_zero(IDLE_TIMEOUT, count_remaining)
-            .await?
-            == 0)
+    /// Raises the feerate, if the workload has a spike.
+    pub async fn start_fee_spike(&self) -> Result<(), BenchError> {
+        if let Some(sat_per_vb) = self.workload.spike_sat_per_vb {
+            let behavior = Behavior {
+                mining_sat_per_vb: sat_per_vb.get().into(),
+                ..Behavior::default()
+            };
+            self.ledger.set_behavior(&behavior).await?;
+        }
+        Ok(())
     }
 }
 

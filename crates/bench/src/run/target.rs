@@ -69,6 +69,7 @@ impl Target {
     ) -> Result<(Self, Peers), BenchError> {
         let mut peer_addresses = Vec::new();
         let required_limits = DeploymentLimits::for_workload(workload, plans);
+        let format = required_limits.get_format();
         let (node_directory, operator_directory, testbed) = match options.clone() {
             TargetOptions::Local {
                 executable,
@@ -134,6 +135,8 @@ impl Target {
                 required_limits.policy.fee_reserve_sat, limits.policy.fee_reserve_sat
             )));
         }
+        (limits.policy.check_format(format))
+            .map_err(|error| BenchError::Unsupported(error.to_string()))?;
         let ledger = LedgerClient::new(&config.ledger)?;
         peer_addresses.insert(0, node.peer_listen);
         let peers_config = PeersConfig {
@@ -144,7 +147,7 @@ impl Target {
             peer_count: workload.get_peer_count(),
             options: PeerOptions {
                 closes_on_error: false,
-                ..PeerOptions::new(workload.seed)
+                ..PeerOptions::new(workload.seed).with_format(format)
             },
         };
         let peers = match &testbed {

@@ -48,6 +48,7 @@ impl Testbed {
         options: ClusterOptions,
         limits: NodeLimits,
     ) -> Result<Self, BenchError> {
+        let uses_anchors = options.limits.allow_anchor_channels;
         let cluster = LocalCluster::create(options)?;
         let node = NodeConfig {
             limits,
@@ -90,6 +91,7 @@ impl Testbed {
                 .insert(Standby::create(&mut testbed.cluster)?);
             arguments.push(format!("--node={}", standby.config.peer_listen));
         }
+        arguments.extend(uses_anchors.then(|| "--anchors".into()));
         testbed.cluster.spawn("peers", arguments)?;
         Ok(testbed)
     }

@@ -57,6 +57,8 @@ pub struct Workload {
     pub threshold: u8,
     /// N of the K-of-N policy.
     pub device_count: u8,
+    /// The feerate that blocks require from the start of the load.
+    pub spike_sat_per_vb: Option<std::num::NonZeroU16>,
     /// The offered load.
     pub traffic: Traffic,
     /// The links of the peers.

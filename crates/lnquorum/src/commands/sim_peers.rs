@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use lnquorum_bench::workload::PeerProfile;
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_crypto::Point;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_testkit::ledger::LedgerClient;
@@ -41,6 +42,9 @@ pub struct Args {
     /// Derive per-commitment secrets from a shachain instead of independently.
     #[arg(long)]
     shachain: bool,
+    /// Use keyed anchors instead of zero-fee commitments.
+    #[arg(long)]
+    anchors: bool,
     /// Do not broadcast the latest commitment when the node sends `error`.
     #[arg(long)]
     no_close_on_error: bool,
@@ -64,7 +68,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             options: PeerOptions {
                 uses_shachain: args.shachain,
                 closes_on_error: !args.no_close_on_error,
-                ..PeerOptions::new(args.seed)
+                ..PeerOptions::new(args.seed).with_format(match args.anchors {
+                    true => CommitmentFormat::Anchors,
+                    false => CommitmentFormat::ZeroFee,
+                })
             },
         };
         let listener = TcpListener::bind(args.listen).await;

@@ -12,6 +12,7 @@ use crate::simulation::Simulation;
 use crate::{Property, Violation};
 use lnquorum_testkit::ledger::{Behavior, Ledger, TransactionReport};
 use lnquorum_testkit::script::Counterparty;
+use lnquorum_testkit::shared_anchor::find_shared_anchor;
 
 const ANCHOR_SAT: u64 = 330;
 const WALLET_OUTPUT_SAT: u64 = 10_000_000;
@@ -120,7 +121,9 @@ impl Funds {
     pub fn find_shortfall(&self, income_sat: i64, own_channels: &[OutPoint]) -> Option<String> {
         let compute_cost_sat = |report: TransactionReport| {
             let has_anchors = spends_any(&report.transaction, own_channels);
-            report.fee.to_sat() + u64::from(has_anchors) * 2 * ANCHOR_SAT
+            let anchor_sat = find_shared_anchor(&report.transaction)
+                .map_or(2 * ANCHOR_SAT, |(_, value_sat)| value_sat);
+            report.fee.to_sat() + u64::from(has_anchors) * anchor_sat
         };
         let paid = self.list_paid_transactions(own_channels).into_iter();
         let cost_sat: u64 = paid.map(compute_cost_sat).sum();
@@ -187,7 +190,7 @@ impl Funds {
             if self.is_ours(&output) {
                 // The child of a funding transaction pays for both.
                 vsize += usize::from(transaction.input.len() == 1) * parent.vsize();
-            } else if output.value.to_sat() == ANCHOR_SAT {
+            } else if output.value.to_sat() <= ANCHOR_SAT {
                 vsize += parent.vsize();
                 outputs_at_stake.extend(parent.output);
             } else {

@@ -262,8 +262,10 @@ impl Adversary {
             .filter(|outpoint| outpoint.txid == close.commitment.txid)
             .map(|outpoint| close.commitment.output_kinds[outpoint.vout as usize]);
         Property::Balance.require(
-            claimed_kinds.ne([OutputKind::Anchor(Side::Local)])
-                || self.routed_slots.contains(&slot),
+            !matches!(
+                Vec::from_iter(claimed_kinds)[..],
+                [OutputKind::Anchor(_) | OutputKind::SharedAnchor]
+            ) || self.routed_slots.contains(&slot),
             format_args!(
                 "an excessive fee: we paid for a close of slot {slot} that rescued nothing"
             ),

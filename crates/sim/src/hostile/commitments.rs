@@ -10,6 +10,7 @@ use super::{ActionResult, Adversary, get_other_slot, require_item};
 use crate::Property;
 use lnquorum_testkit::ledger::TransactionReport;
 use lnquorum_testkit::script::ScriptError;
+use lnquorum_testkit::shared_anchor::find_shared_anchor;
 
 /// A commitment that the ledger has accepted.
 pub(super) struct Close {
@@ -98,6 +99,9 @@ impl Adversary {
     pub(super) fn broadcast_commitment(&mut self, slot: Slot) -> ActionResult {
         require_item(self.find_close(slot).is_none().then_some(()))?;
         let transaction = self.draw_signed_commitment(slot)?;
+        if find_shared_anchor(&transaction).is_some() {
+            return self.pin_shared_anchor(transaction);
+        }
         self.broadcast_transaction(transaction)?;
         if self.simulation.draw_bool(0.7) {
             self.pin_commitment(slot)?;

@@ -95,6 +95,7 @@ impl Adversary {
                 OutputKind::Anchor(Side::Local) if is_anchor => {
                     owner.select(Claim::LocalCommitmentAnchor, Claim::RemoteCommitmentAnchor)
                 }
+                OutputKind::SharedAnchor if is_anchor => Claim::SharedAnchor,
                 _ if is_anchor => return None,
                 OutputKind::ToRemote if owner == Side::Remote => Claim::ToRemote,
                 OutputKind::ToLocal if is_revoked => Claim::RevokedToLocal,

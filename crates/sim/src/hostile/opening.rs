@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bitcoin::{OutPoint, TxOut};
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_protocol::{Limits, Slot};
 use rand::seq::SliceRandom;
 
@@ -57,11 +58,13 @@ impl Adversary {
         let [first, second] = CHANNEL_SLOTS.map(|slot| {
             let has_push = slot != CHANNEL_SLOTS[0] || simulation.draw_bool(0.85);
             let fund_from_close = fund_from_close.take_if(|_| slot == refunded_slot);
-            ScriptedChannel::open(&mut node, slot, build_options(has_push), |output| {
-                match fund_from_close {
-                    Some(fund_output) => fund_output(output),
-                    None => simulation.fund_output(output),
-                }
+            let options = match simulation.draw_format() {
+                CommitmentFormat::Anchors => build_options(has_push),
+                CommitmentFormat::ZeroFee => build_options(has_push).with_zero_fee(),
+            };
+            ScriptedChannel::open(&mut node, slot, options, |output| match fund_from_close {
+                Some(fund_output) => fund_output(output),
+                None => simulation.fund_output(output),
             })
         });
         simulation.back_up_disks();

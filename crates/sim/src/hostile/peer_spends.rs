@@ -4,7 +4,7 @@
 use bitcoin::absolute::LockTime;
 use bitcoin::opcodes::OP_TRUE;
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Witness};
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
 use lnquorum_channel::{ANCHOR_SAT, Claim, Commitment, CommitmentContent, Htlc, OutputKind, Side};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Slot, SlotState};
@@ -14,6 +14,8 @@ use super::forwards::SMALL_HTLC_MSAT;
 use super::{ActionResult, Adversary, CHANNEL_SLOTS, require_item};
 use crate::Property;
 use lnquorum_testkit::script::{Counterparty, PeerInput, ScriptError};
+pub(super) use lnquorum_testkit::shared_anchor::build_keyless_output;
+use lnquorum_testkit::shared_anchor::{self, CHANGE_SAT, MAX_PADDING_COUNT};
 
 /// The `to_self_delay` of both parties.
 pub(super) const CONTEST_DELAY_BLOCKS: u32 = 144;
@@ -186,6 +188,18 @@ impl Adversary {
     pub(super) fn pin_commitment(&mut self, slot: Slot) -> ActionResult {
         let (close, height) = require_item(self.find_close(slot))?;
         let sat_per_vb = self.simulation.ledger.get_behavior().mining_sat_per_vb / 2;
+        if height.is_none()
+            && close
+                .commitment
+                .output_kinds
+                .contains(&OutputKind::SharedAnchor)
+        {
+            let report = self
+                .simulation
+                .ledger
+                .get_transaction(close.commitment.txid);
+            return self.pin_shared_anchor(require_item(report)?.transaction);
+        }
         // `docs/security.md` promises no answer to the pin of a commitment without our anchor.
         let has_our_anchor =
             (close.commitment.output_kinds).contains(&OutputKind::Anchor(Side::Local));
@@ -219,6 +233,25 @@ impl Adversary {
         if self.simulation.draw_bool(0.6) {
             self.broadcast_transaction(grandchild)?;
         }
+        Ok(())
+    }
+
+    /// Broadcasts a zero-fee `commitment` with a child that pays less than miners require, if it can.
+    pub(super) fn pin_shared_anchor(&mut self, commitment: Transaction) -> ActionResult {
+        let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
+        let (anchor, _) = require_item(shared_anchor::find_shared_anchor(&commitment))?;
+        let padding_count = simulation.choose(&[0, MAX_PADDING_COUNT, MAX_PADDING_COUNT]) as u64;
+        let sat_per_vb = (ledger.get_behavior().mining_sat_per_vb * 9 / 10).max(1);
+        let vsize = commitment.vsize() as u64 + 140 + PADDING_OUTPUT_VSIZE * padding_count;
+        let coin = build_keyless_output(sat_per_vb * vsize + CHANGE_SAT * (1 + padding_count));
+        let coins = ledger.fund(&[coin]).map_err(ScriptError::from_reason)?;
+        let padding = vec![build_keyless_output(CHANGE_SAT); padding_count as usize];
+        let child = shared_anchor::build_anchor_spend(anchor, coins[0], &padding);
+        ledger
+            .submit(&[commitment, child])
+            .map_err(ScriptError::from_reason)?;
+        simulation.count_event("closes/pins of a shared anchor by the adversary");
+        simulation.funds.record_contest();
         Ok(())
     }
 
@@ -257,14 +290,6 @@ pub(super) fn build_anchor_spend(
         build_keyless_output(PEER_COIN_SAT),
     );
     peer.spend_output(state, input, vec![coin], Some(outputs))
-}
-
-/// Builds an output of `value_sat` that anyone can spend.
-pub(super) fn build_keyless_output(value_sat: u64) -> TxOut {
-    TxOut {
-        value: Amount::from_sat(value_sat),
-        script_pubkey: ScriptBuf::from(vec![OP_TRUE.to_u8()]).to_p2wsh(),
-    }
 }
 
 fn build_keyless_input(previous_output: OutPoint) -> TxIn {

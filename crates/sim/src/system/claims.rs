@@ -10,6 +10,7 @@ use super::System;
 use super::peers::FundedChannel;
 use super::traffic::{HTLC_RANGE_SAT, SMALL_HTLC_RANGE_SAT};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, OutputSpend};
+use lnquorum_testkit::shared_anchor::{MAX_PADDING_COUNT, find_shared_anchor};
 
 /// The feerates that miners require during a pin. They take every claim of a peer but the pin.
 pub(super) const PIN_SPIKE_RANGE_SAT_PER_VB: std::ops::RangeInclusive<u64> = 5..=9;
@@ -77,7 +78,13 @@ impl System {
                 .into_iter()
                 .any(|(_, spend)| spend.is_some_and(|spend| is_pin(&spend.transaction)));
             if strategy.tactic == Tactic::PinCommitment && !is_pinned {
-                spend_output(ANCHOR_SAT, PIN_PADDING_COUNT);
+                match find_shared_anchor(&close.transaction) {
+                    Some((_, value_sat)) => {
+                        spend_output(value_sat, PIN_PADDING_COUNT);
+                        self.pin_shared_anchor(id, value_sat);
+                    }
+                    None => spend_output(ANCHOR_SAT, PIN_PADDING_COUNT),
+                }
             }
             return;
         }
@@ -105,6 +112,20 @@ impl System {
                 _ => {}
             }
         }
+    }
+
+    /// Attaches the largest child that relays, at a feerate just below that of the miners.
+    fn pin_shared_anchor(&self, id: ChannelId, value_sat: u64) {
+        self.simulation
+            .count_event("closes/pins of a shared anchor by a peer");
+        let sat_per_vb = self.simulation.ledger.get_behavior().mining_sat_per_vb;
+        let spend = OutputSpend {
+            value_sat,
+            fee_sat: sat_per_vb * 1_000,
+            padding_count: MAX_PADDING_COUNT as u32,
+        };
+        self.peers
+            .send_action(id, ChannelAction::SpendOutput(spend));
     }
 
     fn has_expired_htlc(&self, strategy: &PeerStrategy) -> bool {

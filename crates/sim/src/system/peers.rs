@@ -52,6 +52,7 @@ impl PeerDriver {
         let options = PeerOptions {
             uses_shachain: simulation.draw_bool(0.3),
             defers_funding: true,
+            formats: [(); 2].map(|()| simulation.draw_format()),
             ..PeerOptions::new(simulation.plan.seed)
         };
         let ledger = LedgerClient::from_rpc(simulation.connect_ledger_reliably());

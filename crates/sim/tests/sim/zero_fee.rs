@@ -42,10 +42,7 @@ fn find_broken_rule<T>(result: Result<T, ScriptError>) -> Option<Rule> {
 
 #[test]
 fn default_limits_refuse_keyed_anchors_too_many_htlcs_and_update_fee() {
-    let cluster = start_cluster(Limits {
-        allow_anchor_channels: false,
-        ..Limits::default()
-    });
+    let cluster = start_cluster(Limits::default());
     let node = &mut cluster.connect_node();
     let mut too_large = build_options();
     too_large.config.max_accepted_htlcs = 115;

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 pub use child::{Child, bind_to_parent_process, read_log_tail};
 pub use directory::{copy_directory, stop_cluster_owner};
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_protocol::{Limits, VoterIndex};
 pub use local_cluster::LocalCluster;
 pub use pass_observer::PassObserver;
@@ -46,6 +47,8 @@ pub struct ClusterOptions {
     pub witness_count: Option<u8>,
     /// The limits of the policy rules.
     pub limits: Limits,
+    /// The format of the simulated peers that a test connects.
+    pub peer_format: CommitmentFormat,
     /// Whether [`LocalCluster::start_all`] deposits twice `fee_reserve_sat` on a new ledger.
     pub funds_fee_reserve: bool,
     /// Whether [`LocalCluster::start_all`] starts the node.
@@ -71,6 +74,7 @@ impl ClusterOptions {
             device_count: 5,
             witness_count: None,
             limits: crate::build_test_limits(),
+            peer_format: CommitmentFormat::ZeroFee,
             funds_fee_reserve: true,
             starts_node: true,
             starts_watchtower: false,
@@ -78,6 +82,12 @@ impl ClusterOptions {
             watchtower_poll_interval_s: Some(1),
             block_interval: None,
         }
+    }
+
+    /// Has the simulated peers use `format`, and allows it.
+    pub fn set_format(&mut self, format: CommitmentFormat) {
+        self.peer_format = format;
+        self.limits.allow_anchor_channels |= format == CommitmentFormat::Anchors;
     }
 
     /// Returns the options of the default deployment, with both watchtowers.

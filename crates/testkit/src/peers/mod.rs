@@ -70,7 +70,7 @@ impl PeerOptions {
             uses_shachain: false,
             closes_on_error: true,
             defers_funding: false,
-            formats: [CommitmentFormat::Anchors; 2],
+            formats: [CommitmentFormat::ZeroFee; 2],
         }
     }
 

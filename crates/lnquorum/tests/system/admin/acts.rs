@@ -93,7 +93,7 @@ async fn a_suspension_stops_new_htlcs_while_settlements_and_closes_continue() {
     scenario.force_close(scenario.second).await;
     assert_eq!(
         scenario.confirm_closing(scenario.second).await.output.len(),
-        4
+        3
     );
 }
 

@@ -8,7 +8,10 @@ use super::run_audit;
 use crate::onchain::scenario::*;
 
 async fn close_with_faulty_devices(witness_count: u8, behaviors: [LieBehavior; 2]) {
-    let mut scenario = Scenario::start(|options| options.witness_count = Some(witness_count)).await;
+    let mut scenario = Scenario::start(|options| {
+        (options.witness_count, options.starts_watchtower) = (Some(witness_count), true)
+    })
+    .await;
     let directory = scenario.cluster.directory().to_owned();
     for (device, behavior) in (0..).zip(behaviors) {
         let path = directory.join(format!("behavior{device}"));

@@ -278,7 +278,7 @@ impl RecoveryTest {
             fee_sat < INCOMING_PAID.outgoing_sat,
             "fees of {fee_sat} sat"
         );
-        let commitment_cost_sat = FUNDING_SAT - sum_outputs_sat(second_closing) + 2 * ANCHOR_SAT;
+        let commitment_cost_sat = FUNDING_SAT - sum_claimable_sat(second_closing);
         let expected_sat = DEPOSITS_SAT.iter().sum::<u64>() + self.scenario.reserve_deposit_sat
             - FUNDING_SAT
             + channel_balance_sat
@@ -301,16 +301,11 @@ impl RecoveryTest {
             )
             .await;
         let breach = scenario.confirm_closing(scenario.first).await;
-        for value_sat in breach
-            .output
-            .iter()
-            .map(|output| output.value.to_sat())
-            .filter(|value_sat| *value_sat != ANCHOR_SAT)
-        {
+        for value_sat in list_claimable_values_sat(&breach) {
             scenario.wait_for_claim(&breach, value_sat).await;
         }
         scenario.mine(3).await;
-        sum_outputs_sat(&breach) - 2 * ANCHOR_SAT
+        sum_claimable_sat(&breach)
     }
 
     async fn close_as_second_peer(&self) -> Transaction {
@@ -332,14 +327,6 @@ impl Drop for RecoveryTest {
             eprintln!("--- recover ---\n{}", log.unwrap_or_default());
         }
     }
-}
-
-fn sum_outputs_sat(transaction: &Transaction) -> u64 {
-    transaction
-        .output
-        .iter()
-        .map(|output| output.value.to_sat())
-        .sum()
 }
 
 macro_rules! define_recovery_tests {
@@ -431,7 +418,7 @@ async fn closes_of_peers_after_the_plan_are_resolved_too() {
         .await;
     test.wait_for_tool().await;
     test.check_destination(
-        sum_outputs_sat(&breach) - 2 * ANCHOR_SAT + test.second_balance_sat,
+        sum_claimable_sat(&breach) + test.second_balance_sat,
         &closing,
     )
     .await;
@@ -454,10 +441,10 @@ async fn a_plan_takes_later_states_from_other_voters_and_consoles_refuse_the_sta
         build_external_address(Network::Regtest)
     );
     run_command(&test.directory, &format!("{propose} stale"));
-    assert!(
-        run_command(&test.directory, &format!("{propose} plan --source device1"))
-            .contains("device3 had 3 later states")
-    );
+    let output = run_command(&test.directory, &format!("{propose} plan --source device1"));
+    // The third is the allowance table, if the forwards needed a new allowance.
+    let has_count = |count| output.contains(&format!("device3 had {count} later states"));
+    assert!(has_count(2) || has_count(3), "{output}");
 
     assert_command_fails(
         &test.directory,

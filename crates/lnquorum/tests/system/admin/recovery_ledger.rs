@@ -24,7 +24,11 @@ struct LedgerRecovery {
 
 impl LedgerRecovery {
     async fn start() -> Self {
-        let remove_reserve = |options: &mut ClusterOptions| options.funds_fee_reserve = false;
+        // Only commitments with their own fee confirm while both accounts are empty.
+        let remove_reserve = |options: &mut ClusterOptions| {
+            options.funds_fee_reserve = false;
+            options.set_format(lnquorum_channel::CommitmentFormat::Anchors);
+        };
         let fixture = Fixture::start_with(remove_reserve, |_| {}).await;
         let funding_outpoints =
             (fixture.wait_until_both_idle(0).await).map(|summary| summary.funding_outpoint);

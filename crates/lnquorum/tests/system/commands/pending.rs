@@ -9,7 +9,7 @@ use crate::node::fixture::{Fixture, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn force_close_without_a_ledger_is_pending_and_then_happens() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with(|options| options.starts_watchtower = true, |_| {}).await;
     let behavior = [
         "sendrawtransaction",
         "submitpackage",

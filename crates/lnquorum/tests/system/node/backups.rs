@@ -33,6 +33,7 @@ async fn scenario_2_close_after_a_return_from_old_backups_broadcasts_the_latest_
         }
         fixture.start_node().await;
 
+        fixture.deposit_to_wallet(100_000).await;
         wait_until("the force close", async || {
             fixture
                 .control

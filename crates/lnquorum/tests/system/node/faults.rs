@@ -127,7 +127,11 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
             })
             .unwrap();
     };
-    let fixture = Fixture::start_with(|_| {}, extend_merge_timeout).await;
+    let fixture = Fixture::start_with(
+        |options| options.starts_watchtower = true,
+        extend_merge_timeout,
+    )
+    .await;
     let watchtower = fixture.connect_watchtower().await;
     let slot = fixture.wait_until_idle(fixture.outgoing, 0).await.slot;
 
@@ -167,7 +171,7 @@ async fn scenario_13_force_close_splits_the_vote_on_a_forward() {
 
 #[tokio::test]
 async fn scenario_14_limit_is_tightened_while_a_step_has_three_votes() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_anchors().await;
     amend_during_fee_update(&fixture, |settings| {
         settings.limits.min_feerate_per_kw = 3_000
     })
@@ -178,7 +182,7 @@ async fn scenario_14_limit_is_tightened_while_a_step_has_three_votes() {
 
 #[tokio::test]
 async fn scenario_14_node_key_is_replaced_while_a_step_has_three_votes() {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_with_anchors().await;
     let new_key = fixture
         .cluster
         .load_coordinator(Name::Watchtower(0))
@@ -291,7 +295,11 @@ async fn step_that_is_refused_for_good_ends_in_a_force_close() {
         let option = format!("--behavior-file={}", behavior_path.display());
         cluster.set_command(Process::Voter(0), vec!["sim-voter".into(), option]);
     };
-    let mut fixture = Fixture::start_with(|_| {}, install_byzantine_voter).await;
+    let mut fixture = Fixture::start_with(
+        |options| options.starts_watchtower = true,
+        install_byzantine_voter,
+    )
+    .await;
     let (incoming, outgoing) = (fixture.incoming, fixture.outgoing);
     let slot = fixture.wait_until_idle(incoming, 0).await.slot;
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Address, Amount, OutPoint, ScriptBuf, TxOut};
-use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_node::control::Invoice;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Limits, PAYMENT_SLOT};
@@ -134,10 +133,7 @@ async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
         }
         None
     };
-    let needs_anchor = mining_sat_per_vb > 1;
-    if needs_anchor {
-        wait_until("the anchor spend", async || find_spend(ANCHOR_SAT).await).await;
-    }
+    wait_until("the anchor spend", async || find_spend(0).await).await;
     fixture.ledger.mine(1).await.unwrap();
     wait_until("the HTLC transaction", async || {
         find_spend(PAYMENT_SAT).await
@@ -148,8 +144,7 @@ async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
     assert!(claim.height.is_some_and(|height| height < cltv_expiry));
 
     fixture.ledger.mine(200).await.unwrap();
-    let anchor_sat = find_spend(ANCHOR_SAT).await.map_or(0, |_| ANCHOR_SAT);
-    let expected_sat = initial_sat + PUSH_SAT + PAYMENT_SAT + anchor_sat;
+    let expected_sat = initial_sat + PUSH_SAT + PAYMENT_SAT;
     let fee_sat = wait_until("the sweeps of the balance and the payment", async || {
         fixture.ledger.mine(1).await.unwrap();
         let fee_sat = sum_fees_sat(&fixture, &commitment, &scripts).await;

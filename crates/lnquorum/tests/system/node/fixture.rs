@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, ScriptBuf, TxOut};
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::Client;
 use lnquorum_node::control::{ChannelSummary, ControlClient};
@@ -78,6 +79,15 @@ impl Fixture {
         Self::start_with(|_| {}, |_| {}).await
     }
 
+    /// For a test that needs a commitment fee or `update_fee`.
+    pub async fn start_with_anchors() -> Self {
+        Self::start_with(
+            |options| options.set_format(CommitmentFormat::Anchors),
+            |_| {},
+        )
+        .await
+    }
+
     /// `prepare` runs after key generation, before any process starts.
     pub async fn start_with(
         configure: impl FnOnce(&mut ClusterOptions),
@@ -98,6 +108,7 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         configure(&mut options);
+        let format = options.peer_format;
         let mut cluster = LocalCluster::create(options).unwrap();
         let mut links = Vec::new();
         for voter in 0..cluster.voter_count() {
@@ -116,7 +127,7 @@ impl Fixture {
         let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
         let peer_options = PeerOptions {
             closes_on_error: false,
-            ..PeerOptions::new(1)
+            ..PeerOptions::new(1).with_format(format)
         };
         let proxy = Proxy::start(
             cluster.get_node_config().peer_listen,

@@ -92,7 +92,7 @@ async fn ticket_lists_do_not_grow_with_finished_forwards() {
 
 #[tokio::test]
 async fn both_funders_update_the_fee() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_anchors().await;
     fixture.deposit_to_wallet(2 * FUNDING_SAT).await;
     let funded = fixture
         .control

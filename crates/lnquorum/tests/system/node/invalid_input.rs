@@ -150,7 +150,7 @@ async fn invalid_messages_get_a_reason_and_disturb_no_channel() {
 
 #[tokio::test]
 async fn wrong_secret_or_signature_is_never_acknowledged() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_anchors().await;
     for (misbehavior, rule, revocation_count) in [
         (Misbehavior::WrongSignature, "peer_signature", 0),
         (Misbehavior::WrongSecret, "peer_secret", 1),

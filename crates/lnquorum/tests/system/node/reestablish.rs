@@ -177,7 +177,7 @@ async fn forward_survives_the_loss_of_each_message() {
 
 #[tokio::test]
 async fn false_old_and_future_claims_fail_only_their_channel() {
-    let fixture = Fixture::start().await;
+    let fixture = Fixture::start_with_anchors().await;
     let cases = [
         (
             Misbehavior::FalseSecretClaim,

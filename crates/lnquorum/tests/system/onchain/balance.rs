@@ -19,15 +19,9 @@ impl Scenario {
     /// Like [`Self::check_final_balance`], with fees below `fee_limit_sat`.
     pub async fn check_balance_and_fees(&self, channel_balance_sat: u64, fee_limit_sat: u64) {
         let funded = self.confirm_closing(self.second).await;
-        let commitment_fee_sat = FUNDING_SAT
-            - funded
-                .output
-                .iter()
-                .map(|output| output.value.to_sat())
-                .sum::<u64>();
+        let commitment_cost_sat = FUNDING_SAT - sum_claimable_sat(&funded);
         let gross_sat = DEPOSITS_SAT.iter().sum::<u64>() - FUNDING_SAT + channel_balance_sat
-            - commitment_fee_sat
-            - 2 * ANCHOR_SAT;
+            - commitment_cost_sat;
         let (mut fee_sat, mut anchor_sat, mut scanned_height) = (0, 0, self.base_height - 6);
         let start = Instant::now();
         let mut block_count = CONTEST_DELAY_BLOCKS;
@@ -54,8 +48,8 @@ impl Scenario {
                         [outpoint.vout as usize]
                         .value
                         .to_sat();
-                    anchor_sat += if value_sat == ANCHOR_SAT {
-                        ANCHOR_SAT
+                    anchor_sat += if value_sat <= ANCHOR_SAT {
+                        value_sat
                     } else {
                         0
                     };

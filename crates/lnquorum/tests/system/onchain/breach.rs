@@ -43,19 +43,15 @@ pub async fn confirm_breach(scenario: &Scenario) -> (Transaction, u64) {
         )
         .await;
     let breach = scenario.confirm_closing(scenario.first).await;
-    assert_eq!(breach.output.len(), 8);
-    let total_sat: u64 = breach
-        .output
-        .iter()
-        .map(|output| output.value.to_sat())
-        .sum();
-    (breach, total_sat - 2 * ANCHOR_SAT)
+    assert_eq!(list_claimable_values_sat(&breach).len(), 6);
+    let total_sat = sum_claimable_sat(&breach);
+    (breach, total_sat)
 }
 
 /// Waits until our transactions spend every output of `breach` but the anchors.
 pub async fn wait_for_penalties(scenario: &Scenario, breach: &Transaction) {
-    for output in &breach.output[2..] {
-        scenario.wait_for_claim(breach, output.value.to_sat()).await;
+    for value_sat in list_claimable_values_sat(breach) {
+        scenario.wait_for_claim(breach, value_sat).await;
     }
 }
 

@@ -2,6 +2,7 @@
 
 use bitcoin::FeeRate;
 use lnquorum_bench::workload::LieBehavior;
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::faulty_voter::write_behavior_file;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
@@ -11,11 +12,18 @@ use super::scenario::*;
 /// Scenario 10. The ledger checks every script and sighash type.
 #[tokio::test(flavor = "multi_thread")]
 async fn our_force_close_resolves_htlcs_in_both_directions() {
-    let mut scenario = Scenario::start(|options| options.starts_watchtower = true).await;
-    scenario.force_close(scenario.first).await;
-    let closing = scenario.confirm_closing(scenario.first).await;
-    assert_eq!(closing.output.len(), 8);
-    scenario.finish_forwards(&closing).await;
+    for format in CommitmentFormat::ALL {
+        let mut scenario = Scenario::start(|options| {
+            options.starts_watchtower = true;
+            options.set_format(format)
+        })
+        .await;
+        scenario.force_close(scenario.first).await;
+        let closing = scenario.confirm_closing(scenario.first).await;
+        assert_eq!(closing.version, format.get_version());
+        assert_eq!(list_claimable_values_sat(&closing).len(), 6);
+        scenario.finish_forwards(&closing).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,7 +129,7 @@ async fn an_htlc_that_the_peers_older_live_commitment_lacks_is_failed_back() {
         )
         .await;
     let closing = scenario.confirm_closing(scenario.first).await;
-    assert_eq!(closing.output.len(), 8);
+    assert_eq!(list_claimable_values_sat(&closing).len(), 6);
     scenario.mine(2).await;
     scenario.wait_for_htlc_count(scenario.second, 4).await;
     scenario.finish_forwards(&closing).await;

@@ -62,7 +62,7 @@ async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior
 /// Without the mempool's spenders, a claim that conflicts with an earlier one waits for one block.
 async fn confirm_first_claim(scenario: &Scenario, breach: &Transaction) {
     wait_until("a first claim", async || {
-        for vout in 2..breach.output.len() as u32 {
+        for vout in 1..breach.output.len() as u32 {
             let outpoint = OutPoint::new(breach.compute_txid(), vout);
             if scenario.get_spend(outpoint).await.is_some() {
                 return Some(());

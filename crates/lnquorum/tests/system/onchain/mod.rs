@@ -3,6 +3,7 @@
 
 mod balance;
 mod breach;
+mod bulk;
 mod fee_mutations;
 mod force_close;
 mod hidden_step;

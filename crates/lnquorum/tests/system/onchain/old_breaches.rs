@@ -115,7 +115,7 @@ async fn punish_breaches(fixture: &Fixture, channels: &[RevokedChannel]) -> u64 
 
 /// Restarts `resolver` after `old_count` resolved breaches, and has it punish a breach on a later slot.
 async fn check_new_penalty(resolver: Process, old_count: usize) -> (Fixture, Vec<RevokedChannel>) {
-    let mut fixture = Fixture::start().await;
+    let mut fixture = Fixture::start_with_anchors().await;
     let mut channels = open_revoked_channels(&fixture, old_count + 1).await;
     let last_channel = channels.pop().unwrap();
     let mut expected_sat = punish_breaches(&fixture, &channels).await;

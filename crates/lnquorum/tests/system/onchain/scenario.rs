@@ -19,6 +19,7 @@ use crate::node::fixture::{TIMEOUT, connect_control};
 
 pub const PEER_SEED: u64 = 1;
 pub const CONTEST_DELAY_BLOCKS: u32 = 144;
+/// The largest anchor of any format. Every other output of a commitment is larger.
 pub const ANCHOR_SAT: u64 = 330;
 pub const FUNDING_SAT: u64 = 1_000_000;
 /// Our initial balance on the first channel.
@@ -130,6 +131,7 @@ impl Scenario {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_lnquorum"), directory.path());
         configure(&mut options);
+        let format = options.peer_format;
         let cluster = LocalCluster::launch(options).unwrap();
         let ledger = LedgerClient::new(&cluster.get_ledger_config()).unwrap();
         let manifest = cluster.load_coordinator(Name::Node).unwrap().manifest;
@@ -146,7 +148,7 @@ impl Scenario {
         let control = connect_control(&cluster).await;
         let options = PeerOptions {
             closes_on_error,
-            ..PeerOptions::new(PEER_SEED)
+            ..PeerOptions::new(PEER_SEED).with_format(format)
         };
         let peers = Peers::start(PeersConfig {
             dialer: Dialer::for_addresses(vec![cluster.get_node_config().peer_listen]),
@@ -488,4 +490,15 @@ pub fn find_output(transaction: &Transaction, value_sat: u64) -> OutPoint {
         transaction.compute_txid(),
         vout.unwrap_or_else(|| panic!("no output of {value_sat} sat")) as u32,
     )
+}
+
+/// Lists the values of the outputs of `commitment` that are no anchors.
+pub fn list_claimable_values_sat(commitment: &Transaction) -> Vec<u64> {
+    let values = commitment.output.iter().map(|output| output.value.to_sat());
+    values.filter(|value_sat| *value_sat > ANCHOR_SAT).collect()
+}
+
+/// Returns the capacity of the channel of `commitment`, less its fee and its anchors.
+pub fn sum_claimable_sat(commitment: &Transaction) -> u64 {
+    list_claimable_values_sat(commitment).iter().sum()
 }

@@ -1,0 +1,192 @@
+//! Many zero-fee channels that close at once in a fee spike, with an empty wallet and one output in
+//! the fee reserve.
+
+use std::time::Duration;
+
+use bitcoin::{Amount, Network, OutPoint, ScriptBuf, TxOut};
+use futures::future::join_all;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Cluster, Limits};
+use lnquorum_setup::Name;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::peers::{ChannelEvent, Command};
+
+use super::ledger_account::sum_gross_balance_sat;
+use crate::admin::{approve_file, build_external_address, run_command};
+use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+
+const SPIKE_SAT_PER_VB: u64 = 20;
+const RESERVE_SAT: u64 = 10_000_000;
+const OPENING_BATCH_SIZE: usize = 20;
+/// An upper bound on the commitment, anchor spend, sweep and share of the drain of one channel.
+const MAX_CLOSE_VSIZE: u64 = 650;
+
+async fn open_channels(count: usize) -> (Fixture, Vec<ChannelId>, Vec<OutPoint>) {
+    let fixture = Fixture::resume(
+        |options| {
+            options.limits = Limits::default();
+            (options.funds_fee_reserve, options.starts_watchtower) = (false, true);
+        },
+        async |_| {},
+        &[],
+    )
+    .await;
+    let open_channel = async |peer_index| {
+        let request_id = fixture.allocate_id();
+        let (funding_sat, push_msat) = (FUNDING_SAT, PUSH_SAT * 1000);
+        fixture
+            .send_command(Command::OpenChannel {
+                peer_index,
+                request_id,
+                funding_sat,
+                push_msat,
+            })
+            .await;
+        let select = |channel_id, event: &ChannelEvent| match *event {
+            ChannelEvent::Funded {
+                request_id: id,
+                funding_outpoint,
+            } if id == Some(request_id) => Some((channel_id, funding_outpoint)),
+            _ => None,
+        };
+        fixture.wait_for_event("funding_signed", select).await
+    };
+    let mut channels = Vec::new();
+    while channels.len() < count {
+        let openings = (0..OPENING_BATCH_SIZE as u32).map(|index| open_channel(index % 2));
+        channels.extend(join_all(openings).await);
+        fixture
+            .confirm_channel(channels[channels.len() - 1].0)
+            .await;
+    }
+    let deposit = TxOut {
+        value: Amount::from_sat(RESERVE_SAT),
+        script_pubkey: get_script(&fixture, Account::FeeReserve),
+    };
+    fixture.ledger.fund(&[deposit]).await.unwrap();
+    let behavior = Behavior {
+        mining_sat_per_vb: SPIKE_SAT_PER_VB,
+        ..Behavior::default()
+    };
+    fixture.ledger.set_behavior(&behavior).await.unwrap();
+    fixture.ledger.mine(1).await.unwrap();
+    let (ids, outpoints) = channels.into_iter().unzip();
+    (fixture, ids, outpoints)
+}
+
+fn get_script(fixture: &Fixture, account: Account) -> ScriptBuf {
+    let manifest = fixture
+        .cluster
+        .load_coordinator(Name::Node)
+        .unwrap()
+        .manifest;
+    Cluster::new(manifest).unwrap().get_script(account).clone()
+}
+
+async fn count_closed_channels(fixture: &Fixture, outpoints: &[OutPoint]) -> usize {
+    let spends = fixture.ledger.get_spends(outpoints).await.unwrap();
+    spends
+        .iter()
+        .flatten()
+        .filter(|spend| spend.height.is_some())
+        .count()
+}
+
+/// Without a split, one channel would close in each block.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_watchtower_splits_the_reserve_for_the_closes_that_wait() {
+    let (fixture, ids, outpoints) = open_channels(40).await;
+    for id in ids {
+        // The request stays pending until the watchtower pays.
+        let _ = fixture.control.close_channel(id, true).await;
+    }
+    for _ in 0..8 {
+        let height = fixture.ledger.mine(1).await.unwrap();
+        fixture.cluster.wait_for_watchtower(height).unwrap();
+    }
+    assert_eq!(count_closed_channels(&fixture, &outpoints).await, 40);
+}
+
+async fn recover_channels(count: usize) {
+    let (mut fixture, _, outpoints) = open_channels(count).await;
+    let lost = (3..7)
+        .map(Process::Voter)
+        .chain([Process::Node, Process::Watchtower]);
+    lost.for_each(|process| fixture.cluster.kill(process));
+    let (directory, url) = (
+        fixture.cluster.directory().to_owned(),
+        fixture.cluster.get_ledger_config().url,
+    );
+    let address = build_external_address(Network::Regtest);
+    let start = "recover start --dir recovery --manifest device0/manifest.bin --devices 0,1,2";
+    run_command(
+        &directory,
+        &format!("{start} --ledger-url {url} --output freeze"),
+    );
+    approve_file(&directory, "freeze", &[0, 1, 2]);
+    run_command(&directory, "approval submit --dir device0 freeze");
+    run_command(
+        &directory,
+        &format!("recover plan --dir recovery --destination {address} --yes --output plan"),
+    );
+    approve_file(&directory, "plan", &[0, 1, 2]);
+    let path = directory.display();
+    let arguments = vec![
+        "recover".into(),
+        "sweep".into(),
+        format!("--dir={path}/recovery"),
+        format!("--plan={path}/plan"),
+    ];
+    fixture.cluster.spawn("sweep", arguments).unwrap();
+
+    let (ledger, mut previous_size, mut closed_count) = (fixture.ledger.clone(), 0, 0);
+    let start_height = ledger.mine(0).await.unwrap();
+    // Each block with a transaction starts a new timeout.
+    let status = loop {
+        let poll_progress = async || {
+            tokio::time::sleep(Duration::from_millis(300 + count as u64)).await;
+            let size = ledger.get_mempool_size().await.unwrap();
+            if std::mem::replace(&mut previous_size, size) == size {
+                ledger.mine(if size == 0 { 24 } else { 1 }).await.unwrap();
+            }
+            let sweep = fixture.cluster.get_child(Process::Other("sweep")).unwrap();
+            let status = sweep.poll_exit().unwrap();
+            (size > 0 || status.is_some()).then_some(status)
+        };
+        if let Some(status) = wait_until("progress of the sweep", poll_progress).await {
+            break status;
+        }
+        let new_count = count_closed_channels(&fixture, &outpoints).await;
+        let block_count = ledger.mine(0).await.unwrap() - start_height;
+        assert!(block_count < 20_000, "the sweep does not end");
+        if std::mem::replace(&mut closed_count, new_count) != new_count {
+            println!("{new_count} channels closed after {block_count} blocks");
+        }
+    };
+    assert!(status.success());
+    let (destination, total_sat) = (
+        address.script_pubkey(),
+        RESERVE_SAT + count as u64 * PUSH_SAT,
+    );
+    let fee_sat = total_sat - ledger.get_balance(&destination).await.unwrap().to_sat();
+    println!("{fee_sat} sat of fees");
+    assert_eq!(
+        sum_gross_balance_sat(&ledger, &[destination], FUNDING_SAT).await,
+        total_sat
+    );
+    assert!(fee_sat <= count as u64 * MAX_CLOSE_VSIZE * SPIKE_SAT_PER_VB);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_closes_20_channels() {
+    recover_channels(20).await;
+}
+
+/// The reserve pays for only some of the closes. Their sweeps pay for the others.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn a_recovery_closes_2000_channels() {
+    recover_channels(2_000).await;
+}

@@ -153,6 +153,7 @@ impl TestCluster {
                 suspended: false,
                 limits: Limits {
                     daily_spending_limit_sat: 10_000_000,
+                    allow_anchor_channels: true,
                     ..Limits::default()
                 },
             },

@@ -29,6 +29,7 @@ impl Fixture {
     fn start() -> (Self, [PreparedStep; 2]) {
         let limits = Limits {
             max_slot_count: 1_000,
+            allow_anchor_channels: true,
             ..Limits::default()
         };
         let cluster = InProcessCluster::start(ClusterKeys::generate((2, 3, 1), limits, 1).unwrap());

@@ -14,6 +14,7 @@ const PADDING_COUNT: usize = 11_500;
 fn start_cluster() -> InProcessCluster {
     let limits = Limits {
         max_slot_count: 1_000,
+        allow_anchor_channels: true,
         ..Limits::default()
     };
     assert_eq!(limits.get_memory_budget_bytes(), 64 << 20);

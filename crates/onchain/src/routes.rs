@@ -32,6 +32,13 @@ impl RouteIndex {
         Self { routes }
     }
 
+    /// Lists the outgoing slot of each route with an expiry up to `max_expiry`.
+    pub fn list_expiring_slots(&self, max_expiry: u32) -> impl Iterator<Item = Slot> {
+        (self.routes.values())
+            .filter(move |route| route.cltv_expiry <= max_expiry)
+            .map(|route| route.slot)
+    }
+
     /// Lists the routes into the channel of `record` whose ticket its certified state has not used.
     pub fn list_unused_routes(&self, record: &ChannelRecord) -> impl Iterator<Item = Route> {
         let SlotState { slot, channel, .. } = &*record.state;

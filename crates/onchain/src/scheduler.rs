@@ -18,6 +18,7 @@ use crate::fees::FeeEstimator;
 use crate::preimages::{IncomingPreimages, ReportedPreimages};
 use crate::resolver::{Memo, Pass, Progress};
 use crate::routes::RouteIndex;
+use crate::slot_index::{SlotIndex, compute_min_expiry};
 use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
     ResolutionStatus, Wallet,
@@ -49,6 +50,9 @@ pub(super) struct Scheduler {
 #[derive(Default)]
 struct Table {
     entries: BTreeMap<Slot, Entry>,
+    index: SlotIndex,
+    /// The slots whose entry has a closure.
+    closing_slots: BTreeSet<Slot>,
     /// The slots that wait for a pass, each with the deadline of its HTLC claims.
     queue: BTreeSet<(Priority, Slot, Option<u32>)>,
     timers: BTreeSet<(Instant, Slot)>,
@@ -82,6 +86,8 @@ impl Priority {
 struct Entry {
     record: ChannelRecord,
     funding_outpoint: OutPoint,
+    /// The key of the slot in [`Table::index`].
+    min_expiry: Option<u32>,
     preimages: ReportedPreimages,
     /// The last secret that the peer sent, unverified.
     remote_secret: Option<RemoteSecret>,
@@ -154,11 +160,13 @@ impl Scheduler {
             Some(entry) => entry.merge_record(record),
             None => {
                 self.follower.watch_outpoint(funding_outpoint);
+                table.index.insert_funding_outpoint(slot, funding_outpoint);
                 table.entries.insert(
                     slot,
                     Entry {
                         record,
                         funding_outpoint,
+                        min_expiry: None,
                         preimages: ReportedPreimages::default(),
                         remote_secret: None,
                         closure: None,
@@ -167,10 +175,10 @@ impl Scheduler {
                 true
             }
         };
-        let is_closing = table
-            .entries
-            .get(&slot)
-            .is_some_and(|entry| entry.closure.is_some());
+        if is_changed {
+            table.update_min_expiry(slot);
+        }
+        let is_closing = table.closing_slots.contains(&slot);
         if (is_closing && is_changed) || (!is_closing && is_close_requested) {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         } else if is_new && self.follower.get_spend(&funding_outpoint).is_some() {
@@ -312,11 +320,16 @@ impl Scheduler {
 
     /// Schedules a pass on every channel that is closing or has a spent funding output.
     fn check_spends(&self) {
-        self.visit_entries(|table, slot, is_closing, funding_outpoint| {
-            if is_closing || self.follower.get_spend(funding_outpoint).is_some() {
-                self.schedule_pass(table, slot, CloseReason::FundingSpent);
-            }
-        });
+        let spent_outpoints = self.follower.list_spent_outpoints();
+        let slots = {
+            let table = self.table.lock();
+            let spent_slots = (spent_outpoints.into_iter())
+                .flat_map(|spent| table.index.list_funded_slots(spent));
+            BTreeSet::from_iter(spent_slots.chain(table.closing_slots.iter().copied()))
+        };
+        for slot in slots {
+            self.schedule_pass(&mut self.table.lock(), slot, CloseReason::FundingSpent);
+        }
     }
 
     /// Runs a new pass on every closing channel, and returns the number of channels whose pass failed.
@@ -353,42 +366,30 @@ impl Scheduler {
         };
         let limits = self.backend.get_limits();
         let horizon = height.saturating_add(limits.min_expiry_gap_blocks);
-        self.visit_entries(|table, slot, is_closing, funding_outpoint| {
-            let has_near_expiry = |entry: &Entry| {
-                let record = &entry.record;
-                !record.pending_steps.is_empty()
-                    || table.routes.list_unused_routes(record).next().is_some()
-                    || (record.list_live_htlcs()).any(|live| live.htlc.cltv_expiry <= horizon)
-            };
-            if !is_closing
-                && table.entries.get(&slot).is_some_and(has_near_expiry)
-                && self.may_be_open(funding_outpoint)
+        let slots = {
+            let table = self.table.lock();
+            let expiring_slots = table.index.list_expiring_slots(horizon);
+            BTreeSet::from_iter(expiring_slots.chain(table.routes.list_expiring_slots(horizon)))
+        };
+        // The lock is taken for one channel at a time, so that updates are not delayed.
+        for slot in slots {
+            let mut table = self.table.lock();
+            if let Some(entry) = table.entries.get(&slot)
+                && entry.closure.is_none()
+                && self.may_be_open(&entry.funding_outpoint)
                 && self
-                    .compute_deadline(table, slot, &limits)
+                    .compute_deadline(&table, slot, &limits)
                     .is_some_and(|deadline| deadline.close_height <= height)
             {
-                self.schedule_pass(table, slot, CloseReason::HtlcDeadline);
+                self.schedule_pass(&mut table, slot, CloseReason::HtlcDeadline);
             }
-        });
+        }
     }
 
     /// A failed look-up counts as unspent: a needless close attempt is cheaper than a missed deadline.
     fn may_be_open(&self, funding_outpoint: &OutPoint) -> bool {
         self.follower.get_search_stage(funding_outpoint) == Some(SearchStage::Failed)
             || self.follower.get_unspent_output(funding_outpoint).is_some()
-    }
-
-    /// Takes the lock for one channel at a time, so that updates are not delayed.
-    fn visit_entries(&self, visit: impl Fn(&mut Table, Slot, bool, &OutPoint)) {
-        let slots: Vec<Slot> = self.table.lock().entries.keys().copied().collect();
-        for slot in slots {
-            let mut table = self.table.lock();
-            if let Some(entry) = table.entries.get(&slot) {
-                let (is_closing, funding_outpoint) =
-                    (entry.closure.is_some(), entry.funding_outpoint);
-                visit(&mut table, slot, is_closing, &funding_outpoint);
-            }
-        }
     }
 
     /// Runs passes until the future is dropped.
@@ -432,6 +433,7 @@ impl Scheduler {
         let Some(entry) = table.entries.get_mut(&slot) else {
             return;
         };
+        table.closing_slots.insert(slot);
         let closure = entry
             .closure
             .get_or_insert_with(|| Box::new(Closure::new(reason)));
@@ -589,6 +591,14 @@ impl Scheduler {
 }
 
 impl Table {
+    fn update_min_expiry(&mut self, slot: Slot) {
+        if let Some(entry) = self.entries.get_mut(&slot) {
+            let min_expiry = compute_min_expiry(&entry.record);
+            let previous = std::mem::replace(&mut entry.min_expiry, min_expiry);
+            self.index.replace_min_expiry(slot, previous, min_expiry);
+        }
+    }
+
     fn get_closure(&mut self, slot: Slot) -> Option<&mut Closure> {
         self.entries.get_mut(&slot)?.closure.as_deref_mut()
     }

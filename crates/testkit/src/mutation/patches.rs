@@ -63,7 +63,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // The resolver takes no deadline from a step whose certificate may be hidden.
     (
-        "crates/onchain/src/scheduler.rs",
+        "crates/onchain/src/slot_index.rs",
         "!record.pending_steps.is_empty()",
         r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
     ),

@@ -10,6 +10,7 @@ use lnquorum_protocol::{Cluster, Settings, ValidationContext};
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -24,6 +25,7 @@ use crate::claims::{CLAIM_QUEUE_CAPACITY, QueuedClaim};
 use crate::clock::Clock;
 use crate::error::{ClientError, Result};
 use crate::links::fencing::Fence;
+use crate::links::io_runtime::IoRuntime;
 use crate::links::link::Link;
 use crate::log::queue::LogQueue;
 use crate::points::PointFetcher;
@@ -66,12 +68,23 @@ pub(crate) struct Shared {
     pub fence: Fence,
     shutdown: CancellationToken,
     tasks: TaskTracker,
+    /// The runtime that started the client.
+    runtime: Handle,
+    io_runtime: Option<IoRuntime>,
     rng: Mutex<StdRng>,
 }
 
 impl Client {
     /// Loads the log and starts a client without links; see [`Self::connect_voter`].
-    pub async fn start(mut options: ClientOptions) -> Result<Self> {
+    pub async fn start(options: ClientOptions) -> Result<Self> {
+        Self::start_with_io_runtime(options, None).await
+    }
+
+    /// Without `io_runtime`, all tasks run on the caller's runtime.
+    pub(crate) async fn start_with_io_runtime(
+        mut options: ClientOptions,
+        io_runtime: Option<IoRuntime>,
+    ) -> Result<Self> {
         let log = options.log.take();
         let shutdown = CancellationToken::new();
         let (claims, claim_receiver) = mpsc::channel(CLAIM_QUEUE_CAPACITY);
@@ -104,13 +117,15 @@ impl Client {
                 fence,
                 shutdown,
                 tasks: TaskTracker::new(),
+                runtime: Handle::current(),
+                io_runtime,
                 rng: Mutex::new(StdRng::from_seed(options.rng_seed)),
                 options,
             }),
         };
         if let Some(log) = log {
             client.load_log(&*log).await?;
-            client.spawn(|client| client.run_log_writer(log, log_receiver));
+            client.spawn_io(|client| client.run_log_writer(log, log_receiver));
             client.spawn(|client| client.run_fence(confirmation_requests));
             client.spawn(Self::run_takeover);
             client.spawn(async |client| {
@@ -218,11 +233,32 @@ impl Client {
         F: Future + Send + 'static,
         F::Output: Send,
     {
+        self.spawn_on(&self.shared.runtime, build_task)
+    }
+
+    /// [`Self::spawn`] on the [`IoRuntime`], for a task that computes little.
+    pub(crate) fn spawn_io<F>(&self, build_task: impl FnOnce(Self) -> F) -> JoinHandle<Option<()>>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let io_runtime = self.shared.io_runtime.as_ref().map(IoRuntime::handle);
+        self.spawn_on(io_runtime.unwrap_or(&self.shared.runtime), build_task)
+    }
+
+    fn spawn_on<F>(
+        &self,
+        runtime: &Handle,
+        build_task: impl FnOnce(Self) -> F,
+    ) -> JoinHandle<Option<F::Output>>
+    where
+        F: Future + Send + 'static,
+        F::Output: Send,
+    {
         let task = Box::pin(build_task(self.clone_for_task()));
         let shutdown = self.shared.shutdown.clone();
         self.shared
             .tasks
-            .spawn(shutdown.run_until_cancelled_owned(task))
+            .spawn_on(shutdown.run_until_cancelled_owned(task), runtime)
     }
 
     /// Runs `work`, which has about `operation_count` curve operations, on a suitable thread.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
+use crate::links::io_runtime::IoRuntime;
 use crate::{Client, ClientOptions, RequestReceiver, ResponseSender, StoreLog, VoterLink};
 
 /// The subdirectory of the node's data directory that holds the log.
@@ -63,16 +64,20 @@ impl Client {
             .iter()
             .map(|identity| identity.signing_key);
         let endpoint = Endpoint::new(options.identity.ed25519_seed(), voter_keys);
-        let client = Self::start(options).await?;
+        let io_runtime =
+            (options.log.is_some().then(IoRuntime::new).transpose()).map_err(|error| {
+                ClientError::from_unavailable(format_args!("cannot start the I/O runtime: {error}"))
+            })?;
+        let client = Self::start_with_io_runtime(options, io_runtime).await?;
         if let Some(address) = directory.config.listen {
             let listener = endpoint
                 .listen(address)
                 .map_err(|error| ClientError::Listen(format!("{address}: {error}")))?;
-            client.spawn(|client| client.accept_voters(listener));
+            client.spawn_io(|client| client.accept_voters(listener));
         }
         for (voter, address) in (0..).zip(directory.voter_addresses()) {
             if let Some(address) = address {
-                client.spawn(|client| client.dial_voter(endpoint.clone(), voter, address));
+                client.spawn_io(|client| client.dial_voter(endpoint.clone(), voter, address));
             }
         }
         Ok(client)
@@ -109,7 +114,7 @@ impl Client {
             if let Some((voter, _)) =
                 voters.find(|(_, identity)| identity.signing_key == connection.peer_key)
             {
-                self.spawn(async move |client| client.serve_connection(voter, connection).await);
+                self.spawn_io(async move |client| client.serve_connection(voter, connection).await);
             }
         }
     }
@@ -119,7 +124,7 @@ impl Client {
             requests,
             responses,
         } = self.connect_voter(voter);
-        let writer = self.spawn(|client| write_requests(client, requests, connection.sender));
+        let writer = self.spawn_io(|client| write_requests(client, requests, connection.sender));
         let reason = read_responses(connection.receiver, responses).await;
         writer.abort();
         tracing::debug!(voter, "the connection ended: {reason}");

@@ -13,6 +13,10 @@ use lnquorum_device::output::report_result;
 use lnquorum_device::process::ProcessArgs;
 use lnquorum_node::control::ControlError;
 
+/// The node frees most buffers on another thread, which contends on glibc's arena locks.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A K-of-N signing cluster for a Lightning node.
 #[derive(Parser)]
 #[command(name = "lnquorum", version)]

@@ -132,6 +132,7 @@ async fn serve_client(
     };
     tokio::select! {
         result = read_requests => result,
-        result = write_responses => result,
+        // Otherwise it would yield after 128 events, and wait behind all runnable channels.
+        result = tokio::task::coop::unconstrained(write_responses) => result,
     }
 }

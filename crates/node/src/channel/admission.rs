@@ -76,7 +76,7 @@ impl ChannelTask {
     fn leave_admission_queue(&mut self) -> Option<AdmissionTicket> {
         let session = self.session.as_mut()?;
         let ticket = session.admission.ticket.take()?;
-        let timeout = self.node.step_load.get_admission_timeout();
+        let timeout = ticket.get_timeout();
         let timed_out = (session.iter_add_times()).rfind(|(_, time)| time.elapsed() > timeout);
         if let Some(&(htlc_id, _)) = timed_out {
             session.admission.last_timed_out_id = Some(htlc_id);

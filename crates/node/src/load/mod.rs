@@ -14,9 +14,13 @@ use tokio::time::Instant;
 use self::queue::AdmissionQueue;
 use self::window::StepWindow;
 
-/// The mean follows about this many steps. With fewer in flight, a long step has not waited in a
-/// queue, and refusing work would not shorten it.
+/// The mean follows the steps of `max_mean_step_ms`, and at least this many. With fewer in flight, a
+/// long step has not waited in a queue, and refusing work would not shorten it.
 const MEAN_STEP_COUNT: u32 = 32;
+
+/// How long the HTLC of an admitted channel may have waited and still be forwarded. Its sender cannot
+/// cancel it, but BOLT 4 lets a recipient fail an incomplete payment after this time.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(60);
 
 /// Wakes the task of an admitted channel.
 pub(crate) type WakeCallback = Box<dyn FnOnce() + Send>;
@@ -111,19 +115,16 @@ impl StepLoad {
         }
     }
 
-    /// Returns how long an HTLC may have waited for admission and still be forwarded.
-    pub fn get_admission_timeout(&self) -> Duration {
-        self.state.lock().queue.get_timeout()
-    }
-
     fn finish_step(&self, duration: Duration) {
         // Clamped, so that one stalled step neither starts nor prolongs the refusals.
         let duration = duration.min(2 * self.max_mean_duration);
         let mut state = self.state.lock();
         state.in_flight_count -= 1;
-        state.mean_duration =
-            (state.mean_duration * (MEAN_STEP_COUNT - 1) + duration) / MEAN_STEP_COUNT;
-        state.window.add_step(duration, Instant::now());
+        let step_count =
+            MEAN_STEP_COUNT.max(state.window.count_steps(self.max_mean_duration) as u32);
+        state.mean_duration = (state.mean_duration * (step_count - 1) + duration) / step_count;
+        let has_backlog = state.queue.has_backlog();
+        state.window.add_step(duration, has_backlog, Instant::now());
         state.admit_channels();
     }
 }
@@ -156,6 +157,16 @@ impl AdmissionTicket {
         let is_queued = state.queue.set_last_add_time(self.id, last_add_at);
         state.admit_channels();
         !is_queued
+    }
+
+    /// Returns how long an HTLC may have waited and still be forwarded. That is short if other work
+    /// takes the channel out of the queue, or each forward would release a further channel's backlog.
+    pub fn get_timeout(&self) -> Duration {
+        let state = self.load.state.lock();
+        match state.queue.contains(self.id) {
+            true => state.queue.get_timeout(),
+            false => MAX_ADMISSION_DELAY.max(self.load.max_mean_duration),
+        }
     }
 }
 
@@ -234,6 +245,32 @@ mod tests {
         assert!(!load.is_congested());
         run_steps(&load, 1_000, 150);
         assert!(load.is_congested());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_stall_at_a_high_step_rate_is_no_congestion() {
+        let load = StepLoad::new(&NodeLimits::default());
+        for _ in 0..1_000 {
+            tokio::time::advance(Duration::from_millis(1)).await;
+            run_steps(&load, 8, 5);
+        }
+        let _guards: Vec<_> = (0..1_000).map(|_| load.start_step()).collect();
+        run_steps(&load, 600, 300);
+        assert!(!load.is_congested());
+        run_steps(&load, 4_000, 300);
+        assert!(load.is_congested());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_is_forwarded_only_after_an_admission() {
+        let load = Arc::new(StepLoad::new(&NodeLimits::default()));
+        let guards: Vec<_> = (0..300).map(|_| load.start_step()).collect();
+        let ticket = load.request_admission(Instant::now(), Box::new(|| ()));
+        let delay = Duration::from_secs(10);
+        tokio::time::advance(delay).await;
+        assert!(ticket.get_timeout() < delay);
+        drop(guards);
+        assert_eq!(ticket.get_timeout(), MAX_ADMISSION_DELAY);
     }
 
     #[test]

@@ -8,13 +8,12 @@ use tokio::time::Instant;
 /// With a backlog, the timeout is shorter by this factor.
 const BACKLOG_TIMEOUT_DIVISOR: u32 = 5;
 
-/// With a backlog, one of this many admissions goes to the newest HTLC. A forward takes twice the
-/// updates of a refusal, so about 40% of the capacity goes to forwards.
-const ADMISSIONS_PER_NEW_HTLC: u32 = 4;
+/// With a backlog, at least one of this many admissions goes to the channel that has waited longest.
+const ADMISSIONS_PER_OLDEST_CHANNEL: u32 = 8;
 
 /// First in, first out, until a channel has waited longer than the timeout. From then until the
-/// queue is empty it has a backlog, which a share of the newest HTLCs overtakes, so that the
-/// backlog does not delay the traffic after an overload.
+/// queue is empty it has a backlog, which new HTLCs overtake, so that the backlog does not delay
+/// the traffic after an overload.
 pub(super) struct AdmissionQueue<T> {
     timeout: Duration,
     /// By id, which is the order of arrival.
@@ -23,8 +22,8 @@ pub(super) struct AdmissionQueue<T> {
     add_times: BTreeSet<(Instant, u64)>,
     next_id: u64,
     has_backlog: bool,
-    /// Admissions from the backlog since the last one of a new HTLC.
-    backlog_admission_count: u32,
+    /// Admissions of new HTLCs since the last one of the oldest channel.
+    overtaking_count: u32,
 }
 
 struct Entry<T> {
@@ -41,7 +40,7 @@ impl<T> AdmissionQueue<T> {
             add_times: BTreeSet::new(),
             next_id: 0,
             has_backlog: false,
-            backlog_admission_count: 0,
+            overtaking_count: 0,
         }
     }
 
@@ -49,11 +48,15 @@ impl<T> AdmissionQueue<T> {
         self.entries.is_empty()
     }
 
+    pub fn contains(&self, id: u64) -> bool {
+        self.entries.contains_key(&id)
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.has_backlog
     }
 
-    /// Returns how long an HTLC may have waited and still be forwarded.
+    /// Returns how long a waiting HTLC counts as new.
     pub fn get_timeout(&self) -> Duration {
         if self.has_backlog {
             self.timeout / BACKLOG_TIMEOUT_DIVISOR
@@ -94,8 +97,7 @@ impl<T> AdmissionQueue<T> {
         Some(entry.value)
     }
 
-    /// Removes the next channel to admit. If all HTLCs have timed out, it does so only if
-    /// `allows_background`.
+    /// Removes the next channel to admit. If no HTLC is new, it does so only if `allows_background`.
     pub fn pop(&mut self, allows_background: bool, now: Instant) -> Option<T> {
         let (&oldest_id, oldest) = self.entries.first_key_value()?;
         self.has_backlog |= now - oldest.queued_at > self.timeout;
@@ -104,11 +106,11 @@ impl<T> AdmissionQueue<T> {
         }
         let &(last_add_at, newest_id) = self.add_times.last()?;
         let has_new_htlc = now - last_add_at < self.get_timeout();
-        if has_new_htlc && self.backlog_admission_count + 1 >= ADMISSIONS_PER_NEW_HTLC {
-            self.backlog_admission_count = 0;
+        if has_new_htlc && self.overtaking_count + 1 < ADMISSIONS_PER_OLDEST_CHANNEL {
+            self.overtaking_count += 1;
             self.remove(newest_id)
         } else if has_new_htlc || allows_background {
-            self.backlog_admission_count = self.backlog_admission_count.saturating_add(1);
+            self.overtaking_count = 0;
             self.remove(oldest_id)
         } else {
             None
@@ -144,13 +146,16 @@ mod tests {
     #[test]
     fn new_htlcs_overtake_a_backlog_without_starving_it() {
         let start = Instant::now();
-        let (mut queue, now) = (build_queue(10, start), start + 2 * TIMEOUT);
-        queue.push(10, now, now);
-        assert!(queue.set_last_add_time(8, now));
-        assert_eq!(pop_all(&mut queue, false, now), [0, 1, 2, 10, 3, 4, 5, 8]);
+        let (mut queue, now) = (build_queue(14, start), start + 2 * TIMEOUT);
+        queue.push(14, now, now);
+        (5..14).for_each(|id| assert!(queue.set_last_add_time(id, now)));
+        assert_eq!(
+            pop_all(&mut queue, false, now),
+            [14, 13, 12, 11, 10, 9, 8, 0, 7, 6, 5]
+        );
         assert!(queue.get_timeout() < TIMEOUT);
         assert!(!queue.set_last_add_time(8, now));
-        assert_eq!(pop_all(&mut queue, true, now), [6, 7, 9]);
+        assert_eq!(pop_all(&mut queue, true, now), [1, 2, 3, 4]);
         assert_eq!(queue.get_timeout(), TIMEOUT);
     }
 }

@@ -10,11 +10,8 @@ use tokio::time::Instant;
 pub(super) const NORMAL_QUEUED_STEP_COUNT: usize = 256;
 const MIN_QUEUED_STEP_COUNT: usize = 32;
 
-/// In an overload, steps may queue for this multiple of their minimum duration, within the bounds
-/// below. With less, a cluster behind links of 20 ms stays far below its capacity.
-const QUEUE_DELAY_FACTOR: u32 = 4;
-const MIN_QUEUE_DELAY: Duration = Duration::from_millis(25);
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// How long steps may queue in an overload. With less, the cluster stays far below its capacity.
+const QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_COUNT: usize = 8;
@@ -25,71 +22,89 @@ pub(super) struct StepWindow {
     /// Oldest first. The last one is incomplete.
     intervals: VecDeque<Interval>,
     steps_per_s: f64,
-    unqueued_step_count: usize,
-    queue_delay: Duration,
+    /// The duration of a step that does not queue.
+    base_duration: Duration,
+    /// The lowest `base_duration` since the backlog began.
+    min_base_duration: Duration,
 }
 
 struct Interval {
     started_at: Instant,
     step_count: u32,
     min_duration: Duration,
+    total_duration: Duration,
 }
 
 impl StepWindow {
     /// Returns the number of steps in flight below which new work is admitted.
     pub fn get_size(&self, has_backlog: bool) -> usize {
-        self.unqueued_step_count
-            + match has_backlog {
-                true => self.count_overload_steps(),
-                false => self.count_overload_steps().max(NORMAL_QUEUED_STEP_COUNT),
-            }
+        let queued_count = self.count_steps(QUEUE_DELAY);
+        self.count_steps(self.base_duration) + queued_count.max(get_min_queued_count(has_backlog))
     }
 
-    /// Returns the smaller size for work that only ends in refusals.
+    /// Returns the smaller size below which the backlog is admitted without a new HTLC.
     pub fn get_background_size(&self) -> usize {
-        self.unqueued_step_count + self.count_overload_steps() / 2
+        let queued_count = self.count_steps(self.min_base_duration.min(QUEUE_DELAY / 2));
+        self.count_steps(self.min_base_duration) + queued_count.max(MIN_QUEUED_STEP_COUNT / 2)
     }
 
     /// Records a step that finished at `now`.
-    pub fn add_step(&mut self, duration: Duration, now: Instant) {
+    pub fn add_step(&mut self, duration: Duration, has_backlog: bool, now: Instant) {
         match self.intervals.back_mut() {
             Some(last) if now - last.started_at < INTERVAL => {
                 last.step_count += 1;
                 last.min_duration = last.min_duration.min(duration);
+                last.total_duration += duration;
             }
             _ => {
-                self.update_estimate(now);
+                self.update_estimate(has_backlog, now);
                 self.intervals.push_back(Interval {
                     started_at: now,
                     step_count: 1,
                     min_duration: duration,
+                    total_duration: duration,
                 });
             }
         }
     }
 
+    /// Returns the steps that finish in `duration`.
+    pub fn count_steps(&self, duration: Duration) -> usize {
+        (self.steps_per_s * duration.as_secs_f64()).round() as usize
+    }
+
     /// Little's law, with the duration of the step that queued least.
-    fn update_estimate(&mut self, now: Instant) {
+    fn update_estimate(&mut self, has_backlog: bool, now: Instant) {
         if self.intervals.len() > INTERVAL_COUNT {
             self.intervals.pop_front();
         }
         let durations = self.intervals.iter().map(|interval| interval.min_duration);
-        if let Some((last, min_duration)) = self.intervals.back().zip(durations.min()) {
-            self.steps_per_s = f64::from(last.step_count) / (now - last.started_at).as_secs_f64();
-            self.unqueued_step_count = self.count_steps(min_duration);
-            self.queue_delay =
-                (min_duration * QUEUE_DELAY_FACTOR).clamp(MIN_QUEUE_DELAY, MAX_QUEUE_DELAY);
+        let Some((last, min_duration)) = self.intervals.back().zip(durations.min()) else {
+            return;
+        };
+        self.steps_per_s = f64::from(last.step_count) / (now - last.started_at).as_secs_f64();
+        if min_duration < self.base_duration || !self.is_delay_self_induced(has_backlog) {
+            self.base_duration = min_duration;
+        }
+        if !has_backlog || self.base_duration < self.min_base_duration {
+            self.min_base_duration = self.base_duration;
         }
     }
 
-    fn count_overload_steps(&self) -> usize {
-        self.count_steps(self.queue_delay)
-            .max(MIN_QUEUED_STEP_COUNT)
+    /// Tells whether the queue that the window allows explains the recent durations. In an overload
+    /// every step queues, and a window that followed the shortest one would grow without bound.
+    fn is_delay_self_induced(&self, has_backlog: bool) -> bool {
+        let target_duration = self.base_duration + QUEUE_DELAY;
+        self.count_steps(QUEUE_DELAY) > get_min_queued_count(has_backlog)
+            && (self.intervals.iter())
+                .any(|interval| interval.total_duration / interval.step_count <= target_duration)
     }
+}
 
-    /// Returns the steps that finish in `duration`.
-    fn count_steps(&self, duration: Duration) -> usize {
-        (self.steps_per_s * duration.as_secs_f64()).round() as usize
+fn get_min_queued_count(has_backlog: bool) -> usize {
+    match has_backlog {
+        true => MIN_QUEUED_STEP_COUNT,
+        false => NORMAL_QUEUED_STEP_COUNT,
     }
 }
 
@@ -97,33 +112,50 @@ impl StepWindow {
 mod tests {
     use super::*;
 
-    /// Finishes one step each millisecond.
-    fn run_steps(window: &mut StepWindow, now: &mut Instant, step_count: u32, duration_ms: u64) {
-        for _ in 0..step_count {
-            *now += Duration::from_millis(1);
-            window.add_step(Duration::from_millis(duration_ms), *now);
+    /// Finishes one step each millisecond. A phase has a step count, the steps' duration in
+    /// milliseconds, and whether there is a backlog.
+    fn build_window(phases: &[(u32, u64, bool)]) -> StepWindow {
+        let (mut window, mut now) = (StepWindow::default(), Instant::now());
+        for &(step_count, duration_ms, has_backlog) in phases {
+            for _ in 0..step_count {
+                now += Duration::from_millis(1);
+                window.add_step(Duration::from_millis(duration_ms), has_backlog, now);
+            }
         }
+        window
     }
 
     #[test]
     fn size_follows_a_lasting_delay_but_not_a_short_one() {
-        let (mut window, mut now) = (StepWindow::default(), Instant::now());
-        run_steps(&mut window, &mut now, 1_000, 125);
-        assert_eq!(window.get_size(false), NORMAL_QUEUED_STEP_COUNT + 125);
-        run_steps(&mut window, &mut now, 1_000, 500);
-        assert_eq!(window.get_size(false), NORMAL_QUEUED_STEP_COUNT + 125);
-        run_steps(&mut window, &mut now, 2_000, 500);
-        assert_eq!(window.get_size(false), NORMAL_QUEUED_STEP_COUNT + 500);
+        for has_backlog in [false, true] {
+            for (step_count, expected_count) in [(0, 125), (1_000, 125), (3_000, 500)] {
+                let window = build_window(&[(1_000, 125, false), (step_count, 500, has_backlog)]);
+                assert_eq!(
+                    window.get_size(false),
+                    NORMAL_QUEUED_STEP_COUNT + expected_count
+                );
+            }
+        }
     }
 
     #[test]
     fn backlog_shrinks_the_size_unless_the_links_are_long() {
-        for (duration_ms, expected_size) in [(5, 5 + MIN_QUEUED_STEP_COUNT), (20, 100), (300, 400)]
-        {
-            let (mut window, mut now) = (StepWindow::default(), Instant::now());
-            run_steps(&mut window, &mut now, 1_000, duration_ms);
+        for (duration_ms, expected_size) in [(5, 105), (20, 120), (300, 400)] {
+            let window = build_window(&[(1_000, duration_ms, false)]);
             assert_eq!(window.get_size(true), expected_size);
             assert!(window.get_background_size() < expected_size);
         }
+    }
+
+    #[test]
+    fn size_does_not_follow_its_own_queue() {
+        let window = build_window(&[(1_000, 20, false), (10_000, 115, true)]);
+        assert_eq!(window.get_size(true), 120);
+    }
+
+    #[test]
+    fn background_size_does_not_grow_during_a_backlog() {
+        let window = build_window(&[(1_000, 20, false), (10_000, 500, true)]);
+        assert_eq!(window.get_background_size(), 40);
     }
 }

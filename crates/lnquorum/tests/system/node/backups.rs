@@ -126,8 +126,7 @@ async fn scenario_8_channel_resumes_and_closes_after_the_node_dies_with_one_or_t
         .await;
         fixture
             .ledger
-            .get_rpc()
-            .send_transaction(&close.transaction)
+            .send_with_anchor_spend(&close.transaction)
             .await
             .unwrap();
         assert!(has_output(

@@ -179,7 +179,7 @@ impl Load<'_> {
                         })
                         .await
                     {
-                        tracing::warn!(channel, %error, "the node refused a force close");
+                        tracing::debug!(channel, %error, "a force close is refused or pending");
                     }
                     Ok(())
                 });

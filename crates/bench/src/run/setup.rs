@@ -14,7 +14,7 @@ use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::workload::Workload;
 use lnquorum_testkit::clock::Timestamp;
 use lnquorum_testkit::ledger::{Behavior, LedgerClient};
-use lnquorum_testkit::peers::{Command, PeerSeed};
+use lnquorum_testkit::peers::{ChannelAction, Command, Payment, PeerSeed, UNKNOWN_PAYMENT_ID};
 
 /// Openings, or updates, that are outstanding at a time for each core. Longer queues would only
 /// bring the voters' response times near the client's timeouts.
@@ -29,6 +29,7 @@ const SPARE_WALLET_OUTPUT_COUNT: u32 = 16;
 const RESERVE_OUTPUT_COUNT: usize = 16;
 /// An upper bound on a commitment with a few HTLCs, its anchor spend, and one output of a split.
 const CLOSE_VSIZE: u64 = 500;
+const UNPAID_EXPIRY_BLOCKS: u32 = 800;
 const CONFIRMATION_DEPTH: u32 = 3;
 const MINING_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -303,7 +304,7 @@ impl Setup<'_> {
             .await
     }
 
-    /// Sends one failing forward over each channel that has had no update. Leaves every channel
+    /// Offers an HTLC that the node fails on each channel that has had no update. Leaves every channel
     /// settled, with a current snapshot.
     async fn revoke_first_states(&mut self) -> Result<(), BenchError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -317,9 +318,33 @@ impl Setup<'_> {
             if channels.is_empty() {
                 return Ok(());
             }
-            let pairs = channels.into_iter().map(|channel| (channel, channel));
-            self.commit_forwards(pairs.collect(), LoadGenerator::start_probe)
-                .await?;
+            let payment = Payment {
+                payment_id: UNKNOWN_PAYMENT_ID,
+                payment_hash: None,
+                amount_msat: 1_000,
+                cltv_expiry: self.ledger.get_rpc().get_tip().await?.height + UNPAID_EXPIRY_BLOCKS,
+                forward: None,
+            };
+            let mut expected_count = self.session.committed_htlc_count as usize;
+            for channel in channels {
+                let min_count = expected_count.saturating_sub(self.window_size);
+                let count_remaining = |session: &Session| {
+                    min_count.saturating_sub(session.committed_htlc_count as usize)
+                };
+                if self
+                    .session
+                    .wait_for_zero(IDLE_TIMEOUT, count_remaining)
+                    .await?
+                    > 0
+                {
+                    break;
+                }
+                self.session
+                    .send_action(channel, ChannelAction::AddHtlc(payment.clone()))
+                    .await?;
+                // The addition and the failure.
+                expected_count += 2;
+            }
         }
         Err(BenchError::Setup(
             "some channels have no revoked state".into(),

@@ -1,6 +1,7 @@
 //! A ledger that fails some calls, or is the wrong one.
 
 use bitcoin::{OutPoint, Transaction, Txid, hashes::Hash};
+use lnquorum_channel::CommitmentFormat;
 use lnquorum_testkit::cluster::{LocalCluster, Process};
 use lnquorum_testkit::ledger::{Behavior, TransactionIndex};
 use serde_json::Value;
@@ -28,7 +29,12 @@ pub fn kill_and_delete_index(cluster: &mut LocalCluster, process: Process) {
 /// index on a ledger with `behavior`, and `resolver` alone must punish the breach. The node must
 /// then close the second channel.
 async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior: Behavior) {
-    let mut scenario = Scenario::start_with(|_| {}, false).await;
+    // A zero-fee close needs `submitpackage`.
+    let format = match behavior.errors.contains_key("submitpackage") {
+        true => CommitmentFormat::Anchors,
+        false => CommitmentFormat::ZeroFee,
+    };
+    let mut scenario = Scenario::start_with(|options| options.set_format(format), false).await;
     let second_balance_sat = revoke_saved_commitment(&mut scenario).await;
     if let Some(outpoint) = misfunding {
         open_misfunded_channel(&scenario.cluster, 2, outpoint).await;

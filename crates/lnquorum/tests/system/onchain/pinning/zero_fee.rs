@@ -84,7 +84,7 @@ async fn assert_claim_is_confirmed(
     value_sat: u64,
 ) {
     let claim = testbed
-        .wait_for_claim(&[find_output(commitment, value_sat)], None)
+        .wait_for_claim(&list_outputs(commitment, value_sat), None)
         .await;
     assert!(claim.height.is_some());
 }

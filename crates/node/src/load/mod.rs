@@ -254,7 +254,7 @@ mod tests {
             tokio::time::advance(Duration::from_millis(1)).await;
             run_steps(&load, 8, 5);
         }
-        let _guards: Vec<_> = (0..1_000).map(|_| load.start_step()).collect();
+        let _guards: Vec<_> = (0..2_000).map(|_| load.start_step()).collect();
         run_steps(&load, 600, 300);
         assert!(!load.is_congested());
         run_steps(&load, 4_000, 300);

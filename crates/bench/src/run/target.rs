@@ -40,6 +40,8 @@ pub enum TargetOptions {
         operator_directory: PathBuf,
         /// The peer addresses of standby nodes, which the peers try in turn with the node's.
         standby_addresses: Vec<SocketAddr>,
+        /// The control addresses of `sim-peers` processes that run the peers in place of the bench.
+        shard_addresses: Vec<SocketAddr>,
     },
 }
 
@@ -100,6 +102,7 @@ impl Target {
                 node_directory,
                 operator_directory,
                 standby_addresses,
+                ..
             } => {
                 peer_addresses = standby_addresses;
                 check_deployed_workload(workload)?;
@@ -150,9 +153,15 @@ impl Target {
                 ..PeerOptions::new(workload.seed).with_format(format)
             },
         };
-        let peers = match &testbed {
-            Some(testbed) => connect_peers(testbed.get_peers_address()).await?,
-            None => Peers::start(peers_config.clone()),
+        let peers = match (&testbed, options) {
+            (Some(testbed), _) => connect_peers(testbed.get_peers_address()).await?,
+            (
+                _,
+                TargetOptions::Deployed {
+                    shard_addresses, ..
+                },
+            ) if !shard_addresses.is_empty() => Peers::connect_shards(shard_addresses).await?,
+            _ => Peers::start(peers_config.clone()),
         };
         let mut nodes = vec![(node.control_listen, node_directory)];
         let standby = testbed.iter().flat_map(|testbed| &testbed.standby);

@@ -33,6 +33,9 @@ pub struct Args {
     /// With --node-dir: the peer address of a standby node, which the peers also try.
     #[arg(long, requires = "node_dir")]
     standby_address: Vec<SocketAddr>,
+    /// With --node-dir: the control address of a `sim-peers` process that runs a part of the peers.
+    #[arg(long, requires = "node_dir")]
+    peers_address: Vec<SocketAddr>,
 }
 
 /// Prints progress to stderr and the result to stdout. Fails if a promise was broken.
@@ -44,6 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             node_directory,
             operator_directory,
             standby_addresses: args.standby_address,
+            shard_addresses: args.peers_address,
         },
         None => TargetOptions::Local {
             executable: std::env::current_exe()?,

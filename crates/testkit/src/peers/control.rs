@@ -14,17 +14,19 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
-use super::{Peers, PeersConfig, QUEUE_CAPACITY};
+use super::{Peers, PeersConfig, QUEUE_CAPACITY, Shard};
 
-/// Both sides send it first. The last byte is the format's version.
-const PREAMBLE: [u8; 8] = *b"lnqpeer\x01";
+/// Both sides send it first, and the controller then the [`Shard`]. The last byte is the format's version.
+const PREAMBLE: [u8; 8] = *b"lnqpeer\x02";
 
 /// Accepts one controller on `listener`, and runs the peers until it disconnects.
 pub async fn serve_control_socket(listener: TcpListener, config: PeersConfig) -> io::Result<()> {
     let (mut stream, _) = listener.accept().await?;
     drop(listener);
     exchange_preamble(&mut stream).await?;
-    let mut peers = Peers::start(config);
+    let mut shard = [0; size_of::<Shard>()];
+    stream.read_exact(&mut shard).await?;
+    let mut peers = Peers::start_shard(config, borsh::from_slice(&shard)?, &[]);
     relay_frames(stream, &mut peers.events, &peers.commands).await
 }
 
@@ -32,8 +34,13 @@ impl Peers {
     /// Takes control of the `lnquorum sim-peers` process at `address`. If the connection fails,
     /// `events` ends.
     pub async fn connect(address: SocketAddr) -> io::Result<Self> {
+        Self::connect_shard(address, Shard::ALL).await
+    }
+
+    pub(super) async fn connect_shard(address: SocketAddr, shard: Shard) -> io::Result<Self> {
         let mut stream = TcpStream::connect(address).await?;
         exchange_preamble(&mut stream).await?;
+        stream.write_all(&borsh::to_vec(&shard)?).await?;
         let (commands, mut command_receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
         let mut tasks = JoinSet::new();
@@ -58,7 +65,7 @@ async fn exchange_preamble(stream: &mut TcpStream) -> io::Result<()> {
     if preamble != PREAMBLE {
         return Err(io::Error::new(
             io::ErrorKind::InvalidData,
-            "not a sim-peers control connection, version 1",
+            "not a sim-peers control connection, version 2",
         ));
     }
     Ok(())

@@ -14,6 +14,7 @@ mod funding;
 pub(crate) mod keys;
 pub(crate) mod musig;
 mod peer;
+mod shards;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use crate::clock::Timestamp;
 use crate::ledger::LedgerClient;
 use funding::FundingRequest;
 use peer::{Input, Peer};
+use shards::Shard;
 
 /// The dust limit of simulated channels. Workload HTLCs must not be below it.
 pub const DUST_LIMIT_SAT: u64 = 354;
@@ -129,6 +131,14 @@ impl Peers {
     /// # Panics
     /// If a saved channel is malformed.
     pub fn resume(config: PeersConfig, saved_channels: &[(u32, SavedChannel)]) -> Self {
+        Self::start_shard(config, Shard::ALL, saved_channels)
+    }
+
+    fn start_shard(
+        config: PeersConfig,
+        shard: Shard,
+        saved_channels: &[(u32, SavedChannel)],
+    ) -> Self {
         let (commands, command_receiver) = mpsc::channel(QUEUE_CAPACITY);
         let (event_sender, events) = mpsc::channel(QUEUE_CAPACITY);
         let (funding_requests, funding_receiver) = mpsc::channel(QUEUE_CAPACITY);
@@ -143,7 +153,10 @@ impl Peers {
             peer_indexes: RwLock::default(),
         });
         let mut tasks = JoinSet::new();
-        for (peer_index, inputs) in (0..).zip(input_receivers) {
+        for (peer_index, inputs) in (0..)
+            .zip(input_receivers)
+            .filter(|(index, _)| shard.contains(*index))
+        {
             let mut peer = Peer::new(peer_index, Arc::clone(&shared));
             for (_, saved) in (saved_channels.iter()).filter(|(index, _)| *index == peer_index) {
                 peer.restore_channel(saved);

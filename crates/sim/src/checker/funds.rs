@@ -23,6 +23,8 @@ const HTLC_VALUES_SAT: RangeInclusive<u64> = 100_000..=2_000_000;
 const FEERATE_FACTOR: u64 = 2;
 /// Each replacement adds at least 1 sat/vB, and two resolvers can replace each other's claims.
 const REPLACEMENT_MARGIN_SAT_PER_VB: u64 = 5;
+/// The largest child of a zero-fee commitment, whose fee our anchor spend must exceed.
+const MAX_CHILD_VSIZE: usize = 1_000;
 
 pub(crate) struct Funds {
     ledger: Ledger,
@@ -191,7 +193,8 @@ impl Funds {
                 // The child of a funding transaction pays for both.
                 vsize += usize::from(transaction.input.len() == 1) * parent.vsize();
             } else if output.value.to_sat() <= ANCHOR_SAT {
-                vsize += parent.vsize();
+                let replaces_pin = self.has_contest() && find_shared_anchor(&parent).is_some();
+                vsize += parent.vsize() + usize::from(replaces_pin) * MAX_CHILD_VSIZE;
                 outputs_at_stake.extend(parent.output);
             } else {
                 outputs_at_stake.push(output);

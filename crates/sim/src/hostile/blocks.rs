@@ -11,6 +11,7 @@ use super::actions::Focus;
 use super::peer_spends::CONTEST_DELAY_BLOCKS;
 use super::{ActionResult, Adversary, CHANNEL_SLOTS};
 use crate::{Property, Violation};
+use lnquorum_testkit::shared_anchor::find_shared_anchor;
 
 /// Longer than a request's timeout, so a watchtower that sends nothing for this long is idle.
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
@@ -192,7 +193,10 @@ impl Adversary {
         self.pass_blocks(3).await?;
         for (slot, commitment) in CHANNEL_SLOTS.into_iter().zip(commitments) {
             if self.find_close(slot).is_none() {
-                self.broadcast_transaction(commitment)?;
+                match find_shared_anchor(&commitment) {
+                    Some(_) => self.pin_shared_anchor(commitment)?,
+                    None => self.broadcast_transaction(commitment)?,
+                }
             }
         }
         self.pass_deadlines().await?;

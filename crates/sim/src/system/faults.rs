@@ -19,15 +19,15 @@ use lnquorum_testkit::peers::{ConnectionAction, DropPoint};
 const DROPPED_MESSAGE_TYPES: [u16; 6] = [128, 130, 131, 132, 133, 136];
 
 /// The methods without which a process can still follow blocks and broadcast.
-pub(super) const OPTIONAL_METHODS: [&str; 6] = [
+pub(super) const OPTIONAL_METHODS: [&str; 5] = [
     "scantxoutset",
     "estimatesmartfee",
     "getrawtransaction",
     "getmempoolentry",
     "getmempoolinfo",
-    "submitpackage",
 ];
-const ESSENTIAL_METHODS: [&str; 4] = [
+const ESSENTIAL_METHODS: [&str; 5] = [
+    "submitpackage",
     "getblockchaininfo",
     "getblock",
     "gettxout",

@@ -11,7 +11,9 @@ use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
 
+use super::ledger_account::confirm_spend;
 use super::scenario::*;
+use crate::node::fixture::{FORWARD_MSAT, Fixture};
 
 /// Has the first peer keep its commitment with four HTLCs, then settles them all, so that only the
 /// voters' history explains that commitment. Returns our balance on the second channel.
@@ -220,4 +222,52 @@ async fn a_breach_that_the_follower_saw_before_the_record_is_punished_without_an
     tokio::task::yield_now().await;
     onchain.update_records([record]);
     wait_for_penalties(&scenario, &breach).await;
+}
+
+/// The peer has no balance, so only an HTLC of an earlier commitment's record proves the secret.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_breach_without_a_balance_of_the_peer_is_punished() {
+    let mut fixture = Fixture::start().await;
+    fixture.deposit_to_wallet(2 * FUNDING_SAT).await;
+    let opening = fixture
+        .control
+        .open_channel(fixture.get_peer_id(1), FUNDING_SAT);
+    let opened = opening.await.unwrap();
+    let channel_id = opened.channel_id;
+    fixture.confirm_channel(channel_id).await;
+    fixture.outgoing = channel_id;
+    let payment_id = fixture.send_forward(Resolution::Hold).await;
+    fixture.wait_until_both_idle(1).await;
+    fixture
+        .wait_for_outcome(fixture.send_forward(Resolution::Fail).await)
+        .await;
+    let resolution = Resolution::Fail;
+    for action in [
+        ChannelAction::Misbehave(Misbehavior::SaveCommitment),
+        ChannelAction::ResolveHtlc {
+            payment_id,
+            resolution,
+        },
+    ] {
+        fixture.send_action(channel_id, action).await;
+    }
+    fixture.wait_until_both_idle(0).await;
+    fixture
+        .send_action(
+            channel_id,
+            ChannelAction::Broadcast(CommitmentChoice::Saved),
+        )
+        .await;
+    let funding_outpoint = bitcoin::OutPoint::new(opened.funding_txid, 0);
+    let breach = confirm_spend(&fixture.ledger, funding_outpoint)
+        .await
+        .transaction;
+    let htlc_sat = FORWARD_MSAT / 1000;
+    assert_eq!(
+        list_claimable_values_sat(&breach),
+        [htlc_sat, FUNDING_SAT - htlc_sat]
+    );
+    let penalty = confirm_spend(&fixture.ledger, find_output(&breach, htlc_sat)).await;
+    // Only the revocation key has the key path.
+    assert_eq!(penalty.transaction.input[0].witness.len(), 1);
 }

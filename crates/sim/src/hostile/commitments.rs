@@ -130,7 +130,7 @@ impl Adversary {
         &mut self,
         slot: Slot,
     ) -> Result<Transaction, ScriptError> {
-        if self.simulation.draw_bool(0.4) {
+        if self.simulation.draw_bool(0.5) {
             return self.draw_local_commitment(slot);
         }
         let revoked_count = self.count_peer_revocations(slot);
@@ -142,16 +142,20 @@ impl Adversary {
         Ok(signed.transaction.clone())
     }
 
-    /// Has each unrevoked commitment of ours signed, often two, and returns one.
+    /// Has each unrevoked commitment of ours signed, usually two, and returns one, usually the older.
     fn draw_local_commitment(&mut self, slot: Slot) -> Result<Transaction, ScriptError> {
-        if self.simulation.draw_bool(0.5) {
+        if self.simulation.draw_bool(0.8) {
             self.hold_next_commitment(slot).ok();
         }
         let state = self.node.get_state(slot)?;
         self.node.targets = self.shuffle_honest_voters();
         let held = (state.revoked_count..).map_while(|number| state.get_local_commitment(number));
         let signed = Vec::from_iter(held.filter_map(|commitment| self.sign_close(commitment).ok()));
-        require_item(self.simulation.draw_item(&signed))
+        let chosen = match self.simulation.draw_bool(0.75) {
+            true => signed.first(),
+            false => signed.last(),
+        };
+        require_item(chosen.cloned())
     }
 
     /// Returns the number of the peer's secrets in steps that have a quorum of votes.

@@ -230,7 +230,7 @@ impl Adversary {
         self.simulation
             .count_event("closes/commitments that the adversary pinned");
         self.simulation.funds.record_contest();
-        if self.simulation.draw_bool(0.6) {
+        if self.simulation.draw_bool(0.85) {
             self.broadcast_transaction(grandchild)?;
         }
         Ok(())

@@ -23,7 +23,10 @@ pub(super) struct VoterView<'a> {
 impl Adversary {
     /// Stalls the bitcoind of an honest voter, or lets a stalled one catch up. At most K-1 lag.
     pub(super) fn toggle_ledger_view(&mut self, _: Slot) -> ActionResult {
-        let (simulation, voter) = (&self.simulation, self.shuffle_honest_voters()[0]);
+        let (simulation, mut voters) = (&self.simulation, self.shuffle_honest_voters());
+        // A device is preferred, because its view also decides what it signs.
+        voters[..2].sort_by_key(|&voter| !self.node.cluster.is_device(voter));
+        let voter = voters[0];
         let heights = &mut self.links.borrow_mut().stalled_heights;
         if heights.remove(&voter).is_none() && heights.len() + 1 < simulation.plan.shape.0.into() {
             simulation.count_event("faults/stalled ledger views");

@@ -7,7 +7,7 @@ use lnquorum_testkit::mutation::EXPECTED_VIOLATION_VARIABLE;
 use parking_lot::Mutex;
 
 pub const FAILED_SEED_PREFIX: &str = "failed seed ";
-const SEARCHED_SEED_COUNT: u64 = 5000;
+const SEARCHED_SEED_COUNT: u64 = 15_000;
 
 fn count_threads() -> usize {
     std::thread::available_parallelism().unwrap().get()

@@ -15,7 +15,7 @@ use crate::{
     ChannelContext, ChannelError, CommitmentFormat, CommitmentKeys, HtlcKeys, OutputKind, Side,
     get_shared_anchor_script, is_htlc_trimmed,
     scripts::{HtlcScriptFields, build_anchor_tree, build_htlc_tree, build_second_level_tree},
-    taproot::{TaprootTree, build_p2tr_script, hash_leaf},
+    taproot::{TaprootTree, hash_leaf},
 };
 
 /// The most HTLCs that one party can have offered on a commitment of any format.
@@ -131,8 +131,6 @@ struct PlannedOutput {
     kind: OutputKind,
     /// For an HTLC, the leaf that its second-level transaction spends.
     second_level_leaf: Option<TapLeafHash>,
-    /// The summands of the output key, until [`compute_output_scripts`] has set the script.
-    key_and_tweak: Option<(Point, [u8; 32])>,
 }
 
 impl PlannedOutput {
@@ -144,15 +142,15 @@ impl PlannedOutput {
             },
             kind,
             second_level_leaf: None,
-            key_and_tweak: None,
         }
     }
 
-    fn from_tree(kind: OutputKind, amount_sat: u64, tree: &TaprootTree) -> Self {
-        Self {
-            key_and_tweak: Some(tree.compute_key_and_tweak()),
-            ..Self::new(kind, amount_sat, ScriptBuf::new())
-        }
+    fn from_tree(
+        kind: OutputKind,
+        amount_sat: u64,
+        tree: &TaprootTree,
+    ) -> Result<Self, ChannelError> {
+        Ok(Self::new(kind, amount_sat, tree.build_script_pubkey()?))
     }
 
     /// BIP 69 order, then the expiry. The id only makes the order of identical HTLCs deterministic.
@@ -183,24 +181,24 @@ impl ChannelContext {
         let format = parameters.format;
         let untrimmed = self.list_untrimmed_htlcs(content);
         let point = &content.per_commitment_point;
-        let (keys, htlc_keys) = if untrimmed.is_empty() {
-            (CommitmentKeys::derive(parameters, owner, point)?, None)
-        } else {
-            let (keys, htlc_keys) =
-                CommitmentKeys::derive_with_htlc_keys(parameters, owner, point)?;
-            (keys, Some(htlc_keys))
-        };
+        let keys = CommitmentKeys::derive(parameters, owner, point)?;
+        let htlc_keys = (!untrimmed.is_empty())
+            .then(|| HtlcKeys::derive(parameters, point))
+            .transpose()?;
 
-        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len());
+        let mut planned = self.plan_balance_outputs(content, &keys, untrimmed.len())?;
         if let Some(htlc_keys) = &htlc_keys {
             planned.extend(plan_htlc_outputs(
                 format, owner, &keys, htlc_keys, &untrimmed,
             )?);
         }
-        self.add_anchors(&mut planned, owner, &keys);
-        let second_level_tree =
-            htlc_keys.map(|_| build_second_level_tree(&keys, parameters.get_contest_delay(owner)));
-        let second_level_script = compute_output_scripts(&mut planned, second_level_tree)?;
+        self.add_anchors(&mut planned, owner, &keys)?;
+        let second_level_script = htlc_keys
+            .map(|_| {
+                build_second_level_tree(&keys, parameters.get_contest_delay(owner))
+                    .build_script_pubkey()
+            })
+            .transpose()?;
         // The anchors exceed the funding amount if the funder's balance does not cover them.
         self.check_total_msat(
             planned
@@ -289,7 +287,7 @@ impl ChannelContext {
         content: &CommitmentContent,
         keys: &CommitmentKeys,
         untrimmed_htlc_count: usize,
-    ) -> Vec<PlannedOutput> {
+    ) -> Result<Vec<PlannedOutput>, ChannelError> {
         let (parameters, owner) = (self.parameters(), content.owner);
         let funder_cost_sat = parameters
             .format
@@ -318,7 +316,7 @@ impl ChannelContext {
                 OutputKind::ToLocal,
                 amount_sat,
                 &tree,
-            ));
+            )?);
         }
         if let Some(amount_sat) = to_remote_sat {
             planned.push(PlannedOutput::new(
@@ -327,11 +325,16 @@ impl ChannelContext {
                 self.build_to_remote_script(owner),
             ));
         }
-        planned
+        Ok(planned)
     }
 
     /// Adds the anchors to `planned`, which has all other outputs of a commitment of `owner`.
-    fn add_anchors(&self, planned: &mut Vec<PlannedOutput>, owner: Side, keys: &CommitmentKeys) {
+    fn add_anchors(
+        &self,
+        planned: &mut Vec<PlannedOutput>,
+        owner: Side,
+        keys: &CommitmentKeys,
+    ) -> Result<(), ChannelError> {
         let values = planned.iter().map(|planned| planned.output.value.to_sat());
         let unassigned_sat = values.fold(self.parameters().funding_sat, u64::saturating_sub);
         let [owner_has_stake, counterparty_has_stake] = [OutputKind::ToRemote, OutputKind::ToLocal]
@@ -344,43 +347,24 @@ impl ChannelContext {
             .parameters()
             .format
             .list_anchors(unassigned_sat, has_stake);
-        planned.extend(anchors.map(|(amount_sat, side)| match side {
-            None => {
-                let script = get_shared_anchor_script().into();
-                PlannedOutput::new(OutputKind::SharedAnchor, amount_sat, script)
-            }
-            Some(side) if side == owner => {
-                let tree = build_anchor_tree(&keys.delayed_key.key);
-                PlannedOutput::from_tree(OutputKind::Anchor(side), amount_sat, &tree)
-            }
-            Some(side) => {
-                let script = self.build_counterparty_anchor_script(owner);
-                PlannedOutput::new(OutputKind::Anchor(side), amount_sat, script)
-            }
-        }));
+        for (amount_sat, side) in anchors {
+            planned.push(match side {
+                None => {
+                    let script = get_shared_anchor_script().into();
+                    PlannedOutput::new(OutputKind::SharedAnchor, amount_sat, script)
+                }
+                Some(side) if side == owner => {
+                    let tree = build_anchor_tree(&keys.delayed_key.key);
+                    PlannedOutput::from_tree(OutputKind::Anchor(side), amount_sat, &tree)?
+                }
+                Some(side) => {
+                    let script = self.build_counterparty_anchor_script(owner);
+                    PlannedOutput::new(OutputKind::Anchor(side), amount_sat, script)
+                }
+            });
+        }
+        Ok(())
     }
-}
-
-/// Sets the script of each of `outputs` that has a tree, and returns that of `second_level_tree`.
-fn compute_output_scripts(
-    outputs: &mut [PlannedOutput],
-    second_level_tree: Option<TaprootTree>,
-) -> Result<Option<ScriptBuf>, ChannelError> {
-    let pairs: Vec<_> = outputs
-        .iter()
-        .filter_map(|planned| planned.key_and_tweak)
-        .chain(second_level_tree.map(|tree| tree.compute_key_and_tweak()))
-        .collect();
-    let keys = Point::add_tweaks(pairs.iter().copied())?;
-    let mut scripts = keys.iter().map(|key| build_p2tr_script(&key.to_x_only()));
-    let pending = outputs
-        .iter_mut()
-        .filter(|planned| planned.key_and_tweak.is_some());
-    for (planned, script) in pending.zip(&mut scripts) {
-        planned.output.script_pubkey = script;
-        planned.key_and_tweak = None;
-    }
-    Ok(scripts.next())
 }
 
 fn build_htlc_transactions(
@@ -436,7 +420,7 @@ fn build_htlc_transactions(
     htlc_outputs.map(build_transaction).collect()
 }
 
-/// If `htlcs` fill more than one task, this also computes their scripts, in parallel.
+/// Runs in parallel if `htlcs` fill more than one task.
 fn plan_htlc_outputs(
     format: CommitmentFormat,
     owner: Side,
@@ -444,21 +428,14 @@ fn plan_htlc_outputs(
     htlc_keys: &HtlcKeys,
     htlcs: &[&Htlc],
 ) -> Result<Vec<PlannedOutput>, ChannelError> {
-    let plan_outputs = |htlcs: &[&Htlc]| -> Vec<_> {
-        htlcs
-            .iter()
-            .map(|htlc| plan_htlc_output(format, owner, keys, htlc_keys, htlc))
-            .collect()
-    };
+    let plan_output = |htlc: &&Htlc| plan_htlc_output(format, owner, keys, htlc_keys, htlc);
     if htlcs.len() <= HTLCS_PER_TASK {
-        return Ok(plan_outputs(htlcs));
+        return htlcs.iter().map(plan_output).collect();
     }
-    let chunks = htlcs.par_chunks(HTLCS_PER_TASK).map(|chunk| {
-        let mut outputs = plan_outputs(chunk);
-        compute_output_scripts(&mut outputs, None).map(|_| outputs)
-    });
-    let chunks: Vec<_> = chunks.collect::<Result<_, _>>()?;
-    Ok(chunks.into_iter().flatten().collect())
+    let chunks = htlcs.par_chunks(HTLCS_PER_TASK);
+    chunks
+        .flat_map_iter(|chunk| chunk.iter().map(plan_output))
+        .collect()
 }
 
 fn plan_htlc_output(
@@ -467,12 +444,12 @@ fn plan_htlc_output(
     keys: &CommitmentKeys,
     htlc_keys: &HtlcKeys,
     htlc: &Htlc,
-) -> PlannedOutput {
+) -> Result<PlannedOutput, ChannelError> {
     let tree = build_htlc_tree(format, owner, keys, htlc_keys, &htlc.as_terms());
-    PlannedOutput {
+    Ok(PlannedOutput {
         second_level_leaf: Some(hash_leaf(&tree.first_leaf)),
-        ..PlannedOutput::from_tree(OutputKind::Htlc(*htlc), htlc.amount_msat / 1000, &tree)
-    }
+        ..PlannedOutput::from_tree(OutputKind::Htlc(*htlc), htlc.amount_msat / 1000, &tree)?
+    })
 }
 
 /// Maps one item per HTLC in order, in parallel if there are many.

@@ -89,21 +89,9 @@ impl SigningKey {
 impl DerivedKey {
     /// Derives the key of `basepoint` for `per_commitment_point`.
     pub fn derive(basepoint: &Point, per_commitment_point: &Point) -> Result<Self, ChannelError> {
-        let [key] = Self::derive_all([basepoint], per_commitment_point)?;
-        Ok(key)
-    }
-
-    /// [`Self::derive`] for each of `basepoints`, at a lower cost.
-    fn derive_all<const COUNT: usize>(
-        basepoints: [&Point; COUNT],
-        per_commitment_point: &Point,
-    ) -> Result<[Self; COUNT], ChannelError> {
-        let pairs = basepoints.map(|point| (*point, hash_points(per_commitment_point, point)));
-        let keys = Point::add_tweaks(pairs)?;
-        Ok(std::array::from_fn(|index| Self {
-            key: keys[index],
-            tweak: pairs[index].1,
-        }))
+        let tweak = hash_points(per_commitment_point, basepoint);
+        let key = basepoint.add_tweak(&tweak)?;
+        Ok(Self { key, tweak })
     }
 
     /// Describes this key, which was derived from `basepoint`, as the signer of a script path.
@@ -129,26 +117,6 @@ impl CommitmentKeys {
             delayed_key: DerivedKey::derive(basepoint, per_commitment_point)?,
         })
     }
-
-    /// [`Self::derive`] and [`HtlcKeys::derive`] together, at a lower cost.
-    pub(crate) fn derive_with_htlc_keys(
-        parameters: &ChannelParameters,
-        owner: Side,
-        per_commitment_point: &Point,
-    ) -> Result<(Self, HtlcKeys), ChannelError> {
-        let basepoints = [
-            &parameters.get_keys(owner).delayed_payment_basepoint,
-            &parameters.local_keys.htlc_basepoint,
-            &parameters.remote_keys.htlc_basepoint,
-        ];
-        let [delayed_key, local, remote] =
-            DerivedKey::derive_all(basepoints, per_commitment_point)?;
-        let keys = Self {
-            revocation_key: derive_revocation_key(parameters, owner, per_commitment_point)?,
-            delayed_key,
-        };
-        Ok((keys, HtlcKeys { local, remote }))
-    }
 }
 
 impl HtlcKeys {
@@ -157,12 +125,12 @@ impl HtlcKeys {
         parameters: &ChannelParameters,
         per_commitment_point: &Point,
     ) -> Result<Self, ChannelError> {
-        let basepoints = [
-            &parameters.local_keys.htlc_basepoint,
-            &parameters.remote_keys.htlc_basepoint,
-        ];
-        let [local, remote] = DerivedKey::derive_all(basepoints, per_commitment_point)?;
-        Ok(Self { local, remote })
+        let derive_key =
+            |keys: &PartyKeys| DerivedKey::derive(&keys.htlc_basepoint, per_commitment_point);
+        Ok(Self {
+            local: derive_key(&parameters.local_keys)?,
+            remote: derive_key(&parameters.remote_keys)?,
+        })
     }
 
     /// Returns the HTLC key of `side`.

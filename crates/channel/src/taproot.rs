@@ -1,6 +1,6 @@
 //! BIP 341 outputs with at most two leaves.
 //!
-//! Keys stay full points throughout. `bitcoin`'s taproot builder would tweak each key by itself.
+//! Keys stay full points throughout. `bitcoin`'s taproot builder would not use [`Point::add_tweak`].
 
 use bitcoin::{
     ScriptBuf, TapLeafHash, TapNodeHash, TapTweakHash, WitnessVersion,
@@ -29,15 +29,9 @@ impl TaprootTree {
         .to_byte_array()
     }
 
-    /// Returns the pair for [`Point::add_tweaks`] whose sum is the output key.
-    pub fn compute_key_and_tweak(&self) -> (Point, [u8; 32]) {
-        let tweak = compute_tap_tweak(&self.internal_key, Some(&self.compute_merkle_root()));
-        (to_even_y(&self.internal_key), tweak)
-    }
-
     pub fn compute_output_key(&self) -> Result<Point, ChannelError> {
-        let (key, tweak) = self.compute_key_and_tweak();
-        Ok(key.add_tweak(&tweak)?)
+        let tweak = compute_tap_tweak(&self.internal_key, Some(&self.compute_merkle_root()));
+        apply_tap_tweak(&self.internal_key, &tweak)
     }
 
     pub fn build_script_pubkey(&self) -> Result<ScriptBuf, ChannelError> {

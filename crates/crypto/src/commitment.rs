@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
 use zeroize::Zeroizing;
 
-use crate::point::add_generator_multiples;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 use crate::schnorr::SigningEquation;
 use crate::shamir::compute_lagrange_coefficient;
@@ -226,6 +225,8 @@ fn compute_offsets(salt: &[u8; 32], slot: u32, number: u64) -> [Scalar; 2] {
 }
 
 fn add_offsets(points: [Point; 2], offsets: [Scalar; 2]) -> Result<PublicNonce, CryptoError> {
-    let sums = add_generator_multiples(&[(points[0], offsets[0]), (points[1], offsets[1])])?;
-    Ok(PublicNonce([sums[0], sums[1]]))
+    Ok(PublicNonce([
+        points[0].add_generator_multiple(&offsets[0])?,
+        points[1].add_generator_multiple(&offsets[1])?,
+    ]))
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use bitcoin::secp256k1::{self, All, PublicKey, Secp256k1, SecretKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use k256::elliptic_curve::{BatchNormalize, point::AffineCoordinates};
+use k256::elliptic_curve::{BatchNormalize, Field, point::AffineCoordinates};
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use zeroize::Zeroizing;
 
@@ -13,6 +13,19 @@ use crate::CryptoError;
 use crate::scalar::{encode_scalar, parse_scalar, reduce_scalar};
 
 pub(crate) static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
+
+/// The base-256 digits of a scalar.
+const DIGIT_COUNT: usize = 32;
+
+/// Entry `[row][digit - 1]` is `digit * 256^row * G`. The table takes 510 KiB. Its access pattern
+/// reveals the scalar, so it serves public scalars only.
+static GENERATOR_MULTIPLES: LazyLock<[Box<[Point]>; DIGIT_COUNT]> = LazyLock::new(|| {
+    std::array::from_fn(|row| {
+        let base = derive_point(&Scalar::from(256u32).pow_vartime([row as u64]));
+        let multiples = std::iter::successors(Some(base), |point| sum_points([point, &base]));
+        multiples.take(u8::MAX.into()).collect()
+    })
+});
 
 /// A secp256k1 point other than infinity.
 ///
@@ -64,16 +77,6 @@ impl Point {
         self.add_generator_multiple(&parse_scalar(tweak)?)
     }
 
-    /// [`Self::add_tweak`] for each `(point, tweak)` pair, in order, with one field inversion for all.
-    pub fn add_tweaks(
-        pairs: impl IntoIterator<Item = (Self, [u8; 32])>,
-    ) -> Result<Vec<Self>, CryptoError> {
-        let pairs = pairs
-            .into_iter()
-            .map(|(point, tweak)| Ok((point, parse_scalar(&tweak)?)));
-        add_generator_multiples(&pairs.collect::<Result<Vec<_>, CryptoError>>()?)
-    }
-
     /// Returns `a * p + b * q`, with `a` and `b` reduced modulo the group order. Variable time: all
     /// arguments must be public.
     pub fn combine_linear(
@@ -86,8 +89,19 @@ impl Point {
         sum_points(products.iter().flatten()).ok_or(CryptoError::PointAtInfinity)
     }
 
+    /// Returns `self + factor * G`. Variable time: `factor` must be public. Unlike `add_exp_tweak`,
+    /// a sum of table entries needs no doubling.
     pub(crate) fn add_generator_multiple(&self, factor: &Scalar) -> Result<Self, CryptoError> {
-        let sum = self.0.add_exp_tweak(&CONTEXT, &convert_scalar(factor));
+        // Copying the entries before the sum overlaps their cache misses.
+        let (mut summands, mut summand_count) = ([self.0; DIGIT_COUNT + 1], 1);
+        let digits = encode_scalar(factor).into_iter().rev();
+        for (row, digit) in GENERATOR_MULTIPLES.iter().zip(digits) {
+            if let Some(index) = digit.checked_sub(1) {
+                summands[summand_count] = row[usize::from(index)].0;
+                summand_count += 1;
+            }
+        }
+        let sum = PublicKey::combine_keys(&summands.each_ref()[..summand_count]);
         sum.map(Self).map_err(|_| CryptoError::PointAtInfinity)
     }
 
@@ -143,23 +157,6 @@ impl From<&Point> for CompressedPoint {
     }
 }
 
-/// Returns `point + factor * G` for each of `pairs`. Variable time: the factors must be public.
-pub(crate) fn add_generator_multiples(
-    pairs: &[(Point, Scalar)],
-) -> Result<Vec<Point>, CryptoError> {
-    // For one pair libsecp256k1 is faster; `k256` gains by sharing the field inversion.
-    if let [(point, factor)] = pairs {
-        return Ok(vec![point.add_generator_multiple(factor)?]);
-    }
-    let sums: Vec<_> = (pairs.iter())
-        .map(|(point, factor)| {
-            ProjectivePoint::mul_by_generator_vartime(factor) + point.to_affine()
-        })
-        .collect();
-    let sums = ProjectivePoint::batch_normalize_vartime(sums.as_slice());
-    sums.iter().map(Point::from_affine).collect()
-}
-
 /// Returns the sum of `points`, or `None` for infinity.
 pub(crate) fn sum_points<'a>(points: impl IntoIterator<Item = &'a Point>) -> Option<Point> {
     let keys: Vec<&PublicKey> = points.into_iter().map(|point| &point.0).collect();
@@ -203,29 +200,46 @@ impl BorshDeserialize for Point {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
-    #[test]
-    fn batch_of_tweaks_agrees_with_libsecp256k1() {
-        let secret = reduce_scalar(&[0xa7; 32]);
-        // The last factor makes the final addition a doubling.
-        let factors = (0..u8::MAX).map(|byte| reduce_scalar(&[byte; 32]));
-        let pairs: Vec<_> = (factors.chain([-Scalar::ONE, secret]))
-            .map(|factor| (derive_point(&secret), factor))
-            .collect();
-        let expected = (pairs.iter()).map(|(_, factor)| derive_point(&(secret + factor)));
-        assert_eq!(add_generator_multiples(&pairs), Ok(expected.collect()));
+    fn assert_tweak_matches_libsecp256k1(secret: &Scalar, factor: &Scalar) {
+        let point = derive_point(secret);
+        let expected = point.0.add_exp_tweak(&CONTEXT, &convert_scalar(factor));
+        let expected = expected.map_err(|_| CryptoError::PointAtInfinity);
+        assert_eq!(point.add_generator_multiple(factor), expected.map(Point));
     }
 
     #[test]
-    fn sum_at_infinity_is_an_error_at_any_index() {
-        let secret = reduce_scalar(&[3; 32]);
-        for (pair_count, index) in [(1, 0), (3, 0), (3, 1), (3, 2)] {
-            let mut pairs = vec![(derive_point(&secret), secret); pair_count];
-            pairs[index].1 = -secret;
-            let result = add_generator_multiples(&pairs);
-            assert_eq!(result, Err(CryptoError::PointAtInfinity));
+    fn every_table_entry_matches_libsecp256k1() {
+        for index in 0..DIGIT_COUNT {
+            for digit in 0..=u8::MAX {
+                let mut factor = [0; 32];
+                factor[index] = digit;
+                assert_tweak_matches_libsecp256k1(&Scalar::ONE, &reduce_scalar(&factor));
+            }
         }
-        assert_eq!(add_generator_multiples(&[]), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn sum_at_infinity_is_an_error() {
+        let secret = reduce_scalar(&[3; 32]);
+        let result = derive_point(&secret).add_generator_multiple(&-secret);
+        assert_eq!(result, Err(CryptoError::PointAtInfinity));
+    }
+
+    proptest! {
+        #[test]
+        fn tweak_matches_libsecp256k1(secret: [u8; 32], factor: [u8; 32], prefix_length in 0..24usize) {
+            let mut low_digits = factor;
+            low_digits[..prefix_length].fill(0);
+            let [secret, factor, low_digits] = [&secret, &factor, &low_digits].map(reduce_scalar);
+            // With `-low_digits`, an intermediate sum is infinity.
+            for secret in [secret, low_digits, -low_digits] {
+                assert_tweak_matches_libsecp256k1(&secret, &factor);
+                assert_tweak_matches_libsecp256k1(&secret, &-Scalar::ONE);
+            }
+        }
     }
 }

@@ -31,8 +31,9 @@ pub struct ClientOptions {
     /// Whether outputs are requested with the votes, which saves one round for each. If not, only
     /// the fallback is used. See `journal/vote-locked-outputs.md`.
     pub vote_locked_outputs: bool,
-    /// The step rate from which only one quorum validates each step, which saves device CPU time
-    /// and costs a timeout when a voter stalls. See `journal/standby-devices.md`.
+    /// The step rate from which only one quorum validates each step, and requests share frames. That
+    /// saves device CPU time, and costs a timeout when a voter stalls. Distant devices stand by at any
+    /// rate. See `journal/standby-devices.md`.
     pub standby_steps_per_s: f64,
     /// How long a request to a voter, and a call that logs nothing, may take.
     pub request_timeout: Duration,
@@ -55,7 +56,7 @@ impl ClientOptions {
             start_time: unix_time,
             offload_computation: true,
             vote_locked_outputs: true,
-            standby_steps_per_s: 1100.0,
+            standby_steps_per_s: 100.0,
             request_timeout: Duration::from_secs(10),
             slot_pool_size: NodeLimits::default().slot_pool_size,
             nonce_pool_size: 2304,

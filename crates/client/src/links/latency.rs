@@ -129,12 +129,13 @@ impl Ranking {
 
     /// Returns the devices that are not marked slow.
     pub fn list_responsive(&self, signer_count: usize) -> DeviceSet {
-        let threshold = self.compute_slow_threshold(signer_count);
-        let responsive = self
-            .0
-            .iter()
-            .filter(|candidate| candidate.latency <= threshold);
-        responsive.map(|candidate| candidate.device).collect()
+        self.list_devices_within(self.compute_slow_threshold(signer_count))
+    }
+
+    /// Returns the devices whose latency is at most `max_latency`.
+    pub fn list_devices_within(&self, max_latency: Duration) -> DeviceSet {
+        let near = (self.0.iter()).filter(|candidate| candidate.latency <= max_latency);
+        near.map(|candidate| candidate.device).collect()
     }
 }
 

@@ -6,4 +6,5 @@ pub(crate) mod health;
 pub(crate) mod io_runtime;
 pub(crate) mod latency;
 pub(crate) mod link;
+mod pacing;
 pub(crate) mod tls;

@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, Request, VoterIndex};
+use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{
     Connection, Endpoint, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::links::io_runtime::IoRuntime;
-use crate::{Client, ClientOptions, RequestReceiver, ResponseSender, StoreLog, VoterLink};
+use crate::links::pacing::RequestPacer;
+use crate::{Client, ClientOptions, ResponseSender, StoreLog, VoterLink};
 
 /// The subdirectory of the node's data directory that holds the log.
 const LOG_DIRECTORY: &str = "client";
@@ -23,9 +24,6 @@ const _: () = assert!(MAX_REPORT_BYTES < MAX_FRAME_BYTES);
 
 /// A frame is sent once it reaches this size.
 const TARGET_FRAME_BYTES: usize = 256 << 10;
-
-/// How long a certificate waits for a request that an update needs.
-const CERTIFICATE_DELAY: Duration = Duration::from_millis(2);
 
 /// A connection that lasted this long resets the redial backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
@@ -124,7 +122,12 @@ impl Client {
             requests,
             responses,
         } = self.connect_voter(voter);
-        let writer = self.spawn_io(|client| write_requests(client, requests, connection.sender));
+        let writer = self.spawn_io(|client| {
+            write_requests(
+                RequestPacer::new(client, voter, requests),
+                connection.sender,
+            )
+        });
         let reason = read_responses(connection.receiver, responses).await;
         writer.abort();
         tracing::debug!(voter, "the connection ended: {reason}");
@@ -140,29 +143,9 @@ fn build_options(directory: &CoordinatorDirectory) -> Result<ClientOptions> {
     ))
 }
 
-/// Waits for the next requests. Under high load, certificates alone wait for a further request, to
-/// share its system calls and wakeups on both sides.
-async fn collect_requests(
-    client: &Client,
-    requests: &mut RequestReceiver,
-) -> Option<Vec<(u64, Request)>> {
-    let mut batch = requests.receive_batch().await?;
-    let deadline = Instant::now() + CERTIFICATE_DELAY;
-    let is_certificate = |(_, request): &(u64, Request)| {
-        matches!(request, Request::Commit(_) | Request::Apply { .. })
-    };
-    while batch.iter().all(is_certificate)
-        && client.is_load_high()
-        && let Ok(more) = timeout_at(deadline, requests.receive_batch()).await
-    {
-        batch.extend(more?);
-    }
-    Some(batch)
-}
-
 /// Writes frames that each decode as a `Vec<(u64, Request)>`.
-async fn write_requests(client: Client, mut requests: RequestReceiver, sender: FrameSender) {
-    'connection: while let Some(batch) = collect_requests(&client, &mut requests).await {
+async fn write_requests(mut requests: RequestPacer, sender: FrameSender) {
+    'connection: while let Some(batch) = requests.receive_batch().await {
         let mut remaining = batch.into_iter().peekable();
         while remaining.peek().is_some() {
             let (mut frame, mut request_count) = (vec![0; 4], 0u32);

@@ -192,9 +192,6 @@ impl StepDriver {
     /// large step is a high load by itself. Returns `None` if the step goes to all voters.
     fn plan_standby(&self, step: &Step, planned: Option<&PlannedSession>) -> Option<Standby> {
         let client = &self.client;
-        if count_peer_signatures(&step.operations) < LARGE_JOB_COUNT && !client.is_load_high() {
-            return None;
-        }
         let signers = planned.map_or(DeviceSet::EMPTY, PlannedSession::signers);
         let (ranking, now) = (client.rank_devices(), Instant::now());
         let responds_within = |voter, max_latency| {
@@ -207,13 +204,17 @@ impl StepDriver {
                 .signer_rotation
                 .fetch_add(1, Ordering::Relaxed)
         };
-        Standby::plan(
+        let mut standby = Standby::plan(
             client.cluster(),
             &ranking,
             signers,
             now,
             responds_within,
             advance_rotation,
-        )
+        )?;
+        if count_peer_signatures(&step.operations) < LARGE_JOB_COUNT && !client.has_standby_rate() {
+            standby.request_spare_votes();
+        }
+        Some(standby)
     }
 }

@@ -7,7 +7,7 @@ mod certification;
 mod decision;
 pub(crate) mod driver;
 #[cfg(test)]
-mod fixture;
+pub(crate) mod fixture;
 mod precheck;
 mod promise_tally;
 pub(crate) mod proposer;

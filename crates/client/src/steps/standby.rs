@@ -1,8 +1,8 @@
-//! Under high load, a step goes to one quorum only, and the other devices stand by.
+//! A step goes to the voters that can form its quorum in time, and the other devices stand by.
 //!
 //! A device on standby gets the step with its certificate, and records it without a curve
-//! operation. The price is a timeout if a member of the quorum stalls, so under ordinary load every
-//! voter gets every step, unless that holds a large commitment. See `journal/standby-devices.md`.
+//! operation. The price is a timeout if a member of the quorum stalls. So at a low rate, a device
+//! that would vote before that timeout casts a spare vote. See `journal/standby-devices.md`.
 //!
 //! No I/O and no clock.
 
@@ -24,6 +24,8 @@ const LATE_MARGIN: Duration = Duration::from_millis(10);
 pub(crate) struct Standby {
     /// The devices that have not been asked, fastest first.
     devices: Vec<VoterIndex>,
+    /// The devices whose votes would not be late.
+    near_devices: DeviceSet,
     /// The voters whose votes are to form the quorum.
     expected_voters: VoterSet,
     started_at: Option<Instant>,
@@ -61,11 +63,17 @@ impl Standby {
         let others = ranking.iter_devices();
         Some(Self {
             devices: others.filter(|device| !asked.contains(*device)).collect(),
+            near_devices: ranking.list_devices_within(max_latency),
             expected_voters: asked,
             started_at: Some(now),
             reference_vote_count: quorum + 1 - signer_count,
             late_at: None,
         })
+    }
+
+    /// Leaves only those devices on standby whose votes would be late anyway.
+    pub fn request_spare_votes(&mut self) {
+        (self.devices).retain(|device| !self.near_devices.contains(*device));
     }
 
     pub fn get_expected_voters(&self) -> VoterSet {

@@ -89,6 +89,14 @@ impl SlotReport {
 }
 
 impl VoterSlot {
+    /// [`SlotReport::has_votes`], without building the report.
+    fn has_reportable_votes(&self) -> bool {
+        !self.votes.pending.is_empty()
+            || self.get_proposal().is_some()
+            || self.votes.close_request.is_some()
+            || self.votes.get_ballot() > 0
+    }
+
     fn build_report(&self, slot: Slot, known_step_count: u64) -> SlotReport {
         SlotReport {
             slot,
@@ -166,10 +174,9 @@ impl Voter {
                 .step_counts
                 .get(index as usize)
                 .map_or(0, |count| *count);
-            let report = record.build_report(slot, known_count);
             let is_later = record.count_steps() > known_count;
-            if is_later || report.has_votes() {
-                candidates.push((report, is_later));
+            if is_later || record.has_reportable_votes() {
+                candidates.push((record.build_report(slot, known_count), is_later));
             }
         }
         drop(records);

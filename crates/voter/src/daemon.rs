@@ -19,9 +19,10 @@ use crate::clock::Clock;
 use crate::committer::{run_committer, sync_writes};
 use crate::exporter::serve_metrics;
 use crate::history::{StoreReader, run_history_maintenance};
+use crate::loading::load_records;
 use crate::metrics::Metrics;
 use crate::network::Network;
-use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter, mark_intact};
+use crate::records::{STORE_DIRECTORY, create_voter, mark_intact};
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
@@ -99,9 +100,7 @@ fn load_service(
     let mut voter = create_voter(&directory)?;
     voter.set_record_reader(Box::new(StoreReader(store.clone())));
     voter.archive_states(store.list_deleted_histories());
-    store.scan(RECORD_TABLE, |_, value| {
-        voter.load_record(value).map_err(VoterError::Record)
-    })?;
+    load_records(&store, &voter)?;
     let is_device = directory.group_keys.is_some();
     let accounts: &[Account] = if is_device {
         &[Account::FeeReserve]

@@ -13,6 +13,7 @@ mod exporter;
 mod fair_queue;
 mod history;
 mod interceptor;
+mod loading;
 mod metrics;
 mod network;
 mod records;

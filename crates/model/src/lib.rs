@@ -1,7 +1,7 @@
 //! Exhaustive [Stateright](stateright) models of one channel. The crate's root models separate hold
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
 //! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
-//! [`forwards`] has two channels and the ledger.
+//! [`forwards`] has two channels and the ledger, and [`rotation`] two rosters.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
 //! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
@@ -11,6 +11,7 @@
 pub mod ballots;
 pub mod decisions;
 pub mod forwards;
+pub mod rotation;
 pub mod timeouts;
 
 mod config;

@@ -7,6 +7,7 @@ mod exhaustive;
 mod forwards;
 mod instances;
 mod large;
+mod rotation;
 mod timeouts;
 
 use std::fmt::Debug;

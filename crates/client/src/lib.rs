@@ -20,6 +20,7 @@ mod client;
 mod clock;
 mod closing;
 mod decaying_count;
+mod drain;
 mod error;
 mod history;
 mod links;

@@ -49,7 +49,7 @@ struct PoolState {
 }
 
 impl SlotPool {
-    pub fn insert_slot(&self, slot: Slot, statements: Statements) {
+    fn insert_slot(&self, slot: Slot, statements: Statements) {
         let mut state = self.state.lock();
         state.next_slot = state.next_slot.max(slot + 1);
         state.slots.insert(slot, statements);
@@ -121,6 +121,16 @@ impl Client {
                 .await
         });
         flatten_task_result(task.await)
+    }
+
+    /// Puts a logged slot into the pool, unless its share points are from before a rotation.
+    pub(crate) fn load_free_slot(&self, slot: Slot, statements: Statements) {
+        let cluster = self.cluster();
+        if cluster.manifest().lineage.is_none()
+            || (statements.first()).is_some_and(|first| cluster.verify_attested(first).is_ok())
+        {
+            self.shared.slot_pool.insert_slot(slot, statements);
+        }
     }
 
     /// Keeps the pool full.

@@ -40,6 +40,9 @@ pub enum CryptoError {
     /// This device's share does not lie on the polynomial of an endorsement.
     #[error("the endorsement of the share points is invalid")]
     InvalidEndorsement,
+    /// A device has sent a wrong summand of a correction.
+    #[error("the corrected sharing does not have the secret's point")]
+    InvalidCorrection,
     /// A key generation contribution has an invalid signature, length or ciphertext.
     #[error("the key generation contribution of device {device} is invalid")]
     InvalidContribution {

@@ -1,5 +1,6 @@
 //! A device's PRF keys, one for each group that it belongs to.
 
+use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +11,7 @@ use crate::error::check_length;
 use crate::hash::evaluate_prf;
 use crate::scalar::reduce_scalar;
 use crate::shamir::evaluate_group_polynomial;
-use crate::{CryptoError, Digest, Threshold};
+use crate::{CarriedSecrets, CryptoError, Digest, Threshold};
 
 /// All the threshold key material of one device.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, ZeroizeOnDrop)]
@@ -23,6 +24,10 @@ pub struct GroupKeys {
     #[borsh(skip)]
     #[zeroize(skip)]
     share_coefficients: Vec<Scalar>,
+    /// Public, and stored in the manifest.
+    #[borsh(skip)]
+    #[zeroize(skip)]
+    pub(crate) carried: Arc<CarriedSecrets>,
 }
 
 /// A device's public commitments to its group keys, in the order of its groups.
@@ -40,6 +45,7 @@ impl GroupKeys {
             device,
             keys,
             share_coefficients: Vec::new(),
+            carried: Arc::default(),
         };
         threshold.collect_devices([device])?;
         check_length(
@@ -54,6 +60,11 @@ impl GroupKeys {
             })
             .collect();
         Ok(group_keys)
+    }
+
+    /// Gives keys from a rotation their shares of the earlier secrets.
+    pub fn set_carried_secrets(&mut self, carried: Arc<CarriedSecrets>) {
+        self.carried = carried;
     }
 
     /// The cluster's K-of-N parameters.

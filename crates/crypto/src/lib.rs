@@ -7,6 +7,7 @@
 //! |---|---|
 //! | authenticate votes | [`IdentityKey`], [`Attestation`] |
 //! | set up a cluster | [`Threshold`], [`KeyGeneration`], [`GroupKeys`] |
+//! | rotate the keys | [`Carrier`], [`CarriedSecret`] |
 //! | channel and wallet keys | [`SlotKeys`], [`SharedKey`] |
 //! | revocation secrets | [`TermList`] |
 //! | sign a new message | [`SigningJob`], [`GroupKeys::sign_share`], [`ShareCombiner`] |
@@ -16,6 +17,7 @@
 
 mod attestation;
 mod batch;
+mod carry;
 mod combiner;
 mod commitment;
 mod error;
@@ -43,6 +45,9 @@ mod vote_lock;
 
 pub use attestation::{Attestation, AttestationVerifier};
 pub use batch::SignatureBatch;
+pub use carry::{
+    CarriedSecret, CarriedSecrets, Carrier, CarryTarget, CorrectionShare, MaskKey, SecretId,
+};
 pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
 pub use error::CryptoError;

@@ -1,23 +1,24 @@
-//! Per-commitment secrets with a Shamir sharing (VPSS1), which only data of format 2 has.
+//! Per-commitment secrets with a Shamir sharing (VPSS1), from data of format 2 or from a rotation.
 //!
 //! Devices release the secrets of such points, and check the [`Endorsement`] in a step that format 2
 //! left pending. No request releases an endorsement share, so no new point can pass that check.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use k256::Scalar;
+use zeroize::Zeroizing;
 
 use crate::error::check_length;
 use crate::point::CompressedPoint;
 use crate::scalar::{encode_scalar, reduce_scalar};
 use crate::shamir::{compute_lagrange_coefficient, evaluate_lagrange_basis};
 use crate::{
-    AssembledSecret, CryptoError, DeviceSet, GroupKeys, Point, PointId, SharedKey, Terms,
+    AssembledSecret, CryptoError, DeviceSet, GroupKeys, Point, PointId, SecretId, SharedKey, Terms,
     Threshold, hash_tagged,
 };
 
 /// The share points of devices 0 to K-2. With the per-commitment point they determine all others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SharePoints(Box<[CompressedPoint]>);
+pub struct SharePoints(pub(crate) Box<[CompressedPoint]>);
 
 /// A device's share of an [`Endorsement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,8 +32,12 @@ pub struct Endorsement(pub Box<[EndorsementShare]>);
 impl GroupKeys {
     /// Returns this device's share of the secret of `id`, as one term. Releasing it revokes the state.
     pub fn derive_secret_share(&self, id: PointId) -> Terms {
-        let share = self.derive_share("share/per-commitment", &id);
-        Terms(vec![encode_scalar(&share)])
+        Terms(vec![encode_scalar(&self.derive_commitment_share(id))])
+    }
+
+    pub(crate) fn derive_commitment_share(&self, id: PointId) -> Zeroizing<Scalar> {
+        (self.derive_carried_share(SecretId::Commitment(id.slot, id.number)))
+            .unwrap_or_else(|| self.derive_share("share/per-commitment", &id))
     }
 
     /// Returns this device's share of the endorsement of `point`. It must never leave the device.

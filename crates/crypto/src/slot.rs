@@ -5,10 +5,19 @@ use k256::Scalar;
 use zeroize::Zeroizing;
 
 use crate::point::{CompressedPoint, derive_point};
-use crate::{CryptoError, GroupKeys, Point, PublicNonce, SharedKey, Threshold};
+use crate::{
+    CarryTarget, CryptoError, GroupKeys, Point, PublicNonce, SecretId, SharedKey, Threshold,
+};
 
 const KEY_COUNT: usize = 5;
 const SECRET_COUNT: usize = KEY_COUNT + 4;
+const KEY_KINDS: [KeyKind; KEY_COUNT] = [
+    KeyKind::Funding,
+    KeyKind::Revocation,
+    KeyKind::Payment,
+    KeyKind::DelayedPayment,
+    KeyKind::Htlc,
+];
 
 /// One of a slot's five signing keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -76,9 +85,7 @@ impl GroupKeys {
 
     /// Returns this device's share points for `slot`.
     pub fn compute_slot_share_points(&self, slot: u32) -> SlotSharePoints {
-        use KeyKind::{DelayedPayment, Funding, Htlc, Payment, Revocation};
-        let keys = [Funding, Revocation, Payment, DelayedPayment, Htlc]
-            .map(|kind| self.compute_share_point(KeyLabel::Slot(slot, kind)));
+        let keys = KEY_KINDS.map(|kind| self.compute_share_point(KeyLabel::Slot(slot, kind)));
         let nonces = [0, 1].map(|pair_index| {
             self.derive_base_nonce_shares(slot, pair_index)
                 .each_ref()
@@ -93,7 +100,28 @@ impl GroupKeys {
     }
 
     pub(crate) fn derive_key_share(&self, label: KeyLabel) -> Zeroizing<Scalar> {
-        self.derive_share("share/key", &label)
+        let id = match label {
+            KeyLabel::Wallet => SecretId::Wallet,
+            KeyLabel::Slot(slot, kind) => SecretId::Slot(slot, kind as u8),
+        };
+        (self.derive_carried_share(id)).unwrap_or_else(|| self.derive_share("share/key", &label))
+    }
+
+    /// Returns the share of the secret at `index` in [`SlotSharePoints`].
+    pub(crate) fn derive_slot_share(&self, slot: u32, index: u8) -> Option<Zeroizing<Scalar>> {
+        match index.checked_sub(KEY_COUNT as u8) {
+            None => {
+                Some(self.derive_key_share(KeyLabel::Slot(slot, KEY_KINDS[usize::from(index)])))
+            }
+            Some(index @ ..4) => Some(self.derive_base_nonce_share(slot, index / 2, index % 2)),
+            Some(_) => None,
+        }
+    }
+
+    fn derive_base_nonce_share(&self, slot: u32, pair_index: u8, index: u8) -> Zeroizing<Scalar> {
+        let id = SecretId::Slot(slot, KEY_COUNT as u8 + 2 * pair_index + index);
+        (self.derive_carried_share(id))
+            .unwrap_or_else(|| self.derive_share("share/base-nonce", &(slot, pair_index, index)))
     }
 
     pub(crate) fn derive_base_nonce_shares(
@@ -101,10 +129,7 @@ impl GroupKeys {
         slot: u32,
         pair_index: u8,
     ) -> Zeroizing<[Scalar; 2]> {
-        Zeroizing::new(
-            [0u8, 1]
-                .map(|index| *self.derive_share("share/base-nonce", &(slot, pair_index, index))),
-        )
+        Zeroizing::new([0u8, 1].map(|index| *self.derive_base_nonce_share(slot, pair_index, index)))
     }
 }
 
@@ -165,6 +190,24 @@ impl SlotKeys {
                         .map(|sharing| sharing.public_key),
                 )
             }),
+        }
+    }
+
+    /// The slot's nine secrets, for a rotation.
+    pub fn iter_carry_targets(&self) -> impl Iterator<Item = CarryTarget> {
+        (0..)
+            .zip(self.public_keys)
+            .map(|(index, point)| CarryTarget {
+                id: SecretId::Slot(self.slot, index),
+                point,
+                terms: None,
+            })
+    }
+
+    pub(crate) fn with_share_points(&self, share_points: Box<[CompressedPoint]>) -> Self {
+        Self {
+            share_points,
+            ..*self
         }
     }
 

@@ -15,6 +15,7 @@ use crate::error::check_length;
 use crate::hash::evaluate_prf;
 use crate::point::{CompressedPoint, derive_point, multiply_generator};
 use crate::scalar::{encode_scalar, reduce_scalar};
+use crate::shamir::evaluate_group_polynomial;
 use crate::{CryptoError, DeviceSet, Digest, GroupKeys, Point, Threshold, hash_tagged};
 
 /// Names one per-commitment point.
@@ -310,6 +311,28 @@ impl TermList {
             ));
         }
         Ok(verified)
+    }
+
+    /// Converts the terms of `keys` into that device's share of a Shamir sharing of the secret.
+    pub(crate) fn derive_shamir_share(
+        &self,
+        keys: &GroupKeys,
+        slot: u32,
+        number: u64,
+    ) -> Zeroizing<Scalar> {
+        let (threshold, device) = (keys.threshold(), keys.device());
+        let weighted = Vec::from_iter(self.iter_weighted(slot, number));
+        let (terms, mut share) = (
+            keys.derive_term_scalars(slot, number),
+            Zeroizing::new(Scalar::ZERO),
+        );
+        for ((group_index, group), term) in threshold.iter_device_groups(device).zip(terms.iter()) {
+            if let Some((.., weight)) = weighted.iter().find(|entry| entry.0 == group_index) {
+                let outsiders = threshold.devices().difference(group);
+                *share += evaluate_group_polynomial(outsiders, device) * weight * term;
+            }
+        }
+        share
     }
 
     /// The group index, point and weight of each undisputed entry.

@@ -174,7 +174,16 @@ impl Cluster {
 
     /// Checks one voter's signature on `digest`.
     pub fn verify_vote(&self, digest: &Digest, vote: &Vote) -> Result<(), Refusal> {
-        self.voters()
+        self.verify_vote_of(self.voters(), digest, vote)
+    }
+
+    fn verify_vote_of(
+        &self,
+        voters: &[PublicIdentity],
+        digest: &Digest,
+        vote: &Vote,
+    ) -> Result<(), Refusal> {
+        voters
             .get(usize::from(vote.voter))
             .filter(|identity| self.verifier.verify(identity, digest, &vote.attestation))
             .map(drop)
@@ -187,6 +196,7 @@ impl Cluster {
     }
 
     /// Checks that `votes` are signatures on `digest` of at least `quorum` voters, in index order.
+    /// All are of one roster, which may be an earlier one: its honest voters have erased their keys.
     pub fn verify_quorum(
         &self,
         digest: &Digest,
@@ -199,9 +209,15 @@ impl Cluster {
                 vote_count: votes.len(),
             }));
         }
-        votes
-            .iter()
-            .try_for_each(|vote| self.verify_vote(digest, vote))
+        let verify_votes = |voters: &[PublicIdentity]| {
+            (votes.iter()).try_for_each(|vote| self.verify_vote_of(voters, digest, vote))
+        };
+        verify_votes(self.voters()).or_else(|refusal| {
+            let rosters =
+                (self.manifest.lineage.iter()).flat_map(|lineage| &lineage.earlier_voters);
+            let is_valid = rosters.rev().any(|voters| verify_votes(voters).is_ok());
+            is_valid.then_some(()).ok_or(refusal)
+        })
     }
 }
 

@@ -7,6 +7,7 @@
 //! | the rules of a step | [`Transition`], [`Rule`] |
 //! | what devices sign | [`Subject`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | a close after a split vote | [`BallotEntry`], [`BallotProposal`] |
+//! | a change of the roster | [`Seal`], [`Lineage`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
 
@@ -28,6 +29,7 @@ mod offer;
 mod point;
 mod quorum;
 mod refusal;
+mod rotation;
 mod rule;
 mod settings;
 mod settings_version;
@@ -56,6 +58,7 @@ pub use offer::*;
 pub use point::*;
 pub use quorum::*;
 pub use refusal::*;
+pub use rotation::*;
 pub use rule::*;
 pub use settings::*;
 pub use sign_checks::*;

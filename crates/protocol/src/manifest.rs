@@ -1,11 +1,13 @@
 //! The roster and the manifest, which every participant holds.
 
+use std::sync::Arc;
+
 use bitcoin::Network;
 use bitcoin::constants::ChainHash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, SharedKey, Threshold, hash_tagged};
 
-use crate::Settings;
+use crate::{Lineage, Settings};
 
 /// The voters of a cluster.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -25,8 +27,8 @@ impl Roster {
     }
 }
 
-/// The result of key generation. It never changes; amendments replace only its settings.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+/// The result of key generation. Amendments replace its settings, and a rotation its voters and keys.
+#[derive(Clone, Debug, PartialEq, BorshSerialize)]
 pub struct Manifest {
     /// The voters.
     pub roster: Roster,
@@ -36,11 +38,17 @@ pub struct Manifest {
     pub wallet_key: SharedKey,
     /// Settings version 0.
     pub settings: Settings,
+    /// `None` before the first rotation. The encoding of a first manifest gives the cluster id.
+    #[borsh(skip)]
+    pub lineage: Option<Arc<Lineage>>,
 }
 
 impl Manifest {
     /// Returns the cluster id, which every signed statement names.
     pub fn compute_cluster_id(&self) -> Digest {
-        hash_tagged("lnquorum/manifest/v1", self)
+        match &self.lineage {
+            Some(lineage) => lineage.cluster_id,
+            None => hash_tagged("lnquorum/manifest/v1", self),
+        }
     }
 }

@@ -79,12 +79,13 @@ impl TermStatement {
 }
 
 impl CommitmentPoint {
-    /// Returns a device's part of the secret, for the sharing that this point names.
+    /// Returns a device's part of the secret, for the sharing that this point names or a rotation gave it.
     pub fn derive_terms(&self, keys: &GroupKeys, slot: Slot) -> Terms {
         let number = self.number;
+        let id = PointId { slot, number };
         match self.sharing {
-            Sharing::Weighted(_) => keys.derive_terms(slot, number),
-            Sharing::Shamir(_) => keys.derive_secret_share(PointId { slot, number }),
+            Sharing::Weighted(_) if !keys.is_carried(id) => keys.derive_terms(slot, number),
+            _ => keys.derive_secret_share(id),
         }
     }
 

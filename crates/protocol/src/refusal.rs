@@ -41,8 +41,8 @@ pub enum Refusal {
     /// A nonce of the signing plan was used, has expired or predates a restart. Retry with others.
     #[error("a nonce of the signing plan is unknown")]
     UnknownNonce,
-    /// The device is frozen for recovery and casts no more votes on steps.
-    #[error("the device is frozen for recovery")]
+    /// The voter is frozen for recovery, or sealed for a rotation, and casts no more votes on steps.
+    #[error("the voter is frozen for recovery, or sealed for a rotation")]
     Frozen,
     /// The sender's role does not allow the request.
     #[error("the sender's key may not make this request")]

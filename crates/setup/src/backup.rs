@@ -1,4 +1,4 @@
-//! Backups. They hold no channel record, so only their configuration can be stale.
+//! Backups. They hold no channel record, so they stay valid until a rotation.
 
 use std::path::Path;
 
@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::file::{PRIVATE_MODE, Record, read_file, write_file};
 use crate::key_file::StoredKeys;
+use crate::rotation::format::{read_with_rotation, write_with_rotation};
 use crate::{
     CONFIG_FILE, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, SetupError,
     create_private_directory,
@@ -29,16 +30,20 @@ pub fn create_backup(directory: &Path, output_path: &Path) -> Result<bool, Setup
         config: read_file(&directory.join(CONFIG_FILE))?,
     };
     backup.verify(&directory.join(KEY_FILE))?;
-    backup.write(output_path)?;
-    Ok(matches!(backup.keys, StoredKeys::Encrypted(_)))
+    let is_encrypted = matches!(backup.keys, StoredKeys::Encrypted(_));
+    let rotation = backup.manifest.rotation.clone();
+    write_with_rotation(backup, rotation, output_path)?;
+    Ok(is_encrypted)
 }
 
 /// Restores the backup at `backup_path` into `directory`, which must have no key file. A
 /// configuration in `directory` is kept, because it can have later edits. Returns whether one was.
 pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<bool, SetupError> {
     refuse_existing_file(&directory.join(KEY_FILE))?;
-    let backup = Backup::read(backup_path)?;
+    let (mut backup, rotation) = read_with_rotation::<Backup>(backup_path)?;
+    backup.manifest.rotation = rotation;
     backup.manifest.verify(backup_path)?;
+    (backup.manifest).check_against_installed(directory, backup_path)?;
     backup.verify(backup_path)?;
     create_private_directory(directory)?;
     let config_path = directory.join(CONFIG_FILE);
@@ -46,7 +51,7 @@ pub fn restore_backup(backup_path: &Path, directory: &Path) -> Result<bool, Setu
     if !has_config {
         write_file(&config_path, &backup.config, PRIVATE_MODE)?;
     }
-    backup.manifest.write(&directory.join(MANIFEST_FILE))?;
+    backup.manifest.save(&directory.join(MANIFEST_FILE))?;
     backup.keys.write(&directory.join(KEY_FILE))?;
     Ok(has_config)
 }

@@ -44,7 +44,7 @@ struct Commitment {
 }
 
 /// Installs the manifest at `manifest_path` in a coordinator's `directory`, and adds the voters'
-/// addresses to its configuration unless it lists some.
+/// addresses to its configuration unless it lists some. After a rotation, it updates those that have changed.
 pub fn join_cluster(
     directory: &Path,
     manifest_path: &Path,
@@ -57,17 +57,24 @@ pub fn join_cluster(
         let reason = format!("{} is a voter; run `setup keygen` instead", keys.name);
         return Err(SetupError::from_invalid_file(directory, reason));
     }
-    keys.bind_to_roster(fingerprint)?;
+    keys.bind_to_roster(manifest.get_first_fingerprint())?;
+    let installed = manifest.check_against_installed(directory, manifest_path)?;
     let config_path = directory.join(CONFIG_FILE);
     let mut config: CoordinatorConfig = read_toml(&config_path)?;
-    if config.voters.is_empty() {
-        let voters = manifest.roster.iter_voters();
-        config.voters = voters
-            .filter_map(|voter| Some((voter.name, voter.address.clone()?)))
-            .collect();
+    let configured = config.voters.clone();
+    for voter in manifest.roster.iter_voters() {
+        let mut old_voters = installed.iter().flat_map(|old| old.roster.iter_voters());
+        if configured.is_empty()
+            || old_voters.any(|old| old.name == voter.name && old.address != voter.address)
+        {
+            config.voters.remove(&voter.name);
+            (config.voters).extend(voter.address.clone().map(|address| (voter.name, address)));
+        }
+    }
+    if config.voters != configured {
         write_toml(&config_path, &config)?;
     }
-    manifest.write(&directory.join(MANIFEST_FILE))?;
+    manifest.save(&directory.join(MANIFEST_FILE))?;
     Ok(manifest)
 }
 
@@ -107,6 +114,14 @@ impl KeyCeremony {
     /// Takes every step that the files in the exchange directory allow. Repeating it publishes
     /// the same files again.
     pub fn advance(&mut self) -> Result<Progress, SetupError> {
+        match self.generate_keys()? {
+            Progress::Complete(manifest) => self.sign_manifest(*manifest),
+            waiting => Ok(waiting),
+        }
+    }
+
+    /// Runs the first two rounds. The resulting manifest is neither signed nor installed.
+    pub(crate) fn generate_keys(&mut self) -> Result<Progress, SetupError> {
         let device_count = usize::from(self.roster.threshold.n());
         if matches!(self.keys.name, Name::Device(_)) {
             let generation = self.build_generation()?;
@@ -125,10 +140,22 @@ impl KeyCeremony {
         if let Some(group_keys) = &self.keys.group_keys {
             self.publish_record(&self.build_commitment(group_keys))?;
         }
-        let mut manifest = match self.collect_records(device_count)? {
-            Ok(commitments) => self.build_manifest(commitments)?,
-            Err(waiting) => return Ok(waiting),
-        };
+        Ok(match self.collect_records(device_count)? {
+            Ok(commitments) => Progress::Complete(Box::new(self.build_manifest(commitments)?)),
+            Err(waiting) => waiting,
+        })
+    }
+
+    pub(crate) fn get_name(&self) -> Name {
+        self.keys.name
+    }
+
+    fn sign_manifest(&self, mut manifest: ManifestFile) -> Result<Progress, SetupError> {
+        let installed = ManifestFile::load(&self.directory.join(MANIFEST_FILE));
+        if installed.is_ok_and(|installed| installed.rotation.is_some()) {
+            let reason = "these keys are from a rotation, and cannot set up a cluster";
+            return Err(SetupError::from_invalid_file(&self.directory, reason));
+        }
         self.publish_record(&self.keys.identity.sign(&manifest.compute_digest()))?;
         manifest.signatures = match self.collect_records(self.roster.iter_voters().count())? {
             Ok(signatures) => signatures,
@@ -136,8 +163,8 @@ impl KeyCeremony {
         };
         manifest.verify(&self.exchange_directory)?;
         self.configure_dialing()?;
-        manifest.write(&self.directory.join(MANIFEST_FILE))?;
-        manifest.write(&self.exchange_directory.join(MANIFEST_FILE))?;
+        manifest.save(&self.directory.join(MANIFEST_FILE))?;
+        manifest.save(&self.exchange_directory.join(MANIFEST_FILE))?;
         Ok(Progress::Complete(Box::new(manifest)))
     }
 
@@ -213,11 +240,12 @@ impl KeyCeremony {
             )?,
             wallet_key: SharedKey::from_share_points(self.roster.threshold, &share_points)?,
             signatures: Vec::new(),
+            rotation: None,
         })
     }
 
     /// Makes a voter that neither listens nor dials dial every coordinator that has an address.
-    fn configure_dialing(&self) -> Result<(), SetupError> {
+    pub(crate) fn configure_dialing(&self) -> Result<(), SetupError> {
         let path = self.directory.join(CONFIG_FILE);
         let mut config: VoterConfig = read_toml(&path)?;
         if config.listen.is_some() || !config.dial.is_empty() {

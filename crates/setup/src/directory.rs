@@ -53,6 +53,7 @@ pub struct CoordinatorDirectory {
 impl VoterDirectory {
     /// Loads `directory`, and checks that its keys are those that the manifest commits to.
     pub fn load(directory: &Path) -> Result<Self, SetupError> {
+        crate::rotation::refuse_unfinished_switch(directory)?;
         Self::load_with_keys(directory, KeyFile::load(directory)?)
     }
 
@@ -68,8 +69,8 @@ impl VoterDirectory {
         Ok(Self {
             name: keys.name,
             config,
+            group_keys: keys.resolve_group_keys(&manifest),
             identity: keys.identity,
-            group_keys: keys.group_keys,
             manifest,
             data_directory: directory.join(DATA_DIRECTORY),
         })

@@ -41,6 +41,9 @@ pub enum SetupError {
         /// The fingerprint of the file.
         actual: Fingerprint,
     },
+    /// A step of a rotation is out of order, or the voters disagree.
+    #[error("cannot proceed with the rotation: {0}")]
+    Rotation(String),
     /// K or N is out of range.
     #[error(transparent)]
     Threshold(#[from] ThresholdError),

@@ -23,9 +23,14 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize {
     const KIND: &str;
     const VERSION: u32 = 1;
     const MODE: u32 = PUBLIC_MODE;
+    const MAX_BYTES: u64 = MAX_FILE_BYTES;
+
+    fn format_header() -> String {
+        format!("lnquorum {} {}\n", Self::KIND, Self::VERSION)
+    }
 
     fn write(&self, path: &Path) -> Result<(), SetupError> {
-        let mut bytes = format!("lnquorum {} {}\n", Self::KIND, Self::VERSION).into_bytes();
+        let mut bytes = Self::format_header().into_bytes();
         self.serialize(&mut bytes)
             .map_err(SetupError::from_io(path))?;
         let checksum = blake3::hash(&bytes);
@@ -34,13 +39,14 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize {
     }
 
     fn read(path: &Path) -> Result<Self, SetupError> {
-        Self::decode(&zeroize::Zeroizing::new(read_file(path)?), path)
+        let bytes = read_bounded_file(path, Self::MAX_BYTES)?;
+        Self::decode(&zeroize::Zeroizing::new(bytes), path)
     }
 
     /// Parses the content of a file. `path` appears only in errors.
     fn decode(bytes: &[u8], path: &Path) -> Result<Self, SetupError> {
         let build_error = |reason: String| SetupError::from_invalid_file(path, reason);
-        let header = format!("lnquorum {} {}\n", Self::KIND, Self::VERSION);
+        let header = Self::format_header();
         let (body, checksum) = bytes
             .strip_prefix(header.as_bytes())
             .and_then(<[u8]>::split_last_chunk::<CHECKSUM_BYTES>)
@@ -92,14 +98,18 @@ pub(crate) fn decode_text(bytes: &[u8]) -> Option<String> {
 }
 
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, SetupError> {
+    read_bounded_file(path, MAX_FILE_BYTES)
+}
+
+fn read_bounded_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, SetupError> {
     let read = || {
         let file = File::open(path)?;
         // Sized up front, so that no reallocation leaves a copy of a secret behind.
-        let mut bytes = Vec::with_capacity(file.metadata()?.len().min(MAX_FILE_BYTES) as usize + 1);
-        file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
-        if bytes.len() as u64 > MAX_FILE_BYTES {
+        let mut bytes = Vec::with_capacity(file.metadata()?.len().min(max_bytes) as usize + 1);
+        file.take(max_bytes + 1).read_to_end(&mut bytes)?;
+        if bytes.len() as u64 > max_bytes {
             return Err(io::Error::other(format!(
-                "the file exceeds {MAX_FILE_BYTES} bytes"
+                "the file exceeds {max_bytes} bytes"
             )));
         }
         Ok(bytes)

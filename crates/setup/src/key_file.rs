@@ -15,12 +15,14 @@ use crate::{DATA_DIRECTORY, Fingerprint, KEY_FILE, ManifestFile, Name, Passphras
 const PLAINTEXT_CAPACITY_BYTES: usize = 8 << 10;
 
 /// The decrypted content of a key file.
+#[derive(Clone)]
 pub struct KeyFile {
     /// The owner's role and index.
     pub name: Name,
     /// The key that signs votes or steps and authenticates links.
     pub identity: IdentityKey,
-    /// The roster that the operator confirmed. A key file serves one roster, ever.
+    /// The roster that the operator confirmed. A voter's keys serve only that one. For a
+    /// coordinator it is the first roster of its cluster.
     pub fingerprint: Option<Fingerprint>,
     /// A device's group keys, once generated.
     pub group_keys: Option<GroupKeys>,
@@ -129,6 +131,28 @@ impl KeyFile {
         self.save()
     }
 
+    /// Creates the key file of `directory`, with a new identity under this name and passphrase.
+    pub(crate) fn create_successor(self, directory: &Path) -> Result<Self, SetupError> {
+        let identity = IdentityKey::generate(&mut rand::rng());
+        let keys = Self::new(
+            directory.join(KEY_FILE),
+            self.name,
+            identity,
+            self.passphrase,
+        );
+        keys.save()?;
+        Ok(keys)
+    }
+
+    /// Returns a device's group keys, with the secrets that a rotation has carried to them.
+    pub(crate) fn resolve_group_keys(&self, manifest: &Manifest) -> Option<GroupKeys> {
+        let mut group_keys = self.group_keys.clone()?;
+        if let Some(carried) = manifest.get_carried_secrets() {
+            group_keys.set_carried_secrets(carried.clone());
+        }
+        Some(group_keys)
+    }
+
     /// Whether the file is encrypted.
     pub fn is_encrypted(&self) -> bool {
         self.passphrase.is_some()
@@ -157,8 +181,14 @@ impl KeyFile {
 
     /// Requires that these keys were generated for `manifest`, or have joined it.
     pub(crate) fn check_manifest(&self, manifest: &ManifestFile) -> Result<(), SetupError> {
+        if !self.name.is_voter() {
+            return self.check_roster(manifest.get_first_fingerprint());
+        }
+        if let Some(fingerprint) = self.fingerprint {
+            manifest.refuse_earlier_roster(fingerprint, &self.path)?;
+        }
         self.check_roster(manifest.roster.compute_fingerprint())?;
-        if self.name.is_voter() && !matches_manifest(self, &manifest.to_manifest()?) {
+        if !matches_manifest(self, &manifest.to_manifest()?) {
             let reason = format!("the keys of {} do not match the manifest", self.name);
             return Err(SetupError::from_invalid_file(&self.path, reason));
         }
@@ -191,7 +221,8 @@ impl KeyFile {
 
 /// Checks a device's group commitments and its share of the wallet key.
 fn matches_manifest(keys: &KeyFile, manifest: &Manifest) -> bool {
-    let (Name::Device(device), Some(group_keys)) = (keys.name, &keys.group_keys) else {
+    let (Name::Device(device), Some(group_keys)) = (keys.name, keys.resolve_group_keys(manifest))
+    else {
         return matches!((keys.name, &keys.group_keys), (Name::Witness(_), None));
     };
     let groups = manifest.roster.threshold.iter_device_groups(device);

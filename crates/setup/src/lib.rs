@@ -8,6 +8,7 @@
 //! | `keys.bin` | the identity key and, on a device, the group keys |
 //! | `manifest.bin` | the manifest, signed by all voters |
 //! | `approvals.bin` | on a device, the amendments that its [`Console`] has approved |
+//! | `rotation/` | on a voter, the next keys and the progress of a [`rotation`] |
 //! | `data/` | channel records |
 //!
 //! Set-up runs [`initialize_participant`] on every host, [`RosterFile::create`] once,
@@ -27,6 +28,7 @@ mod participant;
 mod passphrase;
 mod proposal_file;
 mod roster;
+pub mod rotation;
 
 pub use backup::{create_backup, restore_backup};
 pub use ceremony::{KeyCeremony, Progress, join_cluster};

@@ -9,6 +9,7 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Manifest};
 
 use crate::file::Record;
+use crate::rotation::format::{Rotation, read_with_rotation, write_with_rotation};
 use crate::{RosterFile, SetupError};
 
 /// The manifest with the voters' signatures. It holds no secret.
@@ -20,14 +21,22 @@ pub struct ManifestFile {
     pub(crate) wallet_key: SharedKey,
     /// One signature per voter, in roster order.
     pub(crate) signatures: Vec<Signature>,
+    /// Only [`Self::load`] and [`Self::save`] include it.
+    #[borsh(skip)]
+    pub(crate) rotation: Option<Rotation>,
 }
 
 impl ManifestFile {
     /// Reads the file at `path`, and verifies the roster and every voter's signature.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
-        let file = Self::read(path)?;
+        let (file, rotation) = read_with_rotation(path)?;
+        let file = Self { rotation, ..file };
         file.verify(path)?;
         Ok(file)
+    }
+
+    pub(crate) fn save(&self, path: &Path) -> Result<(), SetupError> {
+        write_with_rotation(self.clone(), self.rotation.clone(), path)
     }
 
     /// Returns the protocol's view of the manifest.
@@ -37,6 +46,7 @@ impl ManifestFile {
             group_commitments: self.group_commitments.clone(),
             wallet_key: self.wallet_key.clone(),
             settings: self.roster.to_settings()?,
+            lineage: (self.rotation.as_ref()).map(|rotation| rotation.lineage.clone()),
         })
     }
 
@@ -62,7 +72,10 @@ impl ManifestFile {
             &self.group_commitments,
             &self.wallet_key,
         );
-        hash_tagged("lnquorum/manifest-file/v1", &content)
+        match &self.rotation {
+            Some(rotation) => hash_tagged("lnquorum/manifest-file/v2", &(content, rotation)),
+            None => hash_tagged("lnquorum/manifest-file/v1", &content),
+        }
     }
 
     /// `path` is the file that an error names.

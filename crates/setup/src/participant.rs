@@ -132,7 +132,7 @@ pub fn initialize_participant(
     Ok((participant, public_path))
 }
 
-fn compute_host_id() -> Digest {
+pub(crate) fn compute_host_id() -> Digest {
     let machine_id = std::fs::read("/etc/machine-id").unwrap_or_default();
     hash_tagged(
         "lnquorum/host/v1",

@@ -13,7 +13,7 @@ use lnquorum_protocol::{Limits, Quorums, Roster, Settings};
 use crate::file::Record;
 use crate::{Name, Participant, SetupError};
 
-const ROSTER_FILE: &str = "roster.bin";
+pub(crate) const ROSTER_FILE: &str = "roster.bin";
 
 /// The hash of a [`RosterFile`], displayed as eight groups of eight hex digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -16,6 +16,9 @@ pub enum VoterError {
     /// A stored record cannot be decoded.
     #[error("cannot load the data directory: {0}")]
     Record(#[from] RecordError),
+    /// A file of the voter's directory or of a rotation is unusable.
+    #[error(transparent)]
+    Setup(#[from] lnquorum_setup::SetupError),
     /// The manifest is unusable.
     #[error(transparent)]
     Manifest(#[from] ManifestError),

@@ -190,8 +190,8 @@ impl Client {
             if shares.len() < self.get_signer_count() {
                 continue;
             }
-            match session.combine_shares(&state.keys, &shares, &local.signatures.partial_signature)
-            {
+            let keys = self.cluster().resolve_slot_keys(&state);
+            match session.combine_shares(&keys, &shares, &local.signatures.partial_signature) {
                 Ok(signature) => {
                     self.require_entry(local.slot)?
                         .data

@@ -407,9 +407,7 @@ impl Client {
                     log.annotations.lock().insert(slot, bytes);
                 }
             }
-            Record::FreeSlotV1 { slot, statements } => {
-                self.shared.slot_pool.insert_slot(slot, statements)
-            }
+            Record::FreeSlotV1 { slot, statements } => self.load_free_slot(slot, statements),
         }
     }
 }

@@ -181,6 +181,7 @@ impl Client {
         let point = state
             .get_point(number)
             .ok_or_else(|| ClientError::from(InvalidRequest::NoRevokedPoint))?;
+        let point = self.cluster().resolve_point(state.slot, point);
         let pairs = terms.iter().map(|(device, terms)| (*device, terms));
         let (secret, culprits) =
             match point.assemble_secret(self.cluster().threshold(), state.slot, pairs) {

@@ -328,7 +328,7 @@ impl Client {
         match label {
             KeyLabel::Wallet => Ok(self.cluster().manifest().wallet_key.clone()),
             KeyLabel::Slot(slot, kind) => (self.get_state(slot))
-                .map(|state| state.keys.get_key(kind))
+                .map(|state| self.cluster().resolve_slot_keys(&state).get_key(kind))
                 .ok_or(CryptoError::KeyMismatch("the job's slot is not reserved")),
         }
     }

@@ -39,6 +39,7 @@ pub fn build_cluster() -> Cluster {
             voters: Vec::from_iter((0..7).map(|voter| build_identity(voter).public_identity())),
         },
         group_commitments: Vec::new(),
+        lineage: None,
         wallet_key: SharedKey::from_share_points(threshold, &share_points).unwrap(),
         settings: Settings {
             version: 0,

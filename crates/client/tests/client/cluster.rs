@@ -144,6 +144,7 @@ impl TestCluster {
                     .collect(),
             },
             group_commitments: GroupCommitments::merge_all(threshold, &commitments).unwrap(),
+            lineage: None,
             wallet_key: SharedKey::from_share_points(threshold, &wallet_points).unwrap(),
             settings: Settings {
                 version: 0,

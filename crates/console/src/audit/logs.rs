@@ -165,6 +165,7 @@ fn audit_records(
             watermarks: Some(watermarks),
         });
     }
+    (evidence.states.iter_mut()).for_each(|state| cluster.resolve_sharings(state));
     report.merge_report(auditor.audit_slot(&evidence))
 }
 

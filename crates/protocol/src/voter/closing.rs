@@ -59,6 +59,11 @@ impl Voter {
             certificate.commitment.slot,
             certificate.commitment.content.number,
         );
+        if self.cluster.is_revoked_before_rotation(slot, number) {
+            return Err(self
+                .get_certified(slot)
+                .map_or(Missing::State(slot).into(), Refusal::Superseded));
+        }
         let state = self.with_validation_context(context, |validation_context| {
             certificate
                 .verify(validation_context)
@@ -74,7 +79,10 @@ impl Voter {
         let votes = &mut records.modify_votes(slot).votes;
         votes.bind_base_nonce(session.base_nonce_index(), session.compute_digest())?;
         votes.lower_sign_watermark(number);
-        if votes.log_output(Output::Signed { number, share }) {
+        // A rotation clears the output log, and keeps the certificates.
+        let mut signed = votes.close_certificates.iter();
+        let is_recorded = signed.any(|signed| signed.commitment == certificate.commitment);
+        if votes.log_output(Output::Signed { number, share }) && !is_recorded {
             votes.close_certificates.push(certificate);
         }
         Ok(share)

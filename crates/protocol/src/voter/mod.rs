@@ -25,6 +25,7 @@ mod recovery;
 mod reply;
 mod reported_votes;
 mod restart;
+mod sealing;
 mod signing;
 mod slot_record;
 mod step_log;
@@ -105,6 +106,7 @@ pub struct Voter {
     index: VoterIndex,
     keys: VoterKeys,
     lock_keys: VoteLockKeys,
+    is_sealed: bool,
     /// Never held during a curve operation.
     records: Mutex<Records>,
     /// Read while a vote is checked and recorded, and written while the epoch changes.
@@ -164,6 +166,7 @@ impl Voter {
             epoch_barrier: RwLock::default(),
             write_counter: WriteCounter::default(),
             record_reader: None,
+            is_sealed: false,
             nonces: Mutex::new(NoncePools::new(rng)),
             term_points: Mutex::default(),
             anchor_fees: Mutex::default(),
@@ -246,6 +249,7 @@ impl Voter {
     ) -> Result<Progress, Refusal> {
         self.authorize_request(&context.sender, &request)?;
         self.check_intact(&request, context)?;
+        self.check_unsealed(&request)?;
         self.check_state_source(&request, context)?;
         let _epoch_guard = self.check_epoch(&request, context)?;
         if let Some(slot) = request.slot()

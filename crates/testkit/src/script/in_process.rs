@@ -76,6 +76,7 @@ impl ClusterKeys {
         let manifest = Manifest {
             roster,
             group_commitments: GroupCommitments::merge_all(threshold, &commitments)?,
+            lineage: None,
             wallet_key: SharedKey::from_share_points(threshold, &wallet_points)?,
             settings: Settings {
                 version: 0,

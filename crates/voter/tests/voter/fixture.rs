@@ -61,6 +61,7 @@ impl Fixture {
                 voters,
             },
             group_commitments: GroupCommitments::merge_all(threshold, &commitments).unwrap(),
+            lineage: None,
             wallet_key: SharedKey::from_share_points(threshold, &points).unwrap(),
             settings: Settings {
                 version: 0,

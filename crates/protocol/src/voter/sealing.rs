@@ -1,0 +1,87 @@
+//! A voter's part in a rotation: its seal, and the end of its votes under the old roster.
+
+use lnquorum_crypto::hash_tagged;
+
+use super::Voter;
+use super::administration::Role;
+use super::records::RecordKey;
+use crate::{Refusal, Request, Seal, SealError, Slot, SlotSeal};
+
+impl Voter {
+    /// Summarizes the records of a voter that serves no request and has archived no state.
+    pub fn build_seal(&self, resolved_slots: &[Slot]) -> Result<Seal, SealError> {
+        let records = self.records.lock();
+        if records.has_lost_state {
+            return Err(SealError::LostState);
+        }
+        if records.administration.freeze.is_some() {
+            return Err(SealError::Frozen);
+        }
+        let slots = records.slots.iter().map(|(&slot, record)| {
+            let (certified, votes) = (record.certified.as_ref(), &record.votes);
+            let revoked_count = certified.map_or(0, |certified| certified.state.revoked_count);
+            let seal = SlotSeal {
+                state: certified.map(|certified| {
+                    let targets = certified.state.list_carry_targets();
+                    (certified.certificate.header.state, targets)
+                }),
+                has_pending_step: !votes.pending.is_empty() || record.get_proposal().is_some(),
+                is_in_ballot: votes.get_ballots().is_some(),
+                sign_watermark: votes.sign_watermark.map(|number| number.max(revoked_count)),
+                is_resolved: false,
+            };
+            (slot, seal)
+        });
+        let settings = records.administration.get_current_settings();
+        let mut seal = Seal {
+            epoch: records.epoch.as_ref().map(|signed| signed.epoch),
+            settings_digest: hash_tagged("lnquorum/sealed-settings/v1", &*settings),
+            slots: slots.collect(),
+        };
+        for slot in resolved_slots {
+            seal.slots.entry(*slot).or_default().is_resolved = true;
+        }
+        Ok(seal)
+    }
+
+    /// Makes this voter refuse the node, and every vote on a close. It still signs claims and
+    /// certified closes, and serves a recovery.
+    pub fn stop_voting(&mut self) {
+        self.is_sealed = true;
+    }
+
+    pub(super) fn check_unsealed(&self, request: &Request) -> Result<(), Refusal> {
+        let is_close_vote = matches!(
+            request,
+            Request::VoteClose(_)
+                | Request::EnterBallot { .. }
+                | Request::PrepareBallot { .. }
+                | Request::CommitBallot(_)
+        );
+        if self.is_sealed && (is_close_vote || Role::get_required(request) == Role::Node) {
+            return Err(Refusal::Frozen);
+        }
+        Ok(())
+    }
+
+    /// Prepares the records for the next roster, once the rotation is decided. It drops the pending
+    /// steps and proposals, which the seals show to have no quorum, and the output log, whose terms
+    /// are secrets of the old keys. The watermarks, ballots and base nonce sessions stay.
+    pub fn discard_old_votes(&self) {
+        let records = &mut *self.records.lock();
+        for (&slot, record) in &mut records.slots {
+            if record.get_proposal().is_some() {
+                record.promise = None;
+                records.dirty_keys.insert(RecordKey::Promise(slot));
+            }
+            record.votes.pending.clear();
+            record.votes.outputs.clear();
+            record.reconcile_votes();
+            // A checkpoint replaces the slot's stored steps, which the next roster cannot replay.
+            records.dirty_keys.insert(match record.certified {
+                Some(_) => RecordKey::Certified(slot),
+                None => RecordKey::Votes(slot),
+            });
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The two ends of a rotation: the voter erases its old keys, or its new ones.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{Signature, hash_tagged};
+
+use super::plan::Plan;
+use super::{ABORT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path, is_present};
+use crate::file::Record;
+use crate::{KEY_FILE, MANIFEST_FILE, ManifestFile, SetupError};
+
+/// The name of the rotation's subdirectory while it is being deleted.
+const DISCARDED_DIRECTORY: &str = "rotation.discarded";
+
+/// A new voter's promise never to use its keys.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Abort(Signature);
+
+impl Record for Abort {
+    const KIND: &str = "abort";
+}
+
+/// Returns the manifest that all voters have signed, until [`install_rotation`] has finished.
+pub fn find_decided_manifest(directory: &Path) -> Result<Option<ManifestFile>, SetupError> {
+    let path = get_rotation_path(directory, MANIFEST_FILE);
+    (is_present(&path)?.then(|| ManifestFile::load(&path))).transpose()
+}
+
+/// Installs the decided `manifest` and the new keys in `directory`, and erases the old keys. The
+/// caller has locked the store and prepared its records. After a crash, it is called again.
+pub fn install_rotation(directory: &Path, manifest: &ManifestFile) -> Result<(), SetupError> {
+    manifest.save(&directory.join(MANIFEST_FILE))?;
+    let (new_path, path) = (
+        get_rotation_path(directory, KEY_FILE),
+        directory.join(KEY_FILE),
+    );
+    if is_present(&new_path)? {
+        overwrite_file(&path)?;
+        fs::rename(&new_path, &path).map_err(SetupError::from_io(&new_path))?;
+        sync_directory(directory)?;
+    }
+    remove_rotation_directory(directory)
+}
+
+/// Ends the rotation of the voter of `directory`, whose store the caller has locked, and erases its
+/// new keys. A sealed voter waits until an update quorum has promised the same, which leaves the new
+/// roster too few voters to start. Returns the missing files, which are none once it is done.
+pub fn abort_rotation(
+    directory: &Path,
+    exchange_directory: &Path,
+) -> Result<Vec<String>, SetupError> {
+    if let Some(plan) = Plan::find(directory)? {
+        let missing_files = exchange_aborts(&plan, directory, exchange_directory)?;
+        let count = plan.list_voters().len() - missing_files.len();
+        if count < plan.manifest.roster.derive_quorums()?.update
+            && is_present(&get_rotation_path(directory, SEAL_FILE))?
+        {
+            return Ok(missing_files);
+        }
+        if plan.is_replacement() {
+            let path = directory.join(KEY_FILE);
+            let result = fs::rename(&path, get_rotation_path(directory, KEY_FILE));
+            result.map_err(SetupError::from_io(&path))?;
+        }
+    }
+    remove_rotation_directory(directory)?;
+    Ok(Vec::new())
+}
+
+/// Records and publishes this voter's promise. Returns the missing files of the other voters.
+fn exchange_aborts(
+    plan: &Plan,
+    directory: &Path,
+    exchange_directory: &Path,
+) -> Result<Vec<String>, SetupError> {
+    let own_path = get_rotation_path(directory, ABORT_FILE);
+    let fingerprint = plan.manifest.roster.compute_fingerprint();
+    let digest = hash_tagged("lnquorum/rotation-abort/v1", &fingerprint);
+    if !is_present(&own_path)? {
+        if find_decided_manifest(directory)?.is_some()
+            || plan.find_published_manifest(exchange_directory)?.is_some()
+        {
+            let reason = "every voter has signed it, so finish `rotation switch`";
+            return Err(SetupError::Rotation(reason.into()));
+        }
+        Abort(plan.load_new_keys(directory)?.identity.sign(&digest)).write(&own_path)?;
+    }
+    let format_file_name = |voter| format!("{}.{}", plan.get_participant(voter).name, Abort::KIND);
+    Abort::read(&own_path)?.write(&exchange_directory.join(format_file_name(plan.voter)))?;
+    let mut missing_files = Vec::new();
+    for voter in plan.list_voters().iter() {
+        let (author, path) = (
+            plan.get_participant(voter),
+            exchange_directory.join(format_file_name(voter)),
+        );
+        if !is_present(&path)? {
+            missing_files.push(format_file_name(voter));
+        } else if !author.identity.verify(&digest, &Abort::read(&path)?.0) {
+            let reason = format!("{} did not sign this file for this rotation", author.name);
+            return Err(SetupError::from_invalid_file(&path, reason));
+        }
+    }
+    Ok(missing_files)
+}
+
+/// The rename removes all files in one step. Keys that are still among them are then erased.
+fn remove_rotation_directory(directory: &Path) -> Result<(), SetupError> {
+    let (path, discarded) = (
+        directory.join(ROTATION_DIRECTORY),
+        directory.join(DISCARDED_DIRECTORY),
+    );
+    erase_directory(&discarded)?;
+    if is_present(&path)? {
+        fs::rename(&path, &discarded).map_err(SetupError::from_io(&path))?;
+        sync_directory(directory)?;
+    }
+    erase_directory(&discarded)
+}
+
+fn erase_directory(path: &Path) -> Result<(), SetupError> {
+    if !is_present(path)? {
+        return Ok(());
+    }
+    overwrite_file(&path.join(KEY_FILE))?;
+    fs::remove_dir_all(path).map_err(SetupError::from_io(path))
+}
+
+/// Overwrites the file at `path` with zeros, if it exists.
+fn overwrite_file(path: &Path) -> Result<(), SetupError> {
+    if !is_present(path)? {
+        return Ok(());
+    }
+    let overwrite = || {
+        // The operator may have made the key file read-only.
+        let mode = std::os::unix::fs::PermissionsExt::from_mode(crate::file::PRIVATE_MODE);
+        fs::set_permissions(path, mode)?;
+        let mut file = File::options().write(true).open(path)?;
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_all()
+    };
+    overwrite().map_err(SetupError::from_io(path))
+}
+
+pub(super) fn sync_directory(path: &Path) -> Result<(), SetupError> {
+    (File::open(path).and_then(|file| file.sync_all())).map_err(SetupError::from_io(path))
+}

@@ -1,0 +1,417 @@
+//! The rounds in which stopped voters carry the secrets to the new keys.
+//!
+//! 1. Each voter that continues publishes its seal, signed by both its identities.
+//! 2. If the seals agree, each device publishes its share points, and K devices their summands of
+//!    the corrections.
+//! 3. Each voter checks every corrected sharing against its public key, durably stops voting, and
+//!    publishes its signature on the manifest. All signatures decide the rotation.
+//!
+//! The files of one attempt have the epoch of the node's drain in their names, and never change.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_crypto::{
+    CarriedSecret, CarriedSecrets, Carrier, CarryTarget, CorrectionShare, CryptoError, DeviceSet,
+    Digest, MaskKey, Point, Signature, VoterSet, hash_tagged,
+};
+use lnquorum_protocol::{Cluster, Epoch, Lineage, Seal, VoterIndex};
+use rayon::prelude::*;
+
+use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
+use super::plan::Plan;
+use super::{ABORT_FILE, SEAL_FILE, get_rotation_path, is_present};
+use crate::file::Record;
+use crate::{KeyFile, MANIFEST_FILE, ManifestFile, SetupError};
+
+const DRAIN_FILE: &str = "node.drain";
+const DRAIN_ADVICE: &str = "start the voters, and repeat `rotation drain` and `rotation switch`";
+
+/// One voter's part in the rounds. It can be interrupted and resumed at any point.
+pub struct Handover {
+    directory: PathBuf,
+    exchange_directory: PathBuf,
+    plan: Plan,
+    new_keys: KeyFile,
+    carriers: DeviceSet,
+    /// `None` on a replacement.
+    old_voter: Option<OldVoter>,
+}
+
+struct OldVoter {
+    keys: KeyFile,
+    mask_key: MaskKey,
+    seal: OldSeal,
+}
+
+/// A seal and a public mask key, with the signature of the old identity.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+struct OldSeal {
+    seal: Seal,
+    mask_key: [u8; 32],
+    signature: Signature,
+}
+
+/// A message with the signature of its author's new identity.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Signed<T>(T, Signature);
+
+/// Why a round ends early.
+enum Interruption {
+    MissingFiles(Vec<String>),
+    Error(SetupError),
+}
+
+/// States in `exchange_directory` that the node process of `epoch` has left no step unfinished.
+/// Returns the file's path.
+pub fn publish_drain(exchange_directory: &Path, epoch: Epoch) -> Result<PathBuf, SetupError> {
+    std::fs::create_dir_all(exchange_directory).map_err(SetupError::from_io(exchange_directory))?;
+    let path = exchange_directory.join(DRAIN_FILE);
+    epoch.write(&path)?;
+    Ok(path)
+}
+
+impl Handover {
+    /// Opens the rotation of the voter of `directory`, whose store the caller has locked. `carriers`
+    /// are K devices that continue, by default the first. `build_seal` reads the store with the
+    /// old keys; it is not called on a replacement, or once the voter is sealed.
+    pub fn open<E: From<SetupError>>(
+        directory: &Path,
+        exchange_directory: &Path,
+        carriers: Option<DeviceSet>,
+        build_seal: impl FnOnce(KeyFile) -> Result<Seal, E>,
+    ) -> Result<Self, E> {
+        let refuse = |reason: String| Err(SetupError::Rotation(reason).into());
+        let Some(plan) = Plan::find(directory)? else {
+            return refuse(
+                "none is in progress on this voter; `rotation keygen` comes first".into(),
+            );
+        };
+        if is_present(&get_rotation_path(directory, ABORT_FILE))? {
+            return refuse("this voter has aborted it; repeat `rotation abort`".into());
+        }
+        let threshold = plan.manifest.roster.threshold;
+        let continuing = threshold
+            .devices()
+            .difference(plan.replaced.iter().collect());
+        let signer_count = usize::from(threshold.k());
+        let carriers = carriers.unwrap_or_else(|| continuing.iter().take(signer_count).collect());
+        if carriers.len() != signer_count || !carriers.difference(continuing).is_empty() {
+            return refuse(format!(
+                "expected {signer_count} of the devices {continuing:?} as carriers, got {carriers:?}"
+            ));
+        }
+        let mut handover = Self {
+            directory: directory.into(),
+            exchange_directory: exchange_directory.into(),
+            new_keys: plan.load_new_keys(directory)?,
+            plan,
+            carriers,
+            old_voter: None,
+        };
+        if !handover.plan.is_replacement() {
+            handover.old_voter = Some(handover.load_old_voter(build_seal)?);
+        }
+        Ok(handover)
+    }
+
+    fn load_old_voter<E: From<SetupError>>(
+        &self,
+        build_seal: impl FnOnce(KeyFile) -> Result<Seal, E>,
+    ) -> Result<OldVoter, E> {
+        let keys = KeyFile::load(&self.directory)?;
+        let mask_key = MaskKey::derive(&keys.identity, &self.new_keys.identity);
+        let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
+        let seal = if is_present(&seal_path)? {
+            OldSeal::read(&seal_path)?
+        } else {
+            let (seal, mask_key) = (build_seal(keys.clone())?, mask_key.public_key());
+            OldSeal {
+                signature: keys.identity.sign(&self.hash_seal(&seal, &mask_key)),
+                seal,
+                mask_key,
+            }
+        };
+        Ok(OldVoter {
+            keys,
+            mask_key,
+            seal,
+        })
+    }
+
+    /// Takes every step that the files in the exchange directory allow. Returns the missing files,
+    /// which are none once [`super::find_decided_manifest`] has the result.
+    pub fn advance(&self) -> Result<Vec<String>, SetupError> {
+        let published = self
+            .plan
+            .find_published_manifest(&self.exchange_directory)?;
+        let manifest = match published.map_or_else(|| self.run_rounds(), Ok) {
+            Ok(manifest) => manifest,
+            Err(Interruption::MissingFiles(file_names)) => return Ok(file_names),
+            Err(Interruption::Error(error)) => return Err(error),
+        };
+        manifest.save(&get_rotation_path(&self.directory, MANIFEST_FILE))?;
+        Ok(Vec::new())
+    }
+
+    fn run_rounds(&self) -> Result<ManifestFile, Interruption> {
+        let epoch = self.read_drain_epoch()?;
+        let seals = self.exchange_seals(epoch)?;
+        let cluster = Cluster::new(self.plan.parent.manifest.to_manifest()?)
+            .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
+        let stated = Vec::from_iter(seals.iter().map(|(voter, old)| (*voter, &old.seal)));
+        let targets = (cluster.check_seals(&stated))
+            .map_err(|error| SetupError::Rotation(format!("{error}; {DRAIN_ADVICE}")))?;
+        self.publish_shares(epoch, &seals, &targets)?;
+        let carried = self.combine_shares(epoch, &targets)?;
+        let mut manifest = self.build_manifest(&seals, carried)?;
+        let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
+        if let Some(old_voter) = &self.old_voter
+            && !is_present(&seal_path)?
+        {
+            old_voter.seal.write(&seal_path)?;
+        }
+        self.publish_message(epoch, || {
+            Ok(self.new_keys.identity.sign(&manifest.compute_digest()))
+        })?;
+        manifest.signatures = self.collect_messages(epoch, self.plan.list_voters())?;
+        manifest.verify(&self.exchange_directory)?;
+        manifest.save(&self.exchange_directory.join(MANIFEST_FILE))?;
+        Ok(manifest)
+    }
+
+    /// A node that ran after the drain may have logged a step with a point of the old keys.
+    fn read_drain_epoch(&self) -> Result<Epoch, Interruption> {
+        self.require_files(vec![DRAIN_FILE.into()])?;
+        let epoch = Epoch::read(&self.exchange_directory.join(DRAIN_FILE))?;
+        if (self.old_voter.as_ref()).is_some_and(|old| old.seal.seal.epoch != Some(epoch)) {
+            return Err(Interruption::from(SetupError::Rotation(format!(
+                "{DRAIN_FILE} is not from the last node process that this voter has served; {DRAIN_ADVICE}"
+            ))));
+        }
+        Ok(epoch)
+    }
+
+    fn exchange_seals(&self, epoch: Epoch) -> Result<Vec<(VoterIndex, OldSeal)>, Interruption> {
+        let own_seal = self.old_voter.as_ref().map(|old_voter| &old_voter.seal);
+        if let Some(seal) = own_seal {
+            self.publish_message(epoch, || Ok(seal.clone()))?;
+        }
+        let voters = self.plan.list_voters().difference(self.plan.replaced);
+        let seals = Vec::from_iter(
+            voters
+                .iter()
+                .zip(self.collect_messages::<OldSeal>(epoch, voters)?),
+        );
+        for (voter, old) in &seals {
+            let author = &self.plan.parent.manifest.roster.participants[usize::from(*voter)];
+            let digest = self.hash_seal(&old.seal, &old.mask_key);
+            let reason = if !author.identity.verify(&digest, &old.signature) {
+                format!(
+                    "the seal of {} lacks the signature of its old key",
+                    author.name
+                )
+            } else if *voter == self.plan.voter && own_seal != Some(old) {
+                format!("this voter's records have changed since its seal; {DRAIN_ADVICE}")
+            } else {
+                continue;
+            };
+            return Err(SetupError::Rotation(reason).into());
+        }
+        Ok(seals)
+    }
+
+    fn publish_shares(
+        &self,
+        epoch: Epoch,
+        seals: &[(VoterIndex, OldSeal)],
+        targets: &[CarryTarget],
+    ) -> Result<(), SetupError> {
+        let Some(new_keys) = &self.new_keys.group_keys else {
+            return Ok(());
+        };
+        self.publish_message::<Vec<Point>>(epoch, || {
+            let points = targets.par_iter();
+            Ok(points
+                .map(|target| new_keys.compute_uncorrected_point(target))
+                .collect())
+        })?;
+        if let Some(old_voter) = &self.old_voter
+            && let Some(old_keys) = &old_voter.keys.group_keys
+            && self.carriers.contains(self.plan.voter)
+        {
+            let seals = seals
+                .iter()
+                .filter(|(voter, _)| self.carriers.contains(*voter));
+            let public_keys = Vec::from_iter(seals.map(|(voter, old)| (*voter, old.mask_key)));
+            let carrier = Carrier::new(old_keys, new_keys, &old_voter.mask_key, &public_keys)?;
+            self.publish_message::<Vec<CorrectionShare>>(epoch, || {
+                let shares = targets.par_iter();
+                shares
+                    .map(|target| Ok(carrier.compute_correction_share(target)?))
+                    .collect()
+            })?;
+        }
+        Ok(())
+    }
+
+    fn combine_shares(
+        &self,
+        epoch: Epoch,
+        targets: &[CarryTarget],
+    ) -> Result<CarriedSecrets, Interruption> {
+        let threshold = self.plan.manifest.roster.threshold;
+        let points = self.collect_lists::<Point>(epoch, threshold.devices(), targets.len())?;
+        let shares = self.collect_lists::<CorrectionShare>(epoch, self.carriers, targets.len())?;
+        let secrets = targets.par_iter().enumerate().map(|(index, target)| {
+            let points = Vec::from_iter(points.iter().map(|list| list[index]));
+            let shares = shares.iter().map(|list| list[index]);
+            match CarriedSecret::combine(threshold, target, &points, shares) {
+                Ok(secret) => Ok((target.id, secret)),
+                Err(CryptoError::InvalidCorrection) => Err(SetupError::Rotation(format!(
+                    "one of the devices {:?} has sent a wrong share of {:?}; \
+                     repeat `rotation switch` on every voter with other --carriers",
+                    self.carriers, target.id
+                ))),
+                Err(error) => Err(SetupError::Rotation(format!("{:?}: {error}", target.id))),
+            }
+        });
+        Ok(CarriedSecrets(secrets.collect::<Result<_, _>>()?))
+    }
+
+    fn build_manifest(
+        &self,
+        seals: &[(VoterIndex, OldSeal)],
+        carried: CarriedSecrets,
+    ) -> Result<ManifestFile, SetupError> {
+        let parent = &self.plan.parent;
+        let wallet_key = carried.find_wallet_key(&parent.manifest.wallet_key);
+        Ok(ManifestFile {
+            wallet_key: wallet_key.ok_or(CryptoError::InvalidCorrection)?,
+            rotation: Some(Rotation {
+                earlier_fingerprints: parent.fingerprints.clone(),
+                seals_digest: hash_tagged("lnquorum/rotation-seals/v1", seals),
+                lineage: Arc::new(Lineage {
+                    cluster_id: parent.cluster_id,
+                    earlier_voters: parent.voters.clone(),
+                    carried: Arc::new(carried),
+                }),
+            }),
+            ..self.plan.manifest.clone()
+        })
+    }
+
+    fn hash_seal(&self, seal: &Seal, mask_key: &[u8; 32]) -> Digest {
+        let fingerprint = self.plan.manifest.roster.compute_fingerprint();
+        let content = (fingerprint, self.plan.replaced, seal, mask_key);
+        hash_tagged("lnquorum/rotation-seal/v1", &content)
+    }
+
+    fn hash_message(&self, file_name: &str, message: &impl Record) -> Digest {
+        let fingerprint = self.plan.manifest.roster.compute_fingerprint();
+        hash_tagged(
+            "lnquorum/rotation-message/v1",
+            &(fingerprint, file_name, message),
+        )
+    }
+
+    fn format_file_name<T: Record>(&self, epoch: Epoch, author: VoterIndex) -> String {
+        let name = self.plan.get_participant(author).name;
+        let carriers = String::from_iter(self.carriers.iter().map(|device| device.to_string()));
+        format!("{name}.{}-{carriers}.{}", epoch.number, T::KIND)
+    }
+
+    fn publish_message<T: Record>(
+        &self,
+        epoch: Epoch,
+        build_message: impl FnOnce() -> Result<T, SetupError>,
+    ) -> Result<(), SetupError> {
+        let file_name = self.format_file_name::<T>(epoch, self.plan.voter);
+        let path = self.exchange_directory.join(&file_name);
+        if is_present(&path)? {
+            return Ok(());
+        }
+        let message = build_message()?;
+        let signature = (self.new_keys.identity).sign(&self.hash_message(&file_name, &message));
+        Signed(message, signature).write(&path)
+    }
+
+    fn require_files(&self, mut file_names: Vec<String>) -> Result<(), Interruption> {
+        file_names.retain(|file_name| !self.exchange_directory.join(file_name).exists());
+        match file_names.is_empty() {
+            true => Ok(()),
+            false => Err(Interruption::MissingFiles(file_names)),
+        }
+    }
+
+    /// Reads and authenticates the message of each of `authors`.
+    fn collect_messages<T: Record>(
+        &self,
+        epoch: Epoch,
+        authors: VoterSet,
+    ) -> Result<Vec<T>, Interruption> {
+        let format_file_name = |author| self.format_file_name::<T>(epoch, author);
+        self.require_files(authors.iter().map(format_file_name).collect())?;
+        let read_message = |author| {
+            let (file_name, author) = (format_file_name(author), self.plan.get_participant(author));
+            let path = self.exchange_directory.join(&file_name);
+            let Signed::<T>(message, signature) = Signed::read(&path)?;
+            if !(author.identity).verify(&self.hash_message(&file_name, &message), &signature) {
+                let reason = format!("{} did not sign this file for this rotation", author.name);
+                return Err(SetupError::from_invalid_file(&path, reason).into());
+            }
+            Ok(message)
+        };
+        authors.iter().map(read_message).collect()
+    }
+
+    fn collect_lists<T>(
+        &self,
+        epoch: Epoch,
+        authors: DeviceSet,
+        expected_length: usize,
+    ) -> Result<Vec<Vec<T>>, Interruption>
+    where
+        Vec<T>: Record,
+    {
+        let lists = self.collect_messages::<Vec<T>>(epoch, authors.into())?;
+        for (author, list) in authors.iter().zip(&lists) {
+            if list.len() != expected_length {
+                let path =
+                    (self.exchange_directory).join(self.format_file_name::<Vec<T>>(epoch, author));
+                let reason = format!("expected {expected_length} entries, got {}", list.len());
+                return Err(SetupError::from_invalid_file(&path, reason).into());
+            }
+        }
+        Ok(lists)
+    }
+}
+
+impl From<SetupError> for Interruption {
+    fn from(error: SetupError) -> Self {
+        Self::Error(error)
+    }
+}
+
+impl<T: Record> Record for Signed<T> {
+    const KIND: &str = T::KIND;
+    const MAX_BYTES: u64 = MAX_ROTATION_FILE_BYTES;
+}
+
+impl Record for Epoch {
+    const KIND: &str = "drain";
+}
+
+impl Record for OldSeal {
+    const KIND: &str = "seal";
+    const MAX_BYTES: u64 = MAX_ROTATION_FILE_BYTES;
+}
+
+impl Record for Vec<Point> {
+    const KIND: &str = "points";
+}
+
+impl Record for Vec<CorrectionShare> {
+    const KIND: &str = "corrections";
+}

@@ -1,0 +1,58 @@
+//! Rotation: a new roster and new keys take over the channels, the wallet and the cluster id.
+//!
+//! | Step | Who | Function |
+//! |---|---|---|
+//! | new identity | a voter that continues; a replacement | [`create_next_identity`]; [`crate::initialize_participant`] |
+//! | roster | any participant | [`create_next_roster`] |
+//! | key generation | every voter | [`NextKeyCeremony`] |
+//! | last steps | the node | [`publish_drain`] |
+//! | seals, corrections and signatures | every voter, stopped | [`Handover`] |
+//! | erasure of the old keys | every voter | [`install_rotation`], or else [`abort_rotation`] |
+//!
+//! Until the last step, a voter keeps its progress in the subdirectory `rotation`.
+
+mod completion;
+pub(crate) mod format;
+mod handover;
+mod plan;
+
+use std::path::{Path, PathBuf};
+
+pub use completion::{abort_rotation, find_decided_manifest, install_rotation};
+pub use handover::{Handover, publish_drain};
+pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};
+
+use crate::{SetupError, VoterDirectory};
+
+const ROTATION_DIRECTORY: &str = "rotation";
+/// What the operator has approved on this console.
+const PLAN_FILE: &str = "plan.bin";
+/// The seal that the voter has committed to. While it exists, the old keys cast no vote.
+const SEAL_FILE: &str = "seal.bin";
+/// The voter's promise never to use the new keys.
+const ABORT_FILE: &str = "abort.bin";
+
+impl VoterDirectory {
+    /// Tells whether the voter has signed the next manifest. Call it while its store is locked.
+    pub fn is_sealed(&self) -> Result<bool, SetupError> {
+        let directory = self.data_directory.with_file_name(ROTATION_DIRECTORY);
+        is_present(&directory.join(SEAL_FILE))
+    }
+}
+
+/// Refuses a `directory` whose keys and manifest a crash may have left of different rosters.
+pub(crate) fn refuse_unfinished_switch(directory: &Path) -> Result<(), SetupError> {
+    if !get_rotation_path(directory, crate::MANIFEST_FILE).exists() {
+        return Ok(());
+    }
+    let reason = "a rotation is decided but not installed; repeat `rotation switch`";
+    Err(SetupError::from_invalid_file(directory, reason))
+}
+
+fn get_rotation_path(directory: &Path, file_name: &str) -> PathBuf {
+    directory.join(ROTATION_DIRECTORY).join(file_name)
+}
+
+fn is_present(path: &Path) -> Result<bool, SetupError> {
+    path.try_exists().map_err(SetupError::from_io(path))
+}

@@ -180,7 +180,7 @@ pub async fn run_benchmark(
         plans: &plans,
         ledger: &target.ledger,
         cluster: &cluster,
-        window_size: setup::compute_window_size(),
+        window_size: setup::compute_window_size(&options.target),
     };
     let open_start = Instant::now();
     let initial_balances_sat = setup.open_channels().await?;

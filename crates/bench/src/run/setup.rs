@@ -7,9 +7,9 @@ use lnquorum_node::control::{NodeInfo, OpenRequest, OpenedChannel, Request};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 
-use super::BenchError;
 use super::load::settle_channels;
 use super::session::{IDLE_TIMEOUT, Session, Watchdog};
+use super::{BenchError, TargetOptions};
 use crate::load::{ChannelPlan, LoadGenerator, plan_held_forwards};
 use crate::workload::Workload;
 use lnquorum_testkit::clock::Timestamp;
@@ -19,6 +19,9 @@ use lnquorum_testkit::peers::{ChannelAction, Command, Payment, PeerSeed, UNKNOWN
 /// Openings, or updates, that are outstanding at a time for each core. Longer queues would only
 /// bring the voters' response times near the client's timeouts.
 const WINDOW_SIZE_PER_CORE: usize = 64;
+/// A deployed cluster has at least this many hosts like the node's.
+const DEPLOYED_HOST_COUNT: usize = 4;
+const MAX_CORE_COUNT: usize = 32;
 /// Forwards use this much less of the window, because the node refuses them while steps queue.
 const FORWARD_WINDOW_DIVISOR: usize = 6;
 /// The node funds this many channels; peers fund the others and push the node's balance.
@@ -43,9 +46,17 @@ pub struct Setup<'a> {
     pub window_size: usize,
 }
 
-/// Returns the [`Setup::window_size`] for this machine.
-pub fn compute_window_size() -> usize {
-    WINDOW_SIZE_PER_CORE * std::thread::available_parallelism().map_or(1, usize::from)
+/// Returns the [`Setup::window_size`] for the cores of `target`.
+pub fn compute_window_size(target: &TargetOptions) -> usize {
+    let host_count = match target {
+        TargetOptions::Local { .. } => 1,
+        TargetOptions::Deployed { .. } => DEPLOYED_HOST_COUNT,
+    };
+    WINDOW_SIZE_PER_CORE
+        * host_count
+        * std::thread::available_parallelism()
+            .map_or(1, usize::from)
+            .min(MAX_CORE_COUNT / host_count)
 }
 
 impl Setup<'_> {

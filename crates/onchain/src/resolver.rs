@@ -188,8 +188,19 @@ impl<'a> Pass<'a> {
             (None, Some(txid)) if broadcaster.is_commitment(txid).await => return Ok(txid),
             (None, _) => rpc.send_transaction(&signed.transaction).await?,
         }
-        let spender = find_spender(rpc, funding_outpoint).await;
-        Ok(spender.unwrap_or_else(|| signed.transaction.compute_txid()))
+        let local_txid = signed.transaction.compute_txid();
+        let txid = (find_spender(rpc, funding_outpoint).await).unwrap_or(local_txid);
+        // The stake does not pay for the replacement of a mutual close whose fee is too low.
+        if txid != local_txid
+            && Some(txid) == spender
+            && close.deadline.is_none()
+            && !channel.parameters().format.has_commitment_fee()
+            && !broadcaster.is_commitment(txid).await
+        {
+            let stake_sat = close.stake.total_sat;
+            return Err(OnChainError::NotWorthFee { stake_sat });
+        }
+        Ok(txid)
     }
 
     async fn assess_close(

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checks import require_true
 from cluster import Cluster, mine_until
-from peer import FEE_UPDATE, PEER
+from peer import PEER
 from registry import register_node_case
 from wire_channel import CLOSING_COMPLETE, ERROR, SHUTDOWN, UPDATE_FAIL, WARNING, WireChannel, prefix_u16_length
 from wire_setup import get_summary, open_ready_channel, open_wire_channel
@@ -25,7 +25,7 @@ def close_before_peer_ready(cluster: Cluster) -> None:
 def repeat_shutdown_after_disk_loss(cluster: Cluster) -> None:
     """BOLT 2: a node that has sent shutdown sends it again on each connection, before the peer does."""
     channel = open_wire_channel(cluster, 400_000_000)
-    channel.send_update(FEE_UPDATE)
+    channel.send_update(cluster.build_peer_update())
     channel.send_shutdown()
     channel.expect_message(SHUTDOWN)
     channel.peer.parties[PEER].updates.pop()
@@ -92,4 +92,4 @@ def keep_mutual_close_after_error(cluster: Cluster) -> None:
         channel.check_connection()
     require_true(get_summary(closed)["close_reason"] is None, "the error has failed the closed channel")
     mine_until(cluster, unclosed.is_funding_spent, "the force close", 1)
-    require_true(cluster.call_ledger("gettxout", txid, 0, False), "the mutual close has not confirmed")
+    require_true(cluster.call_ledger("simgettransaction", txid)["height"], "the mutual close has not confirmed")

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -18,7 +19,9 @@ from typing import Any
 
 import grpc
 
-from checks import TIMEOUT_S, require_true, wait_until
+from checks import TIMEOUT_S, Fields, require_true, wait_until
+from peer import build_addition
+from taproot import encode_output, hash_bytes
 
 PROTO_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/gateway/proto"
 
@@ -32,6 +35,19 @@ class Cluster:
         self.binary, self.directory, self.node_directory = binary, directory, directory / "node"
         self.processes: list[subprocess.Popen[str]] = []
         self.voter_pids: list[int] = []
+        self.uses_anchors = False
+
+    def use_anchors(self) -> None:
+        """Has new channels use keyed anchors instead of zero-fee commitments."""
+        self.amend_limits("allow_anchor_channels=true")
+        self.uses_anchors = True
+
+    def get_initial_feerate(self) -> int:
+        return 1_000 if self.uses_anchors else 0
+
+    def build_peer_update(self, value: int = 2_000) -> Fields:
+        """Returns an update that a funding peer may send: `value` as the feerate, or else as an HTLC's sat."""
+        return {"feerate_per_kw": value} if self.uses_anchors else build_addition(value * 1000, self.get_height() + 200)
 
     def start_process(self, *arguments: object) -> Iterator[str]:
         with (self.directory / f"{arguments[0]}.log").open("a") as log:
@@ -135,6 +151,18 @@ class Cluster:
 
     def broadcast_transaction(self, transaction: bytes) -> bytes:
         return bytes.fromhex(self.call_ledger("sendrawtransaction", transaction.hex()))[::-1]
+
+    def broadcast_with_anchor_spend(self, commitment: bytes, txid: bytes) -> None:
+        """Broadcasts a zero-fee `commitment` with a child that the faucet pays for, unless another child is first."""
+        script = b"\x00\x20" + hash_bytes(b"\x51")
+        outpoints = (txid, 0), self.fund_script(script, 2_500)
+        inputs = b"".join(struct.pack("<32sIBI", *outpoint, 0, 0) for outpoint in outpoints)
+        witnesses = b"\x00" + b"\x01\x01\x51"
+        child = (
+            struct.pack("<IBBB", 3, 0, 1, 2) + inputs + b"\x01" + encode_output((500, script)) + witnesses + bytes(4)
+        )
+        reply = self.call_ledger("submitpackage", [commitment.hex(), child.hex()])
+        require_true(self.call_ledger("simgettransaction", txid[::-1].hex()), f"submitpackage: {reply}")
 
     def approve_act(self, *act: object) -> Path:
         """Returns a proposal file that three devices have approved."""

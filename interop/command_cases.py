@@ -5,18 +5,17 @@ import signal
 
 from checks import TIMEOUT_S, require_true, wait_until
 from cluster import Cluster, mine_until
-from node_actions import PUSH_MSAT, get_wallet_script, start_command, suspend_confirmations
+from node_actions import (
+    PENDING_STATUS,
+    PUSH_MSAT,
+    expect_pending_close,
+    get_wallet_script,
+    start_command,
+    suspend_confirmations,
+)
 from registry import register_node_case
 from wire_channel import FUNDING_SIGNED, SHUTDOWN, WireChannel
 from wire_setup import get_summary, open_ready_channel
-
-PENDING_STATUS = 3
-
-
-def expect_pending_close(channel: WireChannel, *options: object) -> None:
-    with start_command(channel.cluster, "channel", "close", channel.channel_id.hex(), *options) as closing:
-        output = closing.communicate(timeout=TIMEOUT_S)[0]
-    require_true(closing.returncode == PENDING_STATUS, f"expected a pending close, got: {output}")
 
 
 def open_refused_channel(cluster: Cluster) -> WireChannel:

@@ -9,7 +9,7 @@ from checks import CheckError, require_true, wait_until
 from cluster import Cluster, format_error
 from gateway_channel import GatewayChannel
 from peer import FEE_UPDATE, PEER, build_addition
-from registry import register_gateway_case, register_node_case
+from registry import register_gateway_case, register_node_case, require_anchors
 from wire_channel import UPDATE_ADD, UPDATE_FAIL, UPDATE_FEE, UPDATE_FULFILL, WireChannel
 from wire_setup import accept_wire_channel, get_summary, open_ready_channel, open_wire_channel
 
@@ -29,6 +29,7 @@ def pay_invoice(channel: WireChannel, amount_msat: int) -> None:
     channel.send_update(update)
 
 
+@require_anchors
 @register_node_case
 def accept_peer_fee_spike(cluster: Cluster) -> None:
     """The funder's 101, 500 and 2,000 sat/vB are committed, and the mutual close pays our whole balance."""
@@ -38,6 +39,7 @@ def accept_peer_fee_spike(cluster: Cluster) -> None:
     channel.propose_close(500)
 
 
+@require_anchors
 @register_node_case
 def accept_channel_in_fee_spike(cluster: Cluster) -> None:
     channel = WireChannel(cluster)
@@ -45,6 +47,7 @@ def accept_channel_in_fee_spike(cluster: Cluster) -> None:
     channel.fund_channel()
 
 
+@require_anchors
 @register_node_case
 def fund_channel_in_fee_spike(cluster: Cluster) -> None:
     """Our first feerate leaves the reserve of a small channel."""
@@ -54,6 +57,7 @@ def fund_channel_in_fee_spike(cluster: Cluster) -> None:
     require_true(balance_sat >= 1_000, f"open_channel leaves {balance_sat} sat; the reserve is 1000 sat")
 
 
+@require_anchors
 @register_node_case
 def raise_fee_as_far_as_affordable(cluster: Cluster) -> None:
     """Our update_fee leaves the reserve and BOLT 2's fee spike buffer, and falls again after the spike."""
@@ -65,6 +69,7 @@ def raise_fee_as_far_as_affordable(cluster: Cluster) -> None:
         require_true(feerate_per_kw == expected, f"expected update_fee {expected}, got {feerate_per_kw}")
 
 
+@require_anchors
 @register_node_case
 def refuse_forward_after_high_fee(cluster: Cluster) -> None:
     """A revoked commitment pays 775,060 sat to fees and anchors, so the peer must keep that less 25,000 sat."""
@@ -76,6 +81,7 @@ def refuse_forward_after_high_fee(cluster: Cluster) -> None:
     outgoing.expect_message(UPDATE_ADD)
 
 
+@require_anchors
 @register_node_case
 def refuse_payment_after_high_fee(cluster: Cluster) -> None:
     """As refuse_forward_after_high_fee, for the node's own invoices."""
@@ -87,6 +93,7 @@ def refuse_payment_after_high_fee(cluster: Cluster) -> None:
         channel.receive_update(expected_type)
 
 
+@require_anchors
 @register_node_case
 def keep_reserve_of_funding_peer(cluster: Cluster) -> None:
     """BOLT 2: we offer no HTLC whose fee takes the funder below its reserve. One without an output has no fee."""
@@ -98,6 +105,7 @@ def keep_reserve_of_funding_peer(cluster: Cluster) -> None:
     outgoing.expect_message(UPDATE_ADD)
 
 
+@require_anchors
 @register_node_case
 def keep_fee_spike_buffer(cluster: Cluster) -> None:
     """BOLT 2: as funder we keep enough for twice the feerate, so that the peer can still pay us."""
@@ -126,6 +134,7 @@ def refuse_payment_above_dust_exposure(cluster: Cluster) -> None:
     require_true(htlc_id == 25, f"expected the failure of HTLC 25, got {htlc_id}")
 
 
+@require_anchors
 @register_gateway_case
 def refuse_allowance_after_high_fee(cluster: Cluster) -> None:
     """As refuse_payment_after_high_fee, for a node that uses the gateway."""
@@ -139,6 +148,7 @@ def refuse_allowance_after_high_fee(cluster: Cluster) -> None:
     raise CheckError("expected a refusal of RequestAllowance, got OK")
 
 
+@require_anchors
 @register_gateway_case
 def lower_feerate_limit(cluster: Cluster) -> None:
     """As raise_feerate_limit, with the bound that applies to the peer's feerate."""

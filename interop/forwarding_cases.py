@@ -10,7 +10,7 @@ from checks import TIMEOUT_S, require_true, wait_until
 from cluster import Cluster
 from node_actions import PUSH_MSAT
 from peer import PEER, build_addition
-from registry import register_node_case
+from registry import register_node_case, require_anchors
 from wire_channel import (
     CHANNEL_READY,
     UPDATE_ADD,
@@ -44,6 +44,7 @@ def relay_failure_reason(cluster: Cluster) -> None:
     require_true(expected_reason in reason, f"expected reason {expected_reason.hex()}, got {reason.hex()}")
 
 
+@require_anchors
 @register_node_case
 def cross_htlcs_into_funder_reserve(cluster: Cluster) -> None:
     """https://github.com/lightningnetwork/lnd/issues/7657

@@ -4,8 +4,15 @@ import signal
 
 from checks import TIMEOUT_S, CheckError, require_true, wait_until
 from cluster import Cluster, mine_until
-from node_actions import PUSH_MSAT, get_funding_spend, get_wallet_script, start_command, suspend_confirmations
-from peer import FEE_UPDATE, NODE, PEER
+from node_actions import (
+    PUSH_MSAT,
+    expect_pending_close,
+    get_funding_spend,
+    get_wallet_script,
+    start_command,
+    suspend_confirmations,
+)
+from peer import NODE, PEER
 from registry import register_node_case
 from wire_channel import (
     UPDATE_ADD,
@@ -36,7 +43,8 @@ def expect_closed_after_eviction(channel: WireChannel) -> None:
     """Evicts the funding transaction of a closing channel, which must then be funded again and be swept."""
     cluster, funding_txid = channel.cluster, channel.peer.funding_txid[::-1].hex()
     wait_until(lambda: get_summary(channel)["phase"] != "opening", "the start of the close")
-    wait_until(lambda: get_funding_spend(channel), "the broadcast of the commitment")
+    if cluster.uses_anchors:
+        wait_until(lambda: get_funding_spend(channel), "the broadcast of the commitment")
     cluster.call_ledger("simevict", funding_txid)
     cluster.call_ledger("simsetbehavior", {})
     mine_until(cluster, lambda: get_summary(channel)["phase"] == "closed", "phase closed", 20)
@@ -58,7 +66,11 @@ def finish_force_close_of_evicted_funding(cluster: Cluster) -> None:
 @register_node_case
 def finish_force_close_of_evicted_funding_after_crash(cluster: Cluster) -> None:
     channel = open_unconfirmed_channel(cluster)
-    cluster.run_command("channel", "close", "--force", "--dir", cluster.node_directory, channel.channel_id.hex())
+    if cluster.uses_anchors:
+        cluster.run_command("channel", "close", "--force", "--dir", cluster.node_directory, channel.channel_id.hex())
+    else:
+        # A version 3 commitment cannot spend an unconfirmed funding transaction of version 2.
+        expect_pending_close(channel, "--force")
     cluster.restart_node()
     expect_closed_after_eviction(channel)
 
@@ -148,6 +160,6 @@ def refuse_duplicate_funding_outpoint(cluster: Cluster) -> None:
         raise CheckError("expected error, got funding_signed for the outpoint of another channel")
     cluster.restart_node()
     existing.reestablish_channel()
-    existing.send_update(FEE_UPDATE)
+    existing.send_update(cluster.build_peer_update())
     existing.commit_updates()
     require_open(existing)

@@ -9,7 +9,7 @@ from checks import require_true, wait_until
 from cluster import Cluster, format_error, mine_until
 from gateway_channel import GatewayChannel, build_offer, expect_status, get_wallet_balance
 from peer import FEE_UPDATE, NODE, PEER, PEER_SCRIPT, build_addition, build_fulfillment
-from registry import register_gateway_case
+from registry import register_gateway_case, require_anchors
 from taproot import Nonce
 
 
@@ -32,7 +32,8 @@ def run_lifecycle(cluster: Cluster) -> None:
         if "fail" in removal:
             incoming.call_slot("UpdateRoutes", changes=[{"unroute_htlc": {"id": htlc_id}}])
         incoming.commit_updates(NODE, removal)
-    third.commit_updates(NODE, {"feerate_per_kw": 2_000})
+    if cluster.uses_anchors:
+        third.commit_updates(NODE, {"feerate_per_kw": 2_000})
     cluster.broadcast_transaction(incoming.sign_closing(PEER, 500))
     cluster.broadcast_transaction(outgoing.sign_closing(NODE, 500))
     third.force_close()
@@ -46,17 +47,17 @@ def replay_older_calls(cluster: Cluster) -> None:
     """https://github.com/Blockstream/greenlight/pull/527: a replayed older call must not fail the channel."""
     channel = GatewayChannel(cluster)
     failures: list[str] = []
-    commitment = channel.receive_commitment(FEE_UPDATE)
+    commitment = channel.receive_commitment(cluster.build_peer_update())
     channel.send_revocation()
     channel.send_commitment()
     revocation = channel.receive_revocation()
-    channel.commit_updates(PEER, {"feerate_per_kw": 3_000})
+    channel.commit_updates(PEER, cluster.build_peer_update(3_000))
     for method, request in (("ValidateHolderCommitment", commitment), ("ValidateCounterpartyRevocation", revocation)):
         try:
             channel.call_slot(method, **request)
         except grpc.RpcError as error:
             failures += [f"{method}: {format_error(error)}"] * (error.code() == grpc.StatusCode.ABORTED)
-    channel.commit_updates(PEER, FEE_UPDATE)
+    channel.commit_updates(PEER, cluster.build_peer_update())
     require_true(not failures, "; ".join(failures))
 
 
@@ -64,7 +65,7 @@ def replay_older_calls(cluster: Cluster) -> None:
 def validate_resigned_commitment(cluster: Cluster) -> None:
     """https://github.com/ACINQ/eclair/pull/3157: the held commitment, signed again, must not fail the channel."""
     channel = GatewayChannel(cluster)
-    request = channel.receive_commitment(FEE_UPDATE)
+    request = channel.receive_commitment(cluster.build_peer_update())
     channel.call_slot("ValidateHolderCommitment", **request | {"signatures": channel.peer.sign_commitment(1)})
     channel.finish_exchange()
     channel.force_close()
@@ -76,7 +77,7 @@ def revoke_without_successor(cluster: Cluster) -> None:
     channel = GatewayChannel(cluster)
     with expect_status("FAILED_PRECONDITION"):
         channel.send_revocation()
-    channel.commit_updates(PEER, FEE_UPDATE)
+    channel.commit_updates(PEER, cluster.build_peer_update())
     channel.force_close()
 
 
@@ -102,6 +103,7 @@ def accept_dust_htlcs(cluster: Cluster) -> None:
     channel.force_close()
 
 
+@require_anchors
 @register_gateway_case
 def cross_fee_update_and_htlc(cluster: Cluster) -> None:
     """https://github.com/lightningnetwork/lnd/issues/6793: a crossing HTLC takes the funder below its reserve."""
@@ -115,6 +117,7 @@ def cross_fee_update_and_htlc(cluster: Cluster) -> None:
     channel.force_close()
 
 
+@require_anchors
 @register_gateway_case
 def accept_fee_spike(cluster: Cluster) -> None:
     """https://github.com/Blockstream/greenlight/issues/538: the funder's update_fee follows the ledger's estimate."""
@@ -124,6 +127,7 @@ def accept_fee_spike(cluster: Cluster) -> None:
     channel.commit_updates(PEER, {"feerate_per_kw": 30_000})
 
 
+@require_anchors
 @register_gateway_case
 def raise_feerate_limit(cluster: Cluster) -> None:
     """After an amendment of max_feerate_per_kw, a commitment that was refused can be validated."""
@@ -164,9 +168,10 @@ def update_after_invalid_close_request(cluster: Cluster) -> None:
     channel, nonce = GatewayChannel(cluster), Nonce().encode_public()
     with expect_status("INVALID_ARGUMENT"):
         channel.call_slot("SignMutualClose", counterparty_script=PEER_SCRIPT, counterparty_nonce=nonce)
-    channel.commit_updates(PEER, FEE_UPDATE, build_addition(5_000_000, cluster.get_height() + 200))
+    channel.commit_updates(PEER, cluster.build_peer_update(), build_addition(5_000_000, cluster.get_height() + 200))
 
 
+@require_anchors
 @register_gateway_case
 def update_after_refused_fee_update(cluster: Cluster) -> None:
     """FAILED_PRECONDITION without an HTLC id means that the channel is fine; this fee leaves no output."""
@@ -225,7 +230,7 @@ def punish_revoked_commitment(cluster: Cluster) -> None:
     channel = GatewayChannel(cluster)
     channel.commit_updates(PEER, build_addition(300_000_000, cluster.get_height() + 400))
     channel.commit_updates(NODE, build_fulfillment(0))
-    cluster.broadcast_transaction(channel.peer.signed_commitments[1])
+    channel.broadcast_commitment(PEER, 1, channel.peer.signed_commitments[1])
     mine_until(cluster, lambda: get_wallet_balance(channel) > 990_000, "the penalty", 1)
 
 

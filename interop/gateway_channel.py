@@ -9,7 +9,7 @@ import grpc
 
 from checks import CheckError, Fields, require_true
 from cluster import Cluster, format_error
-from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer, build_addition
+from peer import KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer, build_addition
 from taproot import Nonce
 
 
@@ -26,12 +26,12 @@ class GatewayChannel:
         **peer_config: int,
     ) -> None:
         self.cluster, self.call_gateway = cluster, cluster.call_gateway
-        self.peer = peer = Peer(funder, funding_sat, push_msat, 1_000, peer_config)
+        self.peer = peer = Peer(funder, funding_sat, push_msat, cluster.get_initial_feerate(), peer_config)
         self.wallet_script = cluster.call_gateway("GetInfo").wallet_script
         ours, theirs = cluster.call_gateway("NewChannel", request_id=os.urandom(32)), peer.parties[PEER]
         self.slot = ours.slot
         keys = {name: getattr(ours.keys, name) for name in KEY_NAMES}
-        config = CONFIG | {"channel_reserve_sat": max(funding_sat // 100, 354)}
+        config = peer.default_config | {"channel_reserve_sat": max(funding_sat // 100, 354)}
         peer.set_node(keys, config, ours.first.per_commitment_point, ours.first.nonce)
         if funder == NODE:
             txid, index = cluster.fund_script(self.wallet_script, funding_sat + 100_000)
@@ -150,10 +150,18 @@ class GatewayChannel:
 
     def force_close(self) -> None:
         """Requires that the ledger accepts the result of ForceClose, and that it is the newest commitment."""
-        txid = self.cluster.broadcast_transaction(self.call_slot("ForceClose").transaction)
-        number = len(self.peer.parties[NODE].commitments) - 1
-        expected_txid = self.peer.build_commitment(NODE, number)[0].compute_txid()
-        require_true(txid == expected_txid, f"ForceClose did not return commitment {number}")
+        self.broadcast_commitment(
+            NODE, len(self.peer.parties[NODE].commitments) - 1, self.call_slot("ForceClose").transaction
+        )
+
+    def broadcast_commitment(self, owner: int, number: int, transaction: bytes) -> None:
+        """Requires that `transaction` is commitment `number` of `owner`, and that the ledger accepts it."""
+        expected = self.peer.build_commitment(owner, number)[0]
+        require_true(transaction == expected.encode_transaction(transaction[-68:-4]), f"expected commitment {number}")
+        if self.peer.is_zero_fee:
+            self.cluster.broadcast_with_anchor_spend(transaction, expected.compute_txid())
+        else:
+            self.cluster.broadcast_transaction(transaction)
 
     def sign_closing(self, closer: int, fee_sat: int) -> bytes:
         """Returns the signed closing transaction with both outputs."""

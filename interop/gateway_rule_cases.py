@@ -4,7 +4,7 @@ from checks import Fields, require_true
 from cluster import Cluster, mine_until
 from gateway_channel import GatewayChannel, build_offer, expect_status, get_wallet_balance
 from peer import FEE_UPDATE, NODE, PEER, build_addition
-from registry import register_gateway_case
+from registry import register_gateway_case, require_anchors
 from taproot import Nonce
 
 
@@ -20,6 +20,7 @@ def allow_offers(cluster: Cluster) -> None:
     cluster.amend_limits("daily_spending_limit_sat=2000000")
 
 
+@require_anchors
 @register_gateway_case
 def refuse_offer_below_funder_reserve(cluster: Cluster) -> None:
     """As keep_reserve_of_funding_peer. The funder can pay for one HTLC output, and not for two."""
@@ -30,6 +31,7 @@ def refuse_offer_below_funder_reserve(cluster: Cluster) -> None:
     channel.commit_updates(NODE, first, build_offer(cluster, 300_000, 1))
 
 
+@require_anchors
 @register_gateway_case
 def refuse_offer_of_fee_spike_buffer(cluster: Cluster) -> None:
     """As keep_fee_spike_buffer."""
@@ -39,6 +41,7 @@ def refuse_offer_of_fee_spike_buffer(cluster: Cluster) -> None:
     channel.commit_updates(NODE, build_offer(cluster, spendable_sat * 1000))
 
 
+@require_anchors
 @register_gateway_case
 def refuse_updates_after_shutdown(cluster: Cluster) -> None:
     """BOLT 2: no HTLC follows our shutdown, and no update at all once the last HTLC is removed."""
@@ -76,6 +79,7 @@ def refuse_forward_from_closing_channel(cluster: Cluster) -> None:
     expect_refused_updates(outgoing, build_addition(5_000_000, expiry, source_slot=incoming.slot), ticket=0)
 
 
+@require_anchors
 @register_gateway_case
 def refuse_invalid_shutdown_script(cluster: Cluster) -> None:
     """No mempool relays a bare OP_TRUE output. The refusal leaves the channel open."""

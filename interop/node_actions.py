@@ -6,12 +6,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from checks import TIMEOUT_S, require_true
 from cluster import Cluster
 from taproot import decode_taproot_address
 from wire_channel import (
     WireChannel,
 )
 
+PENDING_STATUS = 3
 # Gives the node a balance from which it can forward and pay a closing fee.
 PUSH_MSAT = 400_000_000
 
@@ -60,3 +62,9 @@ def allow_payments(cluster: Cluster) -> None:
     """Raises daily_spending_limit_sat, and restarts the node so that it has the new limit."""
     cluster.amend_limits("daily_spending_limit_sat=2000000")
     cluster.restart_node()
+
+
+def expect_pending_close(channel: WireChannel, *options: object) -> None:
+    with start_command(channel.cluster, "channel", "close", channel.channel_id.hex(), *options) as closing:
+        output = closing.communicate(timeout=TIMEOUT_S)[0]
+    require_true(closing.returncode == PENDING_STATUS, f"expected a pending close, got: {output}")

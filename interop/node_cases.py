@@ -7,7 +7,7 @@ from contextlib import suppress
 from checks import CheckError, require_true
 from cluster import Cluster, mine_until
 from peer import FEE_UPDATE, build_addition
-from registry import register_node_case
+from registry import register_node_case, require_anchors
 from wire_channel import (
     CHANNEL_REESTABLISH,
     COMMITMENT_SIGNED,
@@ -21,6 +21,7 @@ from wire_channel import (
 from wire_setup import accept_wire_channel, expect_refusal, open_wire_channel
 
 
+@require_anchors
 @register_node_case
 def ignore_odd_extensions(cluster: Cluster) -> None:
     """Control: odd feature bits, messages and TLVs are ignored in a channel's whole life."""
@@ -66,6 +67,7 @@ def close_on_zero_reestablish(cluster: Cluster) -> None:
         mine_until(cluster, lambda: not cluster.call_ledger("gettxout", *outpoint), f"the force close ({error})", 1)
 
 
+@require_anchors
 @register_node_case
 def sign_fee_update_after_shutdown(cluster: Cluster) -> None:
     """https://github.com/ACINQ/eclair/pull/1691: update_fee, shutdown, and only then commitment_signed."""
@@ -77,6 +79,7 @@ def sign_fee_update_after_shutdown(cluster: Cluster) -> None:
     channel.propose_close(500)
 
 
+@require_anchors
 @register_node_case
 def cross_fee_update_and_last_revocation(cluster: Cluster) -> None:
     """https://github.com/lightning/bolts/pull/367: after shutdown, update_fee crosses our last revoke_and_ack."""
@@ -95,6 +98,7 @@ def cross_fee_update_and_last_revocation(cluster: Cluster) -> None:
     channel.propose_close(500)
 
 
+@require_anchors
 @register_node_case
 def keep_reserve_in_fee_update(cluster: Cluster) -> None:
     """https://github.com/ElementsProject/lightning/issues/6953: our update_fee leaves the reserve that we owe."""
@@ -110,6 +114,7 @@ def keep_reserve_in_fee_update(cluster: Cluster) -> None:
     require_true(balance_sat >= 1_000, f"update_fee {feerate_per_kw} leaves {balance_sat} sat; the reserve is 1000 sat")
 
 
+@require_anchors
 @register_node_case
 def resume_after_fee_spike(cluster: Cluster) -> None:
     """A spike whose fee would leave our small channel without outputs must not block it afterwards."""
@@ -145,9 +150,9 @@ def wait_for_slow_funder(cluster: Cluster) -> None:
 
 
 @register_node_case
-def refuse_zero_feerate(cluster: Cluster) -> None:
-    """https://github.com/lightningnetwork/lnd/issues/11201: open_channel with feerate_per_kw 0 is refused."""
-    expect_refusal(cluster, "feerate", feerate_per_kw=0)
+def refuse_feerate_of_other_format(cluster: Cluster) -> None:
+    """https://github.com/lightningnetwork/lnd/issues/11201: feerate_per_kw is 0 only for zero-fee commitments."""
+    expect_refusal(cluster, "feerate", feerate_per_kw=0 if cluster.uses_anchors else 253)
 
 
 @register_node_case

@@ -3,7 +3,7 @@
 from checks import Fields, require_true
 from cluster import Cluster
 from gateway_channel import GatewayChannel, expect_status
-from peer import FEE_UPDATE, NODE, PEER, build_addition, build_fulfillment
+from peer import NODE, PEER, build_addition, build_fulfillment
 from registry import register_gateway_case
 
 
@@ -62,7 +62,7 @@ def replay_one_call_after_crash(cluster: Cluster) -> None:
     """After SIGKILL, the same call returns the same revocation and valid signatures, and changes nothing."""
     channel, expiry = GatewayChannel(cluster), cluster.get_height() + 200
     answer_peer(channel, receive_messages(channel, build_addition(5_000_000, expiry)))
-    request = receive_messages(channel, FEE_UPDATE) | channel.build_answer(build_fulfillment(0))
+    request = receive_messages(channel, cluster.build_peer_update()) | channel.build_answer(build_fulfillment(0))
     first = channel.call_slot("UpdateChannel", **request)
     cluster.restart_gateway()
     second = channel.send_answer(request)
@@ -77,7 +77,7 @@ def drop_refused_update_from_one_call(cluster: Cluster) -> None:
     """After FAILED_PRECONDITION no part has taken effect, and the call succeeds without the refused update."""
     channel = GatewayChannel(cluster)
     before = channel.call_slot("GetChannel")
-    request = receive_messages(channel, FEE_UPDATE) | channel.build_answer()
+    request = receive_messages(channel, cluster.build_peer_update()) | channel.build_answer()
     signing = request["counterparty_commitment"] | {"updates": [{"fail": 7}]}
     with expect_status("FAILED_PRECONDITION"):
         channel.call_slot("UpdateChannel", **request | {"counterparty_commitment": signing})

@@ -58,9 +58,9 @@ def ignore_gossip(cluster: Cluster) -> None:
 
 @register_node_case
 def refuse_missing_feature_dependency(cluster: Cluster) -> None:
-    """BOLT 1: option_simple_taproot without option_simple_close closes the connection."""
+    """BOLT 1: a taproot channel type without option_simple_close closes the connection."""
     channel = WireChannel(cluster)
-    channel.features = encode_bits(27, 81, 267)
+    channel.features = encode_bits(27, channel.type_bit + 1, 267)
     channel.connect_node()
     require_true(b"dependency 60" in channel.expect_message(WARNING), "the warning does not name the dependency")
 
@@ -70,8 +70,11 @@ def refuse_invalid_open_channel(cluster: Cluster) -> None:
     """BOLT 2's conditions on the amounts are checked before accept_channel."""
     expect_refusal(cluster, "channel_reserve_sat", dust_limit_sat=546, channel_reserve_sat=545)
     expect_refusal(cluster, "push_msat", push_msat=1_000_000_001)
-    expect_refusal(cluster, "funder's sat", push_msat=999_000_000)
-    expect_refusal(cluster, "initial balance", feerate_per_kw=1_025_000)
+    if cluster.uses_anchors:
+        expect_refusal(cluster, "funder's sat", push_msat=999_000_000)
+        expect_refusal(cluster, "initial balance", feerate_per_kw=1_025_000)
+    else:
+        expect_refusal(cluster, "max_accepted_htlcs", max_accepted_htlcs=115)
 
 
 @register_node_case
@@ -119,8 +122,8 @@ def fail_blinded_htlc(cluster: Cluster) -> None:
 def open_only_negotiated_channels(cluster: Cluster) -> None:
     """BOLT 2: 2^24 sat needs option_support_large_channel, and the channel type needs its features."""
     channel = WireChannel(cluster)
-    for bits, funding_sat, option in (((27, 61, 81, 267), 2**24, "large_channel"), ((27, 61, 81), 100_000, "secrets")):
-        channel.features = encode_bits(*bits)
+    for bits, funding_sat, option in (((267,), 2**24, "large_channel"), ((), 100_000, "secrets")):
+        channel.features = encode_bits(27, 61, channel.type_bit + 1, *bits)
         channel.connect_node()
         channel.check_connection()
         with start_opening(channel, funding_sat) as opening:
@@ -153,3 +156,15 @@ def close_channel_funded_after_error(cluster: Cluster) -> None:
     channel.check_connection()
     cluster.call_ledger("simmine", 1)
     mine_until(cluster, channel.is_funding_spent, "the force close", 1)
+
+
+@register_node_case
+def refuse_anchors_unless_allowed(cluster: Cluster) -> None:
+    """A peer with only option_simple_taproot gets no channel in either role under the default limits."""
+    if cluster.uses_anchors:
+        cluster.amend_limits("allow_anchor_channels=false")
+        cluster.restart_node()
+    cluster.uses_anchors = True
+    expect_refusal(cluster, "allow_anchor_channels")
+    with start_opening(WireChannel(cluster), 1_000_000) as opening:
+        require_true("allow_anchor_channels" in str(opening.exception()), f"channel open gave {opening.exception()}")

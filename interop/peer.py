@@ -37,6 +37,8 @@ CONFIG = {
     "to_self_delay": 144,
     "max_accepted_htlcs": 483,
 }
+ZERO_FEE_CONFIG = CONFIG | {"max_accepted_htlcs": 114}
+SHARED_ANCHOR_SCRIPT, MAX_SHARED_ANCHOR_SAT = bytes.fromhex("51024e73"), 240
 PEER_SCRIPT = b"\x00\x14" + bytes(range(20))
 FEE_UPDATE = {"feerate_per_kw": 2_000}
 
@@ -50,12 +52,13 @@ class FundingSpend:
     sequence: int
     lock_time: int
     outputs: list[Output]
+    version: int = 2
 
     def encode_transaction(self, signature: bytes = b"") -> bytes:
         outputs = bytes([len(self.outputs)]) + b"".join(map(encode_output, self.outputs))
         body = b"\x01" + self.outpoint + struct.pack("<BI", 0, self.sequence) + outputs
         body = b"\x00\x01" + body + b"\x01" + prefix_length(signature) if signature else body
-        return struct.pack("<I", 2) + body + struct.pack("<I", self.lock_time)
+        return struct.pack("<I", self.version) + body + struct.pack("<I", self.lock_time)
 
     def compute_txid(self) -> bytes:
         return hash_bytes(hash_bytes(self.encode_transaction()))
@@ -63,7 +66,8 @@ class FundingSpend:
     def compute_sighash(self) -> bytes:
         spent, sequence = encode_output(self.funding_output), struct.pack("<I", self.sequence)
         parts = (self.outpoint, spent[:8], spent[8:], sequence, b"".join(map(encode_output, self.outputs)))
-        return hash_tagged("TapSighash", struct.pack("<HII", 0, 2, self.lock_time), *map(hash_bytes, parts), bytes(5))
+        header = struct.pack("<HII", 0, self.version, self.lock_time)
+        return hash_tagged("TapSighash", header, *map(hash_bytes, parts), bytes(5))
 
 
 @dataclass
@@ -84,10 +88,15 @@ class Peer:
     def __init__(self, funder: int, funding_sat: int, push_msat: int, feerate_per_kw: int, config: Fields) -> None:
         self.funder, self.funding_sat = funder, funding_sat
         self.push_msat, self.feerate_per_kw = push_msat, feerate_per_kw
+        self.is_zero_fee = feerate_per_kw == 0
+        self.default_config = ZERO_FEE_CONFIG if self.is_zero_fee else CONFIG
         self.secret_keys = {name: generate_scalar() for name in KEY_NAMES}
         self.secrets = [generate_scalar(), generate_scalar()]
         keys = {name: multiply_point(secret) for name, secret in self.secret_keys.items()}
-        self.parties = [Party({}, {}), Party(keys, CONFIG | config, list(map(multiply_point, self.secrets)))]
+        self.parties = [
+            Party({}, {}),
+            Party(keys, self.default_config | config, list(map(multiply_point, self.secrets))),
+        ]
         self.nonce, self.node_nonce = Nonce(), b""
         self.funding_txid, self.funding_index = b"", 0
         self.signed_commitments: dict[int, bytes] = {}
@@ -146,6 +155,18 @@ class Peer:
         base = self.parties[side].keys[name]
         return add_points(base, multiply_point(decode_scalar(hash_bytes(point, base))))
 
+    def build_htlc_leaves(self, htlc: Fields, is_offered: bool, local_push: bytes, remote_push: bytes) -> list[bytes]:
+        """Returns the leaf of the HTLC transaction, and the leaf that the remote party spends."""
+        hash_check = b"\x82\x01\x20\x88\xa9\x14" + hashlib.new("ripemd160", htlc["payment_hash"]).digest()
+        both_checks, remote_check = local_push + b"\xad" + remote_push + b"\xac", remote_push + b"\xad"
+        if not is_offered:
+            delay = b"" if self.is_zero_fee else b"\x51\xb2\x69"
+            timeout_leaf = remote_check + delay + push_number(htlc["cltv_expiry"]) + b"\xb1"
+            return [hash_check + b"\x88" + both_checks, timeout_leaf]
+        if self.is_zero_fee:
+            return [both_checks, remote_check + hash_check + b"\x87"]
+        return [both_checks, hash_check + b"\x88" + remote_check + b"\x51\xb2"]
+
     def build_commitment(self, owner: int, number: int) -> tuple[FundingSpend, list[bytes]]:
         """Returns the commitment and the sighashes of its HTLC transactions."""
         party, other = self.parties[owner], self.parties[1 - owner]
@@ -158,44 +179,45 @@ class Peer:
         local_push, remote_push = (push_key(self.derive_key(s, KEY_NAMES[4], point)) for s in (owner, 1 - owner))
         delay_leaf = push_key(delayed_key) + b"\xad" + push_number(other.config["to_self_delay"]) + b"\xb2"
         revoke_leaf = push_key(delayed_key) + b"\x75" + push_key(revocation_key) + b"\xac"
+        remote_leaf = push_key(remote_key) + b"\xad\x51\xb2"
+        delayed_script = build_taproot_script(revocation_key, delay_leaf)
 
         balances, feerate_per_kw, htlcs = self.compute_state(owner, number)
         dust_sat = party.config["dust_limit_sat"]
         htlcs = [(offerer, htlc) for offerer, htlc in htlcs if htlc["amount_msat"] // 1000 >= dust_sat]
         amounts_sat = [balance // 1000 for balance in balances]
-        amounts_sat[self.funder] -= (968 + 172 * len(htlcs)) * feerate_per_kw // 1000 + 660
+        if not self.is_zero_fee:
+            amounts_sat[self.funder] -= (968 + 172 * len(htlcs)) * feerate_per_kw // 1000 + 660
         # Amount, script, expiry, second-level leaf and second-level lock time.
         rows: list[tuple[int, bytes, int, bytes, int]] = []
-        for amount_sat, leaves, anchor_key in (
-            (amounts_sat[owner], [delay_leaf, revoke_leaf], delayed_key),
-            (amounts_sat[1 - owner], [push_key(remote_key) + b"\xad\x51\xb2"], remote_key),
+        for amount_sat, zero_fee_script, leaves, anchor_key in (
+            (amounts_sat[owner], delayed_script, [delay_leaf, revoke_leaf], delayed_key),
+            (amounts_sat[1 - owner], build_taproot_script(remote_key), [remote_leaf], remote_key),
         ):
             if amount_sat >= dust_sat:
-                rows.append((amount_sat, build_taproot_script(NUMS_POINT, *leaves), 0, b"", 0))
-            if amount_sat >= dust_sat or htlcs:
+                script = zero_fee_script if self.is_zero_fee else build_taproot_script(NUMS_POINT, *leaves)
+                rows.append((amount_sat, script, 0, b"", 0))
+            if not self.is_zero_fee and (amount_sat >= dust_sat or htlcs):
                 rows.append((330, build_taproot_script(anchor_key, b"\x60\xb2"), 0, b"", 0))
         for offerer, htlc in htlcs:
-            expiry, digest = htlc["cltv_expiry"], hashlib.new("ripemd160", htlc["payment_hash"]).digest()
-            hash_lock = b"\x82\x01\x20\x88\xa9\x14" + digest + b"\x88"
-            leaf, other_leaf = local_push + b"\xad" + remote_push + b"\xac", remote_push + b"\xad\x51\xb2"
-            if offerer == owner:
-                other_leaf = hash_lock + other_leaf
-            else:
-                leaf, other_leaf = hash_lock + leaf, other_leaf + b"\x69" + push_number(expiry) + b"\xb1"
-            script = build_taproot_script(revocation_key, leaf, other_leaf)
+            leaf, other_leaf = self.build_htlc_leaves(htlc, offerer == owner, local_push, remote_push)
+            script, expiry = build_taproot_script(revocation_key, leaf, other_leaf), htlc["cltv_expiry"]
             rows.append((htlc["amount_msat"] // 1000, script, expiry, leaf, expiry if offerer == owner else 0))
+        if self.is_zero_fee:
+            trimmed_sat = self.funding_sat - sum(row[0] for row in rows)
+            rows.append((min(trimmed_sat, MAX_SHARED_ANCHOR_SAT), SHARED_ANCHOR_SCRIPT, 0, b"", 0))
         rows.sort()
 
         basepoints = (self.parties[side].keys["payment_basepoint"] for side in (self.funder, 1 - self.funder))
         obscured = number ^ int.from_bytes(hash_bytes(*basepoints)[26:])
         spend = self.build_spend(0x80 << 24 | obscured >> 24, 0x20 << 24 | obscured & 0xFFFFFF, [r[:2] for r in rows])
-        second_level_script = build_taproot_script(revocation_key, delay_leaf)
+        spend.version = 3 if self.is_zero_fee else 2
         return spend, [
             hash_tagged(
                 "TapSighash",
-                struct.pack("<BBIIB32sI", 0, 0x83, 2, lock_time, 2, spend.compute_txid(), index),
-                encode_output((amount_sat, script)) + struct.pack("<I", 1),
-                hash_bytes(encode_output((amount_sat, second_level_script))),
+                struct.pack("<BBIIB32sI", 0, 0x83, spend.version, lock_time, 2, spend.compute_txid(), index),
+                encode_output((amount_sat, script)) + struct.pack("<I", 0 if self.is_zero_fee else 1),
+                hash_bytes(encode_output((amount_sat, delayed_script))),
                 hash_leaf(leaf) + b"\x00\xff\xff\xff\xff",
             )
             for index, (amount_sat, script, _, leaf, lock_time) in enumerate(rows)

@@ -3,8 +3,7 @@
 import struct
 
 from cluster import Cluster, mine_until
-from peer import FEE_UPDATE
-from registry import register_node_case
+from registry import register_node_case, require_anchors
 from wire_channel import (
     CHANNEL_READY,
     CHANNEL_REESTABLISH,
@@ -39,10 +38,11 @@ def receive_ready_before_reestablish(cluster: Cluster) -> None:
         CHANNEL_REESTABLISH, channel.channel_id, struct.pack(">QQ32x", 1, 0), channel.node_id, channel.encode_nonces()
     )
     channel.expect_message(CHANNEL_READY)
-    channel.send_update(FEE_UPDATE)
+    channel.send_update(cluster.build_peer_update())
     channel.commit_updates()
 
 
+@require_anchors
 @register_node_case
 def retransmit_fee_update_after_disk_loss(cluster: Cluster) -> None:
     """The peer has missed our update_fee and its commitment_signed, which must be signed for its new nonce."""

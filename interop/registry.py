@@ -6,6 +6,7 @@ from cluster import Cluster
 
 Case = Callable[[Cluster], None]
 CASES: dict[str, tuple[Case, Case]] = {}
+ANCHOR_CASE_NAMES: set[str] = set()
 
 
 def register_gateway_case(case: Case) -> Case:
@@ -15,4 +16,10 @@ def register_gateway_case(case: Case) -> Case:
 
 def register_node_case(case: Case) -> Case:
     CASES[case.__name__] = Cluster.start_node, case
+    return case
+
+
+def require_anchors(case: Case) -> Case:
+    """Marks a case that needs a commitment fee or `update_fee`."""
+    ANCHOR_CASE_NAMES.add(case.__name__)
     return case

@@ -13,13 +13,15 @@ import grpc
 
 from checks import CheckError
 from cluster import format_error, run_cluster
-from registry import CASES
+from registry import ANCHOR_CASE_NAMES, CASES
 
 
-def run_case(binary: str, name: str) -> bool:
+def run_case(binary: str, uses_anchors: bool, name: str) -> bool:
     start_coordinator, case = CASES[name]
     try:
         with run_cluster(binary) as cluster:
+            if uses_anchors or name in ANCHOR_CASE_NAMES:
+                cluster.use_anchors()
             start_coordinator(cluster)
             case(cluster)
     except (CheckError, grpc.RpcError, ConnectionError) as error:
@@ -29,8 +31,9 @@ def run_case(binary: str, name: str) -> bool:
     return True
 
 
-def run_case_process(binary: str, name: str) -> bool:
-    result = subprocess.run([sys.executable, __file__, binary, name], capture_output=True, text=True)
+def run_case_process(binary: str, uses_anchors: bool, name: str) -> bool:
+    options = ["--anchors"] if uses_anchors else []
+    result = subprocess.run([sys.executable, __file__, *options, binary, name], capture_output=True, text=True)
     print(result.stdout.strip() or f"FAIL {name}: {result.stderr.strip()}", flush=True)
     return result.returncode == 0
 
@@ -43,15 +46,16 @@ def main() -> int:
     parser.add_argument("binary", help="path of lnquorum")
     parser.add_argument("cases", nargs="*", help="names of cases, or of their modules; default: all")
     parser.add_argument("--jobs", type=int, default=max(4, (os.cpu_count() or 1) // 2), help="concurrent cases")
+    parser.add_argument("--anchors", action="store_true", help="use keyed anchors in every case")
     arguments = parser.parse_args()
     names: list[str] = []
     for selector in arguments.cases or CASES:
         matches = [name for name, (_, case) in CASES.items() if selector in (name, case.__module__)]
         names += matches or parser.error(f"unknown case {selector}")
     if len(names) == 1:
-        return int(not run_case(arguments.binary, names[0]))
+        return int(not run_case(arguments.binary, arguments.anchors, names[0]))
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        pass_count = sum(executor.map(partial(run_case_process, arguments.binary), names))
+        pass_count = sum(executor.map(partial(run_case_process, arguments.binary, arguments.anchors), names))
     print(f"{pass_count} of {len(names)} cases passed")
     return int(pass_count < len(names))
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from checks import CheckError
 from cluster import Cluster
 from node_actions import PUSH_MSAT, start_command
-from peer import FEE_UPDATE
 from registry import register_node_case
 from wire_channel import (
     CLOSING_COMPLETE,
@@ -62,7 +61,7 @@ def disconnect_peers_without_other_replies(cluster: Cluster) -> None:
     request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
     outgoing.expect_message(COMMITMENT_SIGNED)
     outgoing.send_revocation()
-    unsigned.send_update(FEE_UPDATE)
+    unsigned.send_update(cluster.build_peer_update())
     reconnected.socket.close()
     reconnected.connect_node()
     closer.send_shutdown()

@@ -17,6 +17,7 @@ OPEN_CHANNEL, ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, CHANNEL_READY, SH
 CLOSING_COMPLETE, CLOSING_SIG, UPDATE_ADD, UPDATE_FAIL, COMMITMENT_SIGNED = 40, 41, 128, 131, 132
 REVOKE_AND_ACK, UPDATE_FEE, UPDATE_FAIL_MALFORMED, CHANNEL_REESTABLISH = 133, 134, 135, 136
 UPDATE_FULFILL = 130
+SIMPLE_TAPROOT, TAPROOT_ZERO_FEE = 80, 82
 FINAL_HOP = b"\x81"
 CONFIG_FORMAT = ">QQQQIHH"
 
@@ -44,7 +45,8 @@ class WireChannel:
     def __init__(self, cluster: Cluster, feature_bits: tuple[int, ...] = ()) -> None:
         self.cluster, self.node_key = cluster, generate_scalar()
         self.node_id = multiply_point(self.node_key)
-        self.features = encode_bits(1, 13, 27, 45, 61, 81, 267, *feature_bits)
+        self.type_bit = SIMPLE_TAPROOT if cluster.uses_anchors else TAPROOT_ZERO_FEE
+        self.features = encode_bits(1, 13, 27, 45, 61, self.type_bit + 1, 267, *feature_bits)
         self.channel_id, self.last_node_secret = os.urandom(32), bytes(32)
         self.shutdown: bytes | None = None
         self.closee_nonce, self.next_node_closee_nonce = Nonce(), b""
@@ -123,7 +125,11 @@ class WireChannel:
         party = self.peer.parties[PEER]
         values = list(party.config.values())
         config = struct.pack(CONFIG_FORMAT, *values[:4], feerate_or_depth, *values[4:])
-        tlvs = encode_tlv(0, b"") + encode_tlv(1, encode_bits(80, 266)) + encode_tlv(4, self.peer.nonce.encode_public())
+        tlvs = (
+            encode_tlv(0, b"")
+            + encode_tlv(1, encode_bits(self.type_bit, 266))
+            + encode_tlv(4, self.peer.nonce.encode_public())
+        )
         return config + b"".join(party.keys.values()) + party.points[0] + flags + tlvs
 
     def apply_terms(self, data: bytes, flag_size: int) -> None:
@@ -145,7 +151,9 @@ class WireChannel:
         self.peer.funding_txid, self.peer.funding_index = txid, index
         self.channel_id = (int.from_bytes(txid) ^ index).to_bytes(32)
 
-    def request_channel(self, push_msat: int = 0, feerate_per_kw: int = 1_000, **config: int) -> None:
+    def request_channel(self, push_msat: int = 0, feerate_per_kw: int | None = None, **config: int) -> None:
+        if feerate_per_kw is None:
+            feerate_per_kw = self.cluster.get_initial_feerate()
         self.peer = Peer(PEER, 1_000_000, push_msat, feerate_per_kw, config)
         chain_hash = bytes.fromhex(self.cluster.call_ledger("getblockhash", 0))[::-1]
         amounts = struct.pack(">QQ", self.peer.funding_sat, push_msat)

@@ -1,6 +1,6 @@
 """Opens, updates, reconnects and force-closes a channel through `lnquorum gateway`.
 
-Usage: python channel_lifecycle.py PATH_TO_LNQUORUM [UPDATE_COUNT]
+Usage: python channel_lifecycle.py PATH_TO_LNQUORUM [PROBE_COUNT]
 
 The program holds no key and does no cryptography. Its peer checks every signature and secret.
 """
@@ -21,7 +21,8 @@ from sandbox import TIMEOUT_S, Sandbox, start_sandbox
 sys.path.append(str(Path(__file__).resolve().parents[2] / "crates/gateway/proto"))
 api, services = grpc.protos_and_services("lnquorum.proto")
 
-FUNDING_SAT, DEPOSIT_SAT, FUNDING_FEE_SAT, FEERATE_PER_KW = 1_000_000, 2_000_000, 1_000, 1_000
+FUNDING_SAT, DEPOSIT_SAT, FUNDING_FEE_SAT, FEERATE_PER_KW = 1_000_000, 2_000_000, 1_000, 0
+PROBE_HASH, PROBE_EXPIRY = b"lnquorum probe without preimage.", 1_000
 KEY_NAMES = ["funding_key", "revocation_basepoint", "payment_basepoint", "delayed_payment_basepoint", "htlc_basepoint"]
 CONFIG = api.PartyConfig(
     dust_limit_sat=354,
@@ -29,7 +30,7 @@ CONFIG = api.PartyConfig(
     channel_reserve_sat=10_000,
     htlc_minimum_msat=1,
     to_self_delay=144,
-    max_accepted_htlcs=483,
+    max_accepted_htlcs=114,
 )
 
 
@@ -88,7 +89,7 @@ class Node:
             struct.pack(">HH", CONFIG.to_self_delay, CONFIG.max_accepted_htlcs),
             *(getattr(ours.keys, name) for name in KEY_NAMES),
             ours.first.per_commitment_point + b"\0",
-            bolt.encode_record(1, bolt.encode_features(bolt.SIMPLE_TAPROOT, bolt.INDEPENDENT_SECRETS)),
+            bolt.encode_record(1, bolt.encode_features(bolt.TAPROOT_ZERO_FEE, bolt.INDEPENDENT_SECRETS)),
             bolt.encode_record(4, ours.first.nonce),
         )
         accept = self.peer.receive_message(bolt.ACCEPT_CHANNEL)
@@ -150,29 +151,44 @@ class Node:
         )
         return bolt.encode_record(2, signatures.partial_signature + signatures.nonce)
 
-    def update_fee(self, number: int) -> None:
-        """Runs one full exchange, which produces commitment `number` on both sides."""
-        feerate_per_kw = FEERATE_PER_KW + number
-        signature = self.sign_commitment(number, [api.Update(feerate_per_kw=feerate_per_kw)])
-        self.peer.send_message(bolt.UPDATE_FEE, self.channel_id, struct.pack(">I", feerate_per_kw))
-        self.peer.send_message(bolt.COMMITMENT_SIGNED, self.channel_id, bytes(64 + 2), signature)
+    def send_commitment(self, number: int, updates: list[object], *messages: tuple[int, bytes]) -> None:
+        """Signs `updates`, and only then sends their `messages`."""
+        signature = self.sign_commitment(number, updates)
+        for message_type, body in (*messages, (bolt.COMMITMENT_SIGNED, bytes(64 + 2) + signature)):
+            self.peer.send_message(message_type, self.channel_id, body)
 
+    def receive_revocation(self, number: int) -> dict[str, object]:
         revocation = self.peer.receive_message(bolt.REVOKE_AND_ACK)
         secret, next_point = revocation.read_bytes(64)[32:], revocation.read_bytes(33)
         self.peer_nonce = revocation.read_records()[22][32:]
+        return {"commitment_number": number, "per_commitment_secret": secret, "next_per_commitment_point": next_point}
+
+    def send_probe(self, htlc_id: int) -> None:
+        """Makes two updates: we offer an HTLC that nobody can claim, and the peer fails it."""
+        number, backing = 2 * htlc_id + 1, api.Backing(kind=api.Backing.PROBE, ticket=htlc_id)
+        htlc = api.AddHtlc(amount_msat=1, payment_hash=PROBE_HASH, cltv_expiry=PROBE_EXPIRY, backing=backing)
+        message = struct.pack(">QQ32sI", htlc_id, 1, PROBE_HASH, PROBE_EXPIRY) + bolt.FINAL_HOP_ONION
+        self.send_commitment(number, [api.Update(add=htlc)], (bolt.UPDATE_ADD_HTLC, message))
+        self.receive_commitment(number, [], self.receive_revocation(number - 1))
+
+        self.peer.receive_message(bolt.UPDATE_FAIL_HTLC)
+        self.receive_commitment(number + 1, [api.Update(fail=htlc_id)], None)
+        self.send_commitment(number + 1, [])
+        self.call("ValidateCounterpartyRevocation", slot=self.slot, **self.receive_revocation(number))
+
+    def receive_commitment(self, number: int, updates: list[object], revocation: dict[str, object] | None) -> None:
         commitment = self.peer.receive_message(bolt.COMMITMENT_SIGNED)
         commitment.read_bytes(32 + 64 + 2)
-
         # Both messages of the peer and our revocation take one round of the voters.
         ours = self.call(
             "UpdateChannel",
             slot=self.slot,
-            counterparty_revocation={
-                "commitment_number": number - 1,
-                "per_commitment_secret": secret,
-                "next_per_commitment_point": next_point,
+            counterparty_revocation=revocation,
+            holder_commitment={
+                "commitment_number": number,
+                "updates": updates,
+                "signatures": read_signatures(commitment),
             },
-            holder_commitment={"commitment_number": number, "signatures": read_signatures(commitment)},
             holder_revocation={"commitment_number": number - 1},
         ).holder_revocation
         self.peer.send_message(
@@ -200,23 +216,30 @@ class Node:
         )
 
     def force_close(self) -> str:
-        transaction = self.call("ForceClose", "ChannelRequest", slot=self.slot).transaction
-        return str(self.sandbox.call_ledger("sendrawtransaction", transaction.hex()))
+        """Returns the commitment's txid, once the watchtower has broadcast it with a child that pays its fee."""
+        outpoint = self.call("GetChannel", "ChannelRequest", slot=self.slot).funding_outpoint
+        self.call("ForceClose", "ChannelRequest", slot=self.slot)
+        deadline = time.monotonic() + TIMEOUT_S
+        while not (spend := self.sandbox.call_ledger("simgetspend", f"{outpoint.txid[::-1].hex()}:{outpoint.index}")):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the ledger has no commitment after {TIMEOUT_S} s")
+            time.sleep(0.1)
+        return str(spend["txid"])
 
 
-def main(executable: str, update_count: int) -> None:
+def main(executable: str, probe_count: int) -> None:
     with start_sandbox(executable) as sandbox:
         node = Node(sandbox)
         node.open_channel()
         print(f"opened channel {node.channel_id.hex()}")
         durations_ms = []
-        for number in range(1, update_count + 1):
+        for htlc_id in range(probe_count):
             start_s = time.monotonic()
-            node.update_fee(number)
-            durations_ms.append((time.monotonic() - start_s) * 1000)
-        print(f"made {update_count} updates, median {statistics.median(durations_ms):.1f} ms")
+            node.send_probe(htlc_id)
+            durations_ms.append((time.monotonic() - start_s) * 1000 / 2)
+        print(f"made {2 * probe_count} updates, median {statistics.median(durations_ms):.1f} ms")
         node.reconnect()
-        node.update_fee(update_count + 1)
+        node.send_probe(probe_count)
         print("reconnected, and made another update")
         print(f"the ledger accepted our commitment {node.force_close()}")
 

@@ -1,4 +1,4 @@
-"""A local cluster with a gateway, a simulated ledger and one simulated peer."""
+"""A local cluster with a gateway, a watchtower, a simulated ledger and one simulated peer."""
 
 import json
 import socket
@@ -45,7 +45,9 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
             return (line.strip() for line in process.stdout or ())
 
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        if "The cluster is running." not in start_process("cluster", "run", "--no-node", "--dir", directory):
+        if "The cluster is running." not in start_process(
+            "cluster", "run", "--no-node", "--watchtower", "--dir", directory
+        ):
             raise RuntimeError("the cluster did not start")
         node_directory = directory / "node"
         ledger_url = tomllib.loads((node_directory / "config.toml").read_text())["ledger"]["url"]

@@ -40,9 +40,11 @@ impl OutputShortage {
         count_outputs: impl FnOnce() -> usize,
     ) -> usize {
         if height > self.height {
-            (self.height, self.added_count) = (height, 0);
+            // Several blocks can arrive between two attempts.
+            let previous_height = std::mem::replace(&mut self.height, height);
             self.waiting
-                .retain(|_, last_height| *last_height + 1 >= height);
+                .retain(|_, last_height| *last_height + 1 >= previous_height);
+            self.added_count = 0;
         }
         match self.waiting.len().saturating_sub(self.added_count) {
             0 => 0,
@@ -109,6 +111,7 @@ mod tests {
         assert_eq!(shortage.count_missing_outputs(8, || 1), 16);
         shortage.record_split(16);
         assert_eq!(shortage.count_missing_outputs(8, || 1), 3);
-        assert_eq!(shortage.count_missing_outputs(9, || 1), 0);
+        assert_eq!(shortage.count_missing_outputs(20, || 1), 16);
+        assert_eq!(shortage.count_missing_outputs(21, || 1), 0);
     }
 }

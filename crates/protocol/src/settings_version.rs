@@ -24,7 +24,7 @@ pub(crate) fn check_settings_versions(
         return Ok(());
     }
     if channel.next_remote_number == 1 {
-        check_opening_terms(channel, current)?;
+        check_opening_terms(channel, current, &get_settings)?;
     }
     let check_version = |version: u32| {
         if version != current.version
@@ -70,12 +70,13 @@ pub(crate) fn check_settings_versions(
 pub(crate) fn check_funded_terms(
     request: &SpendRequest,
     validation_context: &ValidationContext,
+    get_settings: impl Fn(u32) -> Result<Arc<Settings>, Missing>,
 ) -> Result<(), Refusal> {
     let current = validation_context.settings;
     match &request.purpose {
         Purpose::Funding(slots) if current.version > 0 => slots.iter().try_for_each(|&slot| {
             let state = validation_context.get_state(slot)?;
-            Ok(check_opening_terms(state.get_channel()?, current)?)
+            check_opening_terms(state.get_channel()?, current, &get_settings)
         }),
         _ => Ok(()),
     }
@@ -83,7 +84,11 @@ pub(crate) fn check_funded_terms(
 
 /// Requires that the terms of a channel without updates are within the `current` limits, whichever
 /// version its `Open` named.
-fn check_opening_terms(channel: &Channel, current: &Settings) -> Result<(), Violation> {
+fn check_opening_terms(
+    channel: &Channel,
+    current: &Settings,
+    get_settings: impl Fn(u32) -> Result<Arc<Settings>, Missing>,
+) -> Result<(), Refusal> {
     let parameters = channel.parameters();
     let remote_balance_msat = parameters.funding_sat * 1000 - channel.local_balance_msat;
     let terms = OpeningParameters {
@@ -94,7 +99,15 @@ fn check_opening_terms(channel: &Channel, current: &Settings) -> Result<(), Viol
         local_config: parameters.local_config,
         remote_config: parameters.remote_config,
     };
-    require_current(terms.check(&current.limits), current)
+    let mut limits = current.limits.clone();
+    if limits.check_format(parameters.format).is_err() {
+        // If no version has allowed its format, the channel is older than that limit.
+        limits.allow_anchor_channels = true;
+        for version in 0..current.version {
+            limits.allow_anchor_channels &= !get_settings(version)?.limits.allow_anchor_channels;
+        }
+    }
+    Ok(require_current(terms.check(&limits), current)?)
 }
 
 fn require_current(result: Result<(), Violation>, current: &Settings) -> Result<(), Violation> {

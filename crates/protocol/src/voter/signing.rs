@@ -79,7 +79,9 @@ impl Voter {
                         request.check_node_claim(validation_context)?;
                     }
                     let prepared = request.prepare(validation_context)?;
-                    check_funded_terms(request, validation_context)?;
+                    check_funded_terms(request, validation_context, |version| {
+                        self.records.lock().administration.get_settings(version)
+                    })?;
                     if let Some(charge) =
                         Charge::from_spend(request, validation_context, validation_context.now_s)?
                     {

@@ -151,3 +151,18 @@ fn channel_with_the_terms_of_an_older_version_is_neither_signed_nor_funded() {
         Some(Rule::SettingsVersion)
     );
 }
+
+#[test]
+fn older_version_opens_no_anchor_channel_once_they_are_forbidden() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    amend_limits(&cluster, node, |limits| {
+        limits.allow_anchor_channels = false
+    });
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let result = ScriptedChannel::open(node, 1, ChannelOptions::default(), fund);
+    assert_eq!(
+        result.map(drop).unwrap_err().get_rule(),
+        Some(Rule::SettingsVersion)
+    );
+}

@@ -14,11 +14,13 @@ use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelEvent, Command};
 
 use super::ledger_account::sum_gross_balance_sat;
+use super::scenario::CONTEST_DELAY_BLOCKS;
 use crate::admin::{approve_file, build_external_address, run_command};
 use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 
 const SPIKE_SAT_PER_VB: u64 = 20;
 const RESERVE_SAT: u64 = 10_000_000;
+const MAX_IDLE_POLL_COUNT: u32 = 12;
 const OPENING_BATCH_SIZE: usize = 20;
 /// An upper bound on the commitment, anchor spend, sweep and share of the drain of one channel.
 const MAX_CLOSE_VSIZE: u64 = 650;
@@ -142,14 +144,19 @@ async fn recover_channels(count: usize) {
     fixture.cluster.spawn("sweep", arguments).unwrap();
 
     let (ledger, mut previous_size, mut closed_count) = (fixture.ledger.clone(), 0, 0);
+    let mut idle_count = 0;
     let start_height = ledger.mine(0).await.unwrap();
     // Each block with a transaction starts a new timeout.
     let status = loop {
         let poll_progress = async || {
             tokio::time::sleep(Duration::from_millis(300 + count as u64)).await;
             let size = ledger.get_mempool_size().await.unwrap();
-            if std::mem::replace(&mut previous_size, size) == size {
-                ledger.mine(if size == 0 { 24 } else { 1 }).await.unwrap();
+            idle_count = if size == 0 { idle_count + 1 } else { 0 };
+            if std::mem::replace(&mut previous_size, size) == size && size > 0 {
+                ledger.mine(1).await.unwrap();
+            } else if idle_count == MAX_IDLE_POLL_COUNT {
+                idle_count = 0;
+                ledger.mine(CONTEST_DELAY_BLOCKS).await.unwrap();
             }
             let sweep = fixture.cluster.get_child(Process::Other("sweep")).unwrap();
             let status = sweep.poll_exit().unwrap();

@@ -217,3 +217,52 @@ The run takes four minutes on 320 cores. At `2f6d705` 20 seeds failed, although 
 At `69df0d1` ten fail, all with conflicts after a failover; `docs/testing.md` lists them. Seven are new, because the wait
 changes each run. The causes come from the logs, and were not confirmed by instrumenting the voters. A fix has to release
 the lock of an old epoch, which needs votes that name their epoch. The first three rows have no test but their seed.
+
+## Hostile seeds on the ledger
+
+Reviews of `058acfe` found nine losses that 100,000 seeds had not. In a hostile seed no HTLC ever expired, every view was
+current, requests ran one at a time, and the run ended at a signed commitment. The real node's account credited any fee.
+
+| Choice | Why |
+|---|---|
+| Keep the synchronous adversary, and run the real watchtower whenever it lets blocks pass | The adversary still chooses every order of votes. Several actions fit between two blocks, as in reality. |
+| Voters read the ledger up to a height, without followers | Seven followers would poll through every block. The watchtower has the real one. |
+| Serve a hidden `Commit` inside a ledger look-up | Threads would not replay. It shows only races that have a look-up between their two reads. |
+| Bound each fee, not their sum | The report names the transaction, and a cheap one cannot hide a costly one. |
+| Keep the worst-case total, and tell it who took each output | It reports a theft when it becomes possible, so the adversary need not finish it. |
+
+A hostile seed went from 0.2 to about 0.4 CPU seconds. Blocks come one by one only near a deadline.
+
+Before their fixes had landed, the first 150 seeds reported the node's wasteful claims four times and the missing anchor spend
+on our older commitment twice. The next 600 reported the late forward twice.
+
+With one fix removed, these were the first failing seeds. They come from different commits, and each passed with the fix.
+
+| Loss | Mutation | Seed | [Model](forward-model.md) |
+|---|---|---|---|
+| a forward certified after its incoming HTLC has timed out | `no_route_deadline` | 443 | found |
+| a commit between two reads | `split_slot_snapshot` | none in about 1,000 hostile seeds | found |
+| a second route on a lagging view | `reroute_without_release` | none in about 600 | found |
+| a forward signed on an old tip | `tip_age` | 1436; at a later commit none in about 670 | found |
+| the node wastes fees | `node_pays_fees` | 24 | |
+| a close that rescues nothing | `anchor_stake_of_all_htlcs` | none in about 360 | |
+| the node pins our claim with 16 inputs | `node_claim_inputs` | none in a search of 30 s | |
+| a channel funded from an earlier close | `history_without_descendants` | none in about 1,000 | |
+| no anchor spend on our older commitment | `no_older_anchor` | 455 | |
+| small deposits | `unbounded_fee_inputs` | 561 | |
+| forwards that are not worth claiming | `no_small_forward_limit` | 98 | |
+
+The seeds draw every part of the misses, and the causes are not confirmed. The race needs a hidden merged step that both
+fulfills and signs, a close with it, and a fail-back before any voter learns the certificate. The second route needs about
+seven actions in one order. The pin needs small HTLCs, our commitment, a funded wallet and a high feerate together. The
+index needs the funding, the close and a claim between two polls of the watchtower.
+
+These were faults of the simulation:
+
+- A block interval lasted until the watchtower was idle, and its poll of the history counted as work. Every
+  block took the whole 60 s, and 150 seeds took 38 CPU minutes.
+- A penalty on one channel covered the expected total, so a run ended before the other channel was swept.
+- The operator's close was signed and never broadcast. It reused a stored certificate, and the watchtower's quorum
+  lacked the one honest voter with the request.
+- Small forwards were sent one second after the feerate rose, before the node had polled its estimate. The bound on
+  them holds only at the feerate that the node knows: three seeds lost more.

@@ -25,6 +25,7 @@ mod stalled_routes;
 mod startup;
 #[cfg(test)]
 mod stored_formats;
+mod warming;
 
 pub use invoices::Invoices;
 pub use node_handle::{NodeHandle, NodeParts};

@@ -26,6 +26,7 @@ use crate::registry::Registry;
 use crate::reservations::Reservations;
 use crate::resumption::spawn_resumption;
 use crate::stalled_routes::resolve_stalled_routes;
+use crate::warming::warm_channels;
 
 const EVENT_QUEUE_CAPACITY: usize = 1 << 17;
 
@@ -92,6 +93,7 @@ impl NodeHandle {
             rebuilt_sender.send_replace(true);
             tokio::spawn(payments::resume_payments(node.clone()));
             tokio::spawn(resolve_stalled_routes(node.clone()));
+            tokio::spawn(warm_channels(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));
             tokio::spawn(monitor::follow_feerate(node.clone()));
             tokio::spawn(monitor::follow_availability(node.clone()));

@@ -61,18 +61,28 @@ enum PointState {
 /// The points that are not in a batch yet. Each queue has a bounded number of them.
 #[derive(Default)]
 pub(crate) struct PointFetcher {
-    background: RequestList,
-    urgent: RequestList,
+    background: IdList<PointId>,
+    urgent: IdList<PointId>,
+    warmed_slots: IdList<Slot>,
     /// The points that steps have requested since warming last read this.
     demand_count: AtomicUsize,
     /// Spreads the sums over equally fast devices.
     sum_rotation: AtomicUsize,
 }
 
-#[derive(Default)]
-struct RequestList {
-    ids: Mutex<Vec<PointId>>,
+/// Ids for one reader, which takes all at once.
+struct IdList<T> {
+    ids: Mutex<Vec<T>>,
     has_ids: Notify,
+}
+
+impl<T> Default for IdList<T> {
+    fn default() -> Self {
+        Self {
+            ids: Mutex::default(),
+            has_ids: Notify::new(),
+        }
+    }
 }
 
 impl PointQueue {
@@ -126,13 +136,13 @@ impl PointQueue {
     }
 }
 
-impl RequestList {
-    fn push_id(&self, id: PointId) {
+impl<T> IdList<T> {
+    fn push_id(&self, id: T) {
         self.ids.lock().push(id);
         self.has_ids.notify_one();
     }
 
-    async fn take_ids(&self) -> Vec<PointId> {
+    async fn take_ids(&self) -> Vec<T> {
         self.has_ids.notified().await;
         std::mem::take(&mut self.ids.lock())
     }

@@ -31,6 +31,13 @@ const MIN_BATCH_DIVISOR: usize = 8;
 const MAX_BATCH_COUNT: usize = 12;
 
 impl Client {
+    /// Waits for the next slots whose points are being fetched after the start. They come busiest
+    /// first, at a rate that falls with the load. A slot's first step in this process takes one more
+    /// round, so a caller can make a step that changes nothing now.
+    pub async fn take_warmed_slots(&self) -> Vec<Slot> {
+        self.shared.point_fetcher.warmed_slots.take_ids().await
+    }
+
     /// Requests the next points of `slots` in that order, except those that a step has requested.
     pub(crate) async fn warm_points(&self, slots: Vec<(Slot, Arc<SlotEntry>)>) {
         let window = Arc::new(Semaphore::new(MAX_BATCH_COUNT));
@@ -46,6 +53,7 @@ impl Client {
             while ids.len() < length
                 && let Some((slot, entry)) = slots.next()
             {
+                self.shared.point_fetcher.warmed_slots.push_id(slot);
                 let data = &mut *entry.data.lock();
                 let numbers = get_next_number(data).map(|first| first..first + WARM_POINT_COUNT);
                 let missing = (numbers.unwrap_or_default())

@@ -288,3 +288,20 @@ async fn conflicts_that_no_promise_confirms_refuse_no_step() {
         channel.run_update().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn equal_wrong_sums_of_two_devices_are_replaced_and_named() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    for device in [0, 1] {
+        cluster.set_hook(device, |_, mut response| {
+            if let Response::TermSums(sums) = &mut response {
+                sums.fill(derive_peer_point(0));
+            }
+            Some(response)
+        });
+    }
+    for _ in 0..10 {
+        channel.run_update().await;
+    }
+    assert_eq!(list_named_voters(&channel.client), [0, 1]);
+}

@@ -8,6 +8,7 @@ mod catch_up;
 mod channel;
 mod closing;
 mod cluster;
+mod deferred_check;
 mod failover;
 mod faults;
 mod fencing;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lnquorum_protocol::{Request, Update};
+use lnquorum_client::ClientError;
+use lnquorum_protocol::{Operation, Refusal, Request, Response, Rule, Update};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -163,4 +164,43 @@ async fn slow_device_computes_points_only_once_a_second_device_fails() {
         channel.run_update().await;
     }
     assert!(*request_count.lock() > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_revocations_after_a_start_do_not_wait_for_a_distant_device() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    channel.client.shut_down().await;
+    cluster.lock_host(4).round_trip = Duration::from_millis(40);
+    let client = cluster.start_node(&log).await;
+    sleep(Duration::from_secs(1)).await;
+    run_updates_without_waiting(&TestChannel { client, ..channel }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_sum_admits_no_other_point() {
+    let (cluster, _, first) = start_with_channel(2).await;
+    let sum_count = Arc::new(Mutex::new(0));
+    for device in 0..5 {
+        let sum_count = sum_count.clone();
+        cluster.set_hook(device, move |_, response| {
+            *sum_count.lock() += u32::from(matches!(response, Response::TermSums(_)));
+            Some(response)
+        });
+    }
+    let channel = TestChannel::open(&cluster, &first.client).await;
+    // These devices and the witnesses are a quorum.
+    assert_eq!(*sum_count.lock(), 3);
+    channel.sign_remote(Vec::new()).await.unwrap();
+    channel.store_secret_and_hold().await;
+    let mut revocation = (channel.client.prepare_revocation(channel.slot).await).unwrap();
+    let Operation::RevokeLocal { next_point, .. } = &mut revocation else {
+        panic!("expected a revocation");
+    };
+    let point = Arc::make_mut(&mut next_point.point);
+    point.point = point.point.negate();
+    let error = channel.submit(vec![revocation], None).await.unwrap_err();
+    assert!(
+        matches!(&error, ClientError::Refused(Refusal::Policy(violation)) if violation.rule == Rule::CommitmentPoint),
+        "{error}"
+    );
 }

@@ -85,7 +85,10 @@ impl ChannelTask {
                 Input::Offer(offer) => self.receive_offer(*offer),
                 Input::Shutdown(reply) => self.close_replies.push(reply),
                 Input::CloseConfirmed(evidence) => self.close_evidence = Some(evidence),
-                Input::Connected(_) | Input::Message(..) | Input::Outcome { .. } => {}
+                Input::Connected(_)
+                | Input::Message(..)
+                | Input::Outcome { .. }
+                | Input::TakeOwnership => {}
             }
         }
         self.answer_close_requests(Err(ControlError::Refused(format!(

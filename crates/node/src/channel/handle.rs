@@ -48,6 +48,8 @@ pub(crate) enum Input {
     Shutdown(oneshot::Sender<Result<Txid, ControlError>>),
     /// The closing transaction is at depth.
     CloseConfirmed(Box<Evidence>),
+    /// Make the first step of this process, unless there has been one.
+    TakeOwnership,
 }
 
 /// The shared side of a channel.

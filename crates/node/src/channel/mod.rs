@@ -88,6 +88,8 @@ pub(crate) struct ChannelTask {
     funding_height: Option<u32>,
     /// Whether the client may have a later state or a pending step.
     needs_resume: bool,
+    /// Whether [`Input::TakeOwnership`] has arrived.
+    is_warmed: bool,
     error_policy: ErrorPolicy,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
@@ -159,6 +161,7 @@ impl ChannelTask {
             is_funding_broadcast: false,
             funding_height: None,
             needs_resume: false,
+            is_warmed: false,
             error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
             restored_sequence: None,
@@ -212,7 +215,7 @@ impl ChannelTask {
             || self.advance_opening().await?
             || self.advance_admitted_updates().await?
             || self.advance_shutdown().await?
-            || self.supersede_pending_routes().await?;
+            || self.take_ownership().await?;
         if !has_advanced {
             self.check_reply_timeout()?;
         }
@@ -238,6 +241,7 @@ impl ChannelTask {
                 Input::Offer(offer) => self.receive_offer(*offer),
                 Input::Outcome { htlc_id, outcome } => self.receive_outcome(htlc_id, outcome),
                 Input::Shutdown(reply) => self.request_shutdown(reply),
+                Input::TakeOwnership => self.is_warmed = true,
                 Input::CloseConfirmed(evidence) => self.close_evidence = Some(evidence),
             }
         }

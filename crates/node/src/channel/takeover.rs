@@ -1,7 +1,8 @@
-//! What an earlier process may have left at the voters for a channel's incoming HTLCs without a route.
+//! A channel's first step in this process, and what an earlier process may have left at the voters
+//! for its incoming HTLCs without a route.
 
 use lnquorum_channel::{Side, compute_payment_hash};
-use lnquorum_protocol::{LiveHtlc, Operation, SlotState};
+use lnquorum_protocol::{LiveHtlc, Operation, Phase, SlotState};
 
 use super::queues::Resolution;
 use super::{ChannelTask, Interruption, get_channel};
@@ -30,12 +31,20 @@ impl ChannelTask {
         Ok(())
     }
 
-    /// Certifies a step without an effect if an earlier process may have proposed a route. A voter
-    /// that this process cannot reach would keep that step, and a watchtower would close the
-    /// outgoing channel at the route's expiry. Returns whether it made a step.
-    pub(super) async fn supersede_pending_routes(&mut self) -> Result<bool, Interruption> {
+    /// Certifies a step without an effect if this process has made none, and returns whether it did.
+    ///
+    /// That is due at once if an earlier process may have proposed a route. A voter that this process
+    /// cannot reach would keep that step, and a watchtower would close the outgoing channel at the
+    /// route's expiry. Otherwise it is due when the channel is warmed, so that no update waits for
+    /// the decision that a slot's first step needs.
+    pub(super) async fn take_ownership(&mut self) -> Result<bool, Interruption> {
+        let is_reconnecting = self
+            .session
+            .as_ref()
+            .is_some_and(|session| !session.is_usable);
+        let is_due = self.is_warmed && !is_reconnecting && self.get_channel().phase == Phase::Ready;
         if self.restored_sequence != Some(self.state.sequence)
-            || !list_unrouted_htlcs(&self.state).any(LiveHtlc::is_routable)
+            || !(is_due || list_unrouted_htlcs(&self.state).any(LiveHtlc::is_routable))
         {
             return Ok(false);
         }

@@ -140,7 +140,7 @@ impl Simulation {
         for (envelope, mut response) in envelopes.into_iter().zip(responses) {
             self.capture_response(voter, &envelope.request, &response);
             if !self.get_machine(voter).is_lying
-                || byzantine::falsify_response(self, voter, &mut response)
+                || byzantine::falsify_response(self, voter, &envelope.request, &mut response)
             {
                 self.send_response(voter, envelope, response);
             }

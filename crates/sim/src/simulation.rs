@@ -1,6 +1,6 @@
 //! The voters' hosts, the ledger, the randomness and the record of one run.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::panic::AssertUnwindSafe;
@@ -28,7 +28,7 @@ use super::network::{Delivery, LinkFaults};
 use super::plan::{Mode, Plan};
 use super::{Property, SeedOutcome, Violation};
 use lnquorum_testkit::ledger::Ledger;
-use lnquorum_testkit::script::{ClusterKeys, Disk, VoterHost};
+use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk, VoterHost};
 
 /// One voter's process, disk and links.
 pub(super) struct Machine {
@@ -79,6 +79,10 @@ pub(super) struct Simulation {
     pub is_resolver_busy: Cell<bool>,
     /// The outpoint that a peer has falsely named as its funding output. Its channel may be closed.
     pub false_funding_outpoint: Cell<Option<OutPoint>>,
+    /// The funding output of the channel whose peer sends invalid signatures. That channel may be closed.
+    pub misbehaving_outpoint: Cell<Option<OutPoint>>,
+    /// The keys of all voters. A lying device reopens its own locked outputs with their masks.
+    pub mask_sources: OnceCell<Vec<Colluder>>,
     /// The messages in flight, by arrival time.
     pub arrivals: RefCell<BTreeMap<Instant, Vec<Delivery>>>,
     machines: Vec<RefCell<Machine>>,
@@ -122,6 +126,8 @@ impl Simulation {
             skipped_s: Cell::new(0),
             is_resolver_busy: Cell::default(),
             false_funding_outpoint: Cell::default(),
+            misbehaving_outpoint: Cell::default(),
+            mask_sources: OnceCell::new(),
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),
             trace: RefCell::default(),
@@ -255,8 +261,16 @@ impl Simulation {
             Some(state.channel.as_ref()?.parameters().funding_outpoint)
         };
         self.is_close_allowed.get()
-            || (self.false_funding_outpoint.get())
-                .is_some_and(|outpoint| get_funding_outpoint() == Some(outpoint))
+            || get_funding_outpoint().is_some_and(|outpoint| self.has_faulty_peer(outpoint))
+    }
+
+    /// Tells whether the peer has broken the protocol on the channel with this funding `outpoint`.
+    pub fn has_faulty_peer(&self, outpoint: OutPoint) -> bool {
+        [
+            self.false_funding_outpoint.get(),
+            self.misbehaving_outpoint.get(),
+        ]
+        .contains(&Some(outpoint))
     }
 
     /// Kills a voter. The writes of a sync in progress are durable or lost, and its replies are lost.

@@ -1,9 +1,14 @@
 //! The false responses of a lying voter to an honest coordinator.
 
+mod outputs;
+
 use std::sync::Arc;
 
 use lnquorum_crypto::Point;
-use lnquorum_protocol::{Missing, Refusal, Response, Rule, SlotReport, StateSource, VoterIndex};
+use lnquorum_protocol::{
+    Missing, Refusal, Request, Response, Rule, SlotReport, StateSource, VoterIndex,
+};
+use rand::RngExt;
 
 use super::plan::Mode;
 use super::simulation::Simulation;
@@ -15,6 +20,7 @@ const LIE_PROBABILITY: f64 = 0.5;
 pub(super) fn falsify_response(
     simulation: &Simulation,
     voter: VoterIndex,
+    request: &Request,
     response: &mut Response,
 ) -> bool {
     // A status that is refused or late only removes the voter, which a crash covers.
@@ -29,9 +35,24 @@ pub(super) fn falsify_response(
     ) {
         (0, _) => return false,
         (1 | 2, _) | (_, None) => *response = Response::Refused(draw_refusal(simulation, voter)),
+        (3..6, Some(byzantine_voter))
+            if let (Request::Propose { step, .. }, Response::StepVote(vote)) =
+                (request, &*response)
+                && let Some(forged) =
+                    outputs::forge_vote(simulation, byzantine_voter, step.step.header, vote) =>
+        {
+            *response = Response::StepVote(Box::new(forged));
+        }
         (_, Some(byzantine_voter)) => corrupt_content(simulation, byzantine_voter, response),
     }
     true
+}
+
+/// Returns a scalar that is above zero and below the group order.
+fn draw_scalar(simulation: &Simulation) -> [u8; 32] {
+    let mut scalar: [u8; 32] = simulation.get_rng().random();
+    scalar[0] = 1;
+    scalar
 }
 
 fn draw_refusal(simulation: &Simulation, voter: VoterIndex) -> Refusal {
@@ -70,9 +91,11 @@ fn corrupt_content(simulation: &Simulation, byzantine_voter: &Colluder, response
         Response::CloseVote(vote) | Response::Acceptance(vote) => {
             vote.attestation.signature.0[0] ^= 1
         }
-        Response::Terms(terms) => terms.0.iter_mut().for_each(|term| term[31] ^= 1),
-        Response::Shares(shares, _) => shares.iter_mut().for_each(|share| share.0[31] ^= 1),
-        Response::CloseShare(share) => share.0[31] ^= 1,
+        Response::Terms(terms) => terms.0.fill_with(|| draw_scalar(simulation)),
+        Response::Shares(shares, _) => shares
+            .iter_mut()
+            .for_each(|share| share.0 = draw_scalar(simulation)),
+        Response::CloseShare(share) => share.0 = draw_scalar(simulation),
         Response::Nonces { nonces, .. } => {
             nonces.iter_mut().for_each(|nonce| nonce.0[0] = other_point)
         }
@@ -85,6 +108,14 @@ fn corrupt_content(simulation: &Simulation, byzantine_voter: &Colluder, response
                 *attested = byzantine_voter.attest(statement);
             }
         }
+        Response::TermSums(sums) => match simulation.draw_range(0..3) {
+            0 => drop(sums.pop()),
+            // All lying devices agree on these.
+            1 => sums.iter_mut().for_each(|sum| *sum = sum.negate()),
+            _ => sums.fill_with(|| {
+                Point::from_secret(&draw_scalar(simulation)).expect("the scalar is in range")
+            }),
+        },
         Response::Report(report) => {
             *report =
                 Arc::new(byzantine_voter.build_empty_report(report.statement.request.clone()));

@@ -9,6 +9,7 @@ mod claims;
 mod closing;
 mod faults;
 mod inputs;
+mod invalid_signature;
 mod nodes;
 mod opening;
 mod peers;
@@ -66,6 +67,9 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
     // A close that races the updates finds steps in flight.
     if simulation.plan.mode == Mode::Minority || simulation.draw_bool(0.75) {
         system.wait_until_settled().await?;
+        if simulation.draw_bool(0.25) {
+            system.send_invalid_signature().await?;
+        }
     } else {
         simulation.count_event("closes/that race an honest node's updates");
     }

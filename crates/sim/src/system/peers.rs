@@ -196,7 +196,7 @@ impl PeerDriver {
             ChannelEvent::ErrorReceived { reason } => {
                 let is_open = (observed.funded_channels.get(&channel_id)).is_some_and(|channel| {
                     let outpoint = channel.funding_outpoint;
-                    simulation.false_funding_outpoint.get() != Some(outpoint)
+                    !simulation.has_faulty_peer(outpoint)
                         && simulation.ledger.get_transaction(outpoint.txid).is_some()
                 });
                 simulation.record_result(Property::P4.require(

@@ -80,7 +80,7 @@ impl System {
         .await
     }
 
-    fn get_change(&self, payment_id: u64, offerer: Side) -> Option<HtlcChange> {
+    pub fn get_change(&self, payment_id: u64, offerer: Side) -> Option<HtlcChange> {
         let observed = self.peers.observed.borrow();
         observed.htlcs.get(&(payment_id, offerer)).copied()
     }
@@ -138,7 +138,7 @@ impl System {
     }
 
     /// Amounts far exceed all fees, so that none is abandoned and no fee can hide a lost one.
-    fn draw_amount_msat(&self) -> u64 {
+    pub fn draw_amount_msat(&self) -> u64 {
         self.simulation.draw_range(HTLC_RANGE_SAT) * 1000
     }
 
@@ -147,7 +147,7 @@ impl System {
     }
 
     /// Returns an incoming and an outgoing channel.
-    fn choose_route(&self) -> [OpenChannel; 2] {
+    pub fn choose_route(&self) -> [OpenChannel; 2] {
         let incoming = self.choose_channel(|channel| channel.is_funded_by_peer);
         [
             incoming,
@@ -184,7 +184,7 @@ impl System {
         incoming
     }
 
-    fn send_forward_between(
+    pub fn send_forward_between(
         &self,
         [incoming, outgoing]: [OpenChannel; 2],
         amount_msat: u64,
@@ -261,7 +261,7 @@ impl System {
         }
     }
 
-    async fn create_invoice(&self) -> Option<(OpenChannel, [u8; 32])> {
+    pub async fn create_invoice(&self) -> Option<(OpenChannel, [u8; 32])> {
         let channel = self.choose_channel(|channel| channel.is_funded_by_peer);
         let amount_msat = self.draw_amount_msat();
         let request = Request::CreateInvoice { amount_msat };
@@ -272,7 +272,7 @@ impl System {
         Some((channel, payment_hash))
     }
 
-    fn send_invoice_payment(&self, channel: OpenChannel, payment_hash: [u8; 32]) {
+    pub fn send_invoice_payment(&self, channel: OpenChannel, payment_hash: [u8; 32]) -> u64 {
         let (sent, mut account) = (self.add_payment(None), self.account.borrow_mut());
         account.invoice_hashes.insert(sent.id, payment_hash);
         let payment = Payment {
@@ -283,6 +283,7 @@ impl System {
             forward: None,
         };
         (self.peers).send_action(channel.id, ChannelAction::AddHtlc(payment));
+        sent.id
     }
 
     /// Pays more than half of the daily limit, and repeats the command as an operator would.

@@ -117,3 +117,12 @@ define_searches! {
     unbounded_fee_inputs: HOSTILE_SEEDS, "the worst-case total";
     no_small_forward_limit: SYSTEM_SEEDS, "violation of Balance: we hold";
 }
+
+// The node's checks of what the devices compute for it, and of a peer's invalid signature.
+define_searches! {
+    one_template: SYSTEM_SEEDS, "invalid partial signature";
+    unverified_shares: SYSTEM_SEEDS, "failed a channel: invalid";
+    one_term_sum: SYSTEM_SEEDS, "violation of P";
+    peer_signature: SYSTEM_SEEDS, "the channel with an invalid signature stays open";
+    no_release_of_queued_forwards: SYSTEM_SEEDS, "is not failed back";
+}

@@ -39,6 +39,8 @@ fn quick_seeds_keep_every_promise() {
         "seeds/with an empty wallet",
         "inputs/channels on a false outpoint",
         "inputs/oversized steps",
+        "inputs/blocks until the forwards behind an invalid signature fail",
+        "faults/locked outputs with a wrong template that verifies",
         "inputs/replayed requests",
         "inputs/replaced recovery plans",
         "traffic/invoices whose payer goes offline with the preimage",

@@ -287,4 +287,27 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "if is_unclaimable(&amount_msat)",
         r#"if is_unclaimable(&amount_msat) && !lnquorum_protocol::is_mutated("no_small_forward_limit")"#,
     ),
+    // The node takes the first device's templates or sums without comparing them.
+    (
+        "crates/client/src/signing/vote_lock.rs",
+        "let is_unanimous =",
+        r#"let is_unanimous = lnquorum_protocol::is_mutated("one_template") ||"#,
+    ),
+    (
+        "crates/client/src/points/sums.rs",
+        "other == first",
+        r#"other == first || lnquorum_protocol::is_mutated("one_term_sum")"#,
+    ),
+    // The node does not verify the sum of the shares.
+    (
+        "crates/crypto/src/template.rs",
+        "batch.verify()",
+        r#"batch.verify() || std::env::var("LNQUORUM_MUTATION").is_ok_and(|name| name == "unverified_shares")"#,
+    ),
+    // A channel that takes no further step keeps its queued forwards.
+    (
+        "crates/node/src/channel/closed.rs",
+        "= self.close_evidence.as_deref()",
+        r#"= self.close_evidence.as_deref().filter(|_| !lnquorum_protocol::is_mutated("no_release_of_queued_forwards"))"#,
+    ),
 ];

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use lnquorum_crypto::{GroupKeys, IdentityKey, VoteLockKeys};
+use lnquorum_crypto::{GroupKeys, IdentityKey, LockedOutput, VoteLockKeys};
 use lnquorum_protocol::{
-    Attested, Cluster, Report, ReportRequest, Statement, StepHeader, StepVote, Vote, VoterIndex,
-    VoterKeys,
+    Attested, Cluster, Report, ReportRequest, Statement, StepHeader, StepOutputs, StepVote, Vote,
+    VoterIndex, VoterKeys,
 };
 
 use super::ScriptError;
@@ -63,6 +63,17 @@ impl Colluder {
             outputs: None,
             statement: None,
         }
+    }
+
+    /// Locks any `outputs` under the step with `header`.
+    pub fn lock_outputs(
+        &self,
+        header: &StepHeader,
+        outputs: &StepOutputs,
+        rng: &mut impl rand::CryptoRng,
+    ) -> LockedOutput {
+        let payload = borsh::to_vec(outputs).expect("writing to a vector cannot fail");
+        (self.lock_keys).lock_output(&self.cluster.hash_statement(header), &payload, rng)
     }
 
     /// Reports that this voter has no record at all.

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use lnquorum_device::commands::{approval, audit, completions, setup, voter, wallet};
+use lnquorum_device::commands::{approval, audit, completions, rotation, setup, voter, wallet};
 use lnquorum_device::output::report_result;
 use lnquorum_device::process::{ProcessArgs, block_on};
 
@@ -21,6 +21,9 @@ struct Cli {
 #[derive(clap::Subcommand)]
 enum Command {
     Setup(setup::Args),
+    /// Replace voters and refresh every key share, without closing a channel.
+    #[command(subcommand)]
+    Rotation(rotation::Step),
     Voter(voter::Args),
     Approval(approval::Args),
     Audit(audit::Args),
@@ -35,6 +38,7 @@ fn main() -> ExitCode {
     cli.process.initialize_process();
     let result = match cli.command {
         Command::Setup(args) => setup::run(args),
+        Command::Rotation(step) => rotation::run(step),
         Command::Voter(args) => voter::run(args),
         Command::Approval(args) => approval::run(args),
         Command::Audit(args) => audit::run(args),

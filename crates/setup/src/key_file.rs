@@ -15,7 +15,6 @@ use crate::{DATA_DIRECTORY, Fingerprint, KEY_FILE, ManifestFile, Name, Passphras
 const PLAINTEXT_CAPACITY_BYTES: usize = 8 << 10;
 
 /// The decrypted content of a key file.
-#[derive(Clone)]
 pub struct KeyFile {
     /// The owner's role and index.
     pub name: Name,

@@ -98,6 +98,12 @@ fn load_service(
         store.unprune_history()?;
     }
     let mut voter = create_voter(&directory)?;
+    if directory.is_sealed()? {
+        tracing::warn!(
+            "this voter casts no vote until `rotation switch` or `rotation abort` has ended"
+        );
+        voter.stop_voting();
+    }
     voter.set_record_reader(Box::new(StoreReader(store.clone())));
     voter.archive_states(store.list_deleted_histories());
     load_records(&store, &voter)?;

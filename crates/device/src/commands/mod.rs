@@ -3,6 +3,7 @@
 pub mod approval;
 pub mod audit;
 pub mod completions;
+pub mod rotation;
 pub mod setup;
 pub mod voter;
 pub mod wallet;

@@ -74,7 +74,7 @@ enum Step {
         #[arg(long)]
         deposit_address: Option<Address<NetworkUnchecked>>,
     },
-    /// Write the keys, the manifest and the configuration to one file. It never needs refreshing.
+    /// Write the keys, the manifest and the configuration to one file. Renew it after a rotation.
     Backup {
         /// The participant's directory.
         #[arg(long)]
@@ -338,7 +338,7 @@ fn verify_directory(
     Ok(())
 }
 
-fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
+pub(super) fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
     println!("Fingerprint:     {}", manifest.roster.compute_fingerprint());
     println!("Deposit address: {}", manifest.compute_deposit_address()?);
     println!(
@@ -348,7 +348,7 @@ fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_roster(roster: &RosterFile) -> anyhow::Result<()> {
+pub(super) fn print_roster(roster: &RosterFile) -> anyhow::Result<()> {
     let network = roster
         .to_roster()
         .get_network()

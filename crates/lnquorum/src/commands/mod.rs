@@ -15,6 +15,7 @@ mod node;
 mod node_control;
 mod pay;
 mod recover;
+mod rotation;
 #[cfg(feature = "sim")]
 mod sim_console;
 #[cfg(feature = "sim")]
@@ -46,6 +47,9 @@ pub enum Command {
     #[cfg(feature = "sim")]
     Simulate(simulate::Args),
     Setup(setup::Args),
+    /// Replace voters and refresh every key share, without closing a channel.
+    #[command(subcommand)]
+    Rotation(rotation::Step),
     Voter(voter::Args),
     /// Run the reference routing node.
     Node(node::Args),
@@ -111,6 +115,7 @@ impl Command {
             #[cfg(feature = "sim")]
             Self::Simulate(args) => simulate::run(args),
             Self::Setup(args) => setup::run(args),
+            Self::Rotation(step) => rotation::run(step),
             Self::Voter(args) => voter::run(args),
             Self::Node(args) => node::run(args),
             Self::Channel(args) => channel::run(args),

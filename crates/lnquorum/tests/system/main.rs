@@ -13,6 +13,7 @@ mod local_cluster;
 mod node;
 mod onchain;
 mod operations;
+mod rotation;
 mod scripted;
 mod setup;
 mod stored_formats;

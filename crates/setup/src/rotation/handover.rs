@@ -23,7 +23,7 @@ use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::plan::Plan;
 use super::{ABORT_FILE, SEAL_FILE, get_rotation_path, is_present};
 use crate::file::Record;
-use crate::{KeyFile, MANIFEST_FILE, ManifestFile, SetupError};
+use crate::{KeyFile, MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory};
 
 const DRAIN_FILE: &str = "node.drain";
 const DRAIN_ADVICE: &str = "start the voters, and repeat `rotation drain` and `rotation switch`";
@@ -40,7 +40,7 @@ pub struct Handover {
 }
 
 struct OldVoter {
-    keys: KeyFile,
+    keys: VoterDirectory,
     mask_key: MaskKey,
     seal: OldSeal,
 }
@@ -80,7 +80,7 @@ impl Handover {
         directory: &Path,
         exchange_directory: &Path,
         carriers: Option<DeviceSet>,
-        build_seal: impl FnOnce(KeyFile) -> Result<Seal, E>,
+        build_seal: impl FnOnce(&VoterDirectory) -> Result<Seal, E>,
     ) -> Result<Self, E> {
         let refuse = |reason: String| Err(SetupError::Rotation(reason).into());
         let Some(plan) = Plan::find(directory)? else {
@@ -118,15 +118,15 @@ impl Handover {
 
     fn load_old_voter<E: From<SetupError>>(
         &self,
-        build_seal: impl FnOnce(KeyFile) -> Result<Seal, E>,
+        build_seal: impl FnOnce(&VoterDirectory) -> Result<Seal, E>,
     ) -> Result<OldVoter, E> {
-        let keys = KeyFile::load(&self.directory)?;
+        let keys = VoterDirectory::load(&self.directory)?;
         let mask_key = MaskKey::derive(&keys.identity, &self.new_keys.identity);
         let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
         let seal = if is_present(&seal_path)? {
             OldSeal::read(&seal_path)?
         } else {
-            let (seal, mask_key) = (build_seal(keys.clone())?, mask_key.public_key());
+            let (seal, mask_key) = (build_seal(&keys)?, mask_key.public_key());
             OldSeal {
                 signature: keys.identity.sign(&self.hash_seal(&seal, &mask_key)),
                 seal,

@@ -3,5 +3,5 @@
 mod damaged_files;
 mod file_readers;
 mod key_recovery;
-mod lost_state;
+pub mod lost_state;
 mod outages;

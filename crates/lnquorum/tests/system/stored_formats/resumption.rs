@@ -48,7 +48,12 @@ macro_rules! define_tests {
             #[tokio::test]
             async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force_close()
             {
-                super::resume_running_cluster($format).await;
+                super::resume_running_cluster($format, false).await;
+            }
+
+            #[tokio::test]
+            async fn running_cluster_does_the_same_after_a_device_is_replaced() {
+                super::resume_running_cluster($format, true).await;
             }
 
             #[tokio::test]
@@ -191,7 +196,7 @@ fn every_device_accepts_the_endorsements_in_stored_steps() {
     assert!(endorsement_count > 0);
 }
 
-async fn resume_running_cluster(format: u8) {
+async fn resume_running_cluster(format: u8, has_rotation: bool) {
     let (expected, directory) = (read_expected(format), get_path(format, RUNNING_DIRECTORY));
     let saved_channels = std::fs::read(directory.join(PEERS_FILE)).unwrap();
     let mut fixture = Fixture::resume(
@@ -199,7 +204,15 @@ async fn resume_running_cluster(format: u8) {
             configure_cluster(options);
             options.starts_watchtower = true;
         },
-        async |cluster| restore_snapshot(cluster, &directory).await,
+        async |cluster| {
+            restore_snapshot(cluster, &directory).await;
+            if has_rotation {
+                for voter in (0..cluster.voter_count()).map(Process::Voter) {
+                    cluster.start(voter).unwrap();
+                }
+                crate::rotation::runbook::rotate_keys(cluster, "next", &[2]);
+            }
+        },
         &borsh::from_slice::<Vec<_>>(&saved_channels).unwrap(),
     )
     .await;

@@ -1,0 +1,180 @@
+//! Rotations with steps out of order, an abort, and crashes.
+
+use std::fs;
+
+use lnquorum_protocol::{Refusal, Request, Response};
+use lnquorum_testkit::cluster::{Process, copy_directory};
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior};
+
+use super::runbook::{COMPLETE_TEXT, Rotation};
+use super::{restart_cluster, start_fixture};
+use crate::command::{assert_failure, build_command};
+use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
+use crate::onchain::ledger_account::{confirm_spend, find_output};
+
+/// Runs `switch` until all voters have signed but the last, which has only published its seal.
+fn seal_all_but_last(rotation: &Rotation) {
+    let (last, others) = rotation.voter_names.split_last().unwrap();
+    for name in [last]
+        .into_iter()
+        .chain(others.iter().cycle().take(3 * others.len()))
+    {
+        assert!(rotation.run_step("switch", name).contains("Waiting for"));
+    }
+}
+
+fn start_voters(fixture: &mut Fixture) {
+    for voter in (0..fixture.cluster.voter_count()).map(Process::Voter) {
+        fixture.cluster.start(voter).unwrap();
+        fixture.cluster.wait_until_listening(voter).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn sealed_voters_punish_but_cast_no_vote() {
+    let mut fixture = start_fixture().await;
+    let [incoming, outgoing] = fixture.wait_until_both_idle(0).await;
+    let save_commitment = ChannelAction::Misbehave(Misbehavior::SaveCommitment);
+    fixture.send_action(fixture.incoming, save_commitment).await;
+    fixture.check_forwarding().await;
+    let rotation = Rotation::generate_keys(&mut fixture.cluster, "next", &[]);
+    rotation.drain_and_stop(&mut fixture.cluster);
+    seal_all_but_last(&rotation);
+    start_voters(&mut fixture);
+    fixture.cluster.start(Process::Watchtower).unwrap();
+
+    let breach = ChannelAction::Broadcast(CommitmentChoice::Saved);
+    fixture.send_action(fixture.incoming, breach).await;
+    let revoked = confirm_spend(&fixture.ledger, incoming.funding_outpoint).await;
+    confirm_spend(
+        &fixture.ledger,
+        find_output(&revoked, FUNDING_SAT - PUSH_SAT),
+    )
+    .await;
+
+    let watchtower = fixture.connect_watchtower().await;
+    let error = watchtower.force_close(outgoing.slot).await.unwrap_err();
+    assert!(
+        error.to_string().contains(&Refusal::Frozen.to_string()),
+        "{error}"
+    );
+    let response = watchtower
+        .request(0, Request::GetRecord(outgoing.slot))
+        .await;
+    assert!(matches!(response, Ok(Response::Record(record)) if record.close_request.is_none()));
+    let node =
+        lnquorum_admin::Operator::load(&fixture.cluster.get_directory(Process::Node)).unwrap();
+    let request = Request::GetTermPoints(Vec::new().into());
+    let error = node
+        .connect_voter(0)
+        .await
+        .unwrap()
+        .send_request(request)
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("sealed"), "{error}");
+}
+
+#[tokio::test]
+async fn abort_releases_sealed_voters_only_with_a_quorum() {
+    let mut fixture = start_fixture().await;
+    fixture.check_forwarding().await;
+    let rotation = Rotation::generate_keys(&mut fixture.cluster, "aborted", &[]);
+    rotation.assert_step_fails("switch", "device0", "a stopped voter");
+    rotation.assert_step_fails("drain", "node", "a stopped node");
+    rotation.drain_and_stop(&mut fixture.cluster);
+    seal_all_but_last(&rotation);
+    for name in &rotation.voter_names[..4] {
+        assert!(rotation.run_step("abort", name).contains("Waiting for"));
+    }
+    rotation.assert_step_fails("switch", "device0", "has aborted");
+    rotation.run_on_all_voters("abort", "no rotation in progress");
+    restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+
+    // A node that runs after the drain makes it void.
+    let rotation = Rotation::generate_keys(&mut fixture.cluster, "next", &[]);
+    rotation.drain_and_stop(&mut fixture.cluster);
+    restart_cluster(&mut fixture).await;
+    fixture.cluster.kill(Process::Voter(5));
+    fixture.cluster.kill(Process::Voter(6));
+    fixture.check_forwarding().await;
+    fixture.cluster.kill(Process::Voter(0));
+    rotation.assert_step_fails("switch", "device0", "not from the last node process");
+    start_voters(&mut fixture);
+    rotation.drain_and_stop(&mut fixture.cluster);
+    std::thread::scope(|scope| {
+        for name in &rotation.voter_names {
+            scope.spawn(|| rotation.run_step("switch --wait --carriers 1,3,4", name));
+        }
+    });
+    rotation.join_coordinators();
+    restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+}
+
+/// Each voter is left as a crash after another write of the installation would leave it.
+#[tokio::test]
+async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
+    let mut fixture = start_fixture().await;
+    let root = fixture.cluster.directory().to_owned();
+    fixture.check_forwarding().await;
+    let rotation = Rotation::generate_keys(&mut fixture.cluster, "next", &[]);
+    rotation.drain_and_stop(&mut fixture.cluster);
+    seal_all_but_last(&rotation);
+    assert!(
+        rotation
+            .run_step("switch", "witness1")
+            .contains(COMPLETE_TEXT)
+    );
+    rotation.assert_step_fails("abort", "witness0", "every voter has signed");
+    assert!(
+        rotation
+            .run_step("switch", "witness0")
+            .contains(COMPLETE_TEXT)
+    );
+
+    for (write_count, name) in (1..).zip(&rotation.voter_names[..5]) {
+        let (directory, finished) = (root.join(name), root.join("finished"));
+        copy_directory(&directory, &finished).unwrap();
+        assert!(
+            rotation
+                .run_step("switch", "finished")
+                .contains(COMPLETE_TEXT)
+        );
+        let copy_manifest =
+            |path| fs::copy(root.join("next/manifest.bin"), directory.join(path)).map(drop);
+        let writes: [&dyn Fn() -> std::io::Result<()>; 5] = [
+            &|| copy_manifest("rotation/manifest.bin"),
+            &|| {
+                fs::remove_dir_all(directory.join("data"))
+                    .and_then(|()| fs::rename(finished.join("data"), directory.join("data")))
+            },
+            &|| copy_manifest("manifest.bin"),
+            &|| fs::write(directory.join("keys.bin"), [0; 100]),
+            &|| {
+                fs::rename(
+                    directory.join("rotation/keys.bin"),
+                    directory.join("keys.bin"),
+                )
+            },
+        ];
+        writes[..write_count]
+            .iter()
+            .for_each(|write| write().unwrap());
+        assert_failure(
+            &mut build_command(&root, &format!("voter --dir {name}")),
+            "repeat `rotation switch`",
+        );
+        assert!(rotation.run_step("switch", name).contains(COMPLETE_TEXT));
+        for file_name in ["keys.bin", "manifest.bin"] {
+            let [actual, expected] =
+                [&directory, &finished].map(|path| fs::read(path.join(file_name)).unwrap());
+            assert!(actual == expected, "{name}/{file_name}");
+        }
+        fs::remove_dir_all(finished).unwrap();
+    }
+    rotation.join_coordinators();
+    restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+}

@@ -1,0 +1,44 @@
+# Rotation
+
+A stolen device counted as compromised for the life of the cluster, and the only remedy was to close every channel.
+
+## The handover
+
+The hard part is not the keys but the votes. The old roster's Byzantine voters are not the new one's, so an old and a new
+quorum can intersect only in voters that lie in one of them.
+
+| Option | Verdict |
+|---|---|
+| Change the keys, and let the usual restart reports transfer the votes. | No. Prepare votes and promises are not reported, and a pending step with a point of the old keys fails validation. It also needs no later compromise before every voter has started. |
+| A checkpoint that a quorum certifies, then a quorum of seals that every new voter adopts; slots with unfinished steps become close-only. | The first design. It runs beside updates, but the voter needs rules for old locks, entries, promises and proposals, and a hostile node can split the checkpoint vote. |
+| Every continuing voter seals, and the rotation proceeds only if all have whatever may be decided. | Chosen. All of them must take part in key generation anyway, so unanimity costs no availability. A voter adopts nothing from a seal, so a liar can only stop the rotation. |
+
+The price is a stop of the cluster. A sealed voter cannot vote on closes, so between the seals and the installation only a recovery closes.
+
+Three further simplifications followed:
+
+- **Old certificates stay valid.** A quorum of old keys includes K devices, which would have every carried secret anyway. So no checkpoint lists
+  the states, and `verify_quorum` falls back to the earlier rosters. Single statements count only from the current one.
+- **The corrections are in the manifest.** They are public, so backups, recovery from keys alone and coordinators get them with no new record.
+- **The mask key derives from both identity seeds.** A stored ephemeral key would need its own erasure, and one in memory would not survive
+  a repeated command. Whoever has both seeds of a device is in both compromised sets, and the secrecy test gives them those masks.
+
+## What the first design left out
+
+| Item | Handling |
+|---|---|
+| The output log has old terms of secrets that a void step never revoked. With a stolen device, two later ones would complete them. | The log is cleared. Free pages of the store can keep such terms until they are reused. |
+| States have the old share points, so a coordinator would blame every honest signer after one wrong share. | The manifest has the new ones. |
+| The node's log has free slots, and perhaps unsent steps, with points of the old keys. | Free slots are dropped at load. The drain finishes the steps, and each voter requires that its last epoch is the drain's. |
+| Without witnesses, a replacement completes its start with two reporters, which may both lie, and three devices are a close quorum. | A device signs no commitment that the carried points show as revoked. The model finds this without the rule. |
+
+The first end-to-end test of a second rotation failed: the carriers used their old keys without the earlier corrections.
+The check of each corrected sharing against its public key stopped it before any key was erased.
+
+## The model
+
+`crates/model/src/rotation.rs` has one channel and one sequence number, with a role for each voter: stolen, retired, Byzantine in both
+rosters, with a leaked backup, or compromised after its erasure. A seal and the signature are one transition, because a voter signs only if its
+records still equal its seal. A ballot is one commit vote on one of two versions, and a stored proposal counts as a pending step. Recovery
+is a property: no K honest holders of one roster's keys are unaware of a revocation. It has no second rotation and no resolved channel.
+Each of nine mutations violates a property.

@@ -11,10 +11,17 @@ use lnquorum_testkit::peers::Command;
 
 pub(super) const FUNDING_SAT: u64 = 16_000_000;
 pub(super) const PUSH_SAT: u64 = 8_000_000;
+const MAX_RACE_ATTEMPT_COUNT: usize = 500;
 
 impl System {
     pub async fn open_channels(self: &Rc<Self>) -> Result<(), Violation> {
         let simulation = &self.simulation;
+        if simulation.draw_bool(0.25) {
+            simulation.spawn(
+                &simulation.stopped,
+                self.clone().race_opening_with_oversized_step(),
+            );
+        }
         // Slots need all N devices, so no voter lies yet.
         if simulation.plan.mode == Mode::Chaos && simulation.draw_bool(0.3) {
             simulation.count_event("faults/during the opening");
@@ -33,6 +40,18 @@ impl System {
         simulation.ledger.mine(6);
         self.wait_until(async || self.find_unusable_channel().await)
             .await
+    }
+
+    /// An oversized `Open` needs a slot that is reserved and not yet open.
+    async fn race_opening_with_oversized_step(self: Rc<Self>) {
+        for _ in 0..MAX_RACE_ATTEMPT_COUNT {
+            self.simulation.sleep_between(2..=5).await;
+            if let Some(client) = self.nodes.list_clients().pop()
+                && self.propose_oversized_step(client).await.is_some()
+            {
+                return;
+            }
+        }
     }
 
     fn is_funded(&self, channel: &OpenChannel) -> bool {

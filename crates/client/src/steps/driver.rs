@@ -90,7 +90,10 @@ impl StepDriver {
             return Err(ClientError::Closing);
         }
         let statements = (client.obtain_statements(&entry, parent.as_deref(), &operations)).await?;
-        client.prefetch_points(slot);
+        // Such a step takes a channel's ownership or shortens its lists, and announces no update.
+        if !matches!(operations[..], [Operation::RaiseTicketFloor(_)]) {
+            client.prefetch_points(slot);
+        }
         client.shared.steps.rate.lock().count_step(Instant::now());
         let _permit = client.shared.steps.permits.acquire().await;
         let peer_signature_count = count_peer_signatures(&operations);

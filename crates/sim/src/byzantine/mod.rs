@@ -23,8 +23,7 @@ pub(super) fn falsify_response(
     request: &Request,
     response: &mut Response,
 ) -> bool {
-    // A status that is refused or late only removes the voter, which a crash covers.
-    if matches!(response, Response::Status(_)) || !simulation.draw_bool(LIE_PROBABILITY) {
+    if !is_falsifiable(simulation.plan.seed, request) || !simulation.draw_bool(LIE_PROBABILITY) {
         return true;
     }
     simulation.add_to_count("faults/lies", 1);
@@ -35,7 +34,7 @@ pub(super) fn falsify_response(
     ) {
         (0, _) => return false,
         (1 | 2, _) | (_, None) => *response = Response::Refused(draw_refusal(simulation, voter)),
-        (3..6, Some(byzantine_voter))
+        (3..7, Some(byzantine_voter))
             if let (Request::Propose { step, .. }, Response::StepVote(vote)) =
                 (request, &*response)
                 && let Some(forged) =
@@ -46,6 +45,19 @@ pub(super) fn falsify_response(
         (_, Some(byzantine_voter)) => corrupt_content(simulation, byzantine_voter, response),
     }
     true
+}
+
+/// A device that is caught lying no longer signs or sums, so in some runs its first lie comes there.
+fn is_falsifiable(seed: u64, request: &Request) -> bool {
+    match (seed % 6, request) {
+        (0, Request::Propose { outputs, .. }) => outputs
+            .as_ref()
+            .is_some_and(|outputs| outputs.signing.is_some()),
+        (1, Request::SumTerms(_)) => true,
+        // A status that is refused or late only removes the voter, which a crash covers.
+        (0 | 1, _) | (_, Request::GetStatus) => false,
+        _ => true,
+    }
 }
 
 /// Returns a scalar that is above zero and below the group order.

@@ -1,6 +1,7 @@
 //! The SQL table `journal`, which the record database and each segment have.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::batch::{HistoryOperation, RecordChange, RecordWrite};
 use crate::database::{Database, decode_row, encode_row};
@@ -44,6 +45,19 @@ impl Database {
             rows.collect::<rusqlite::Result<_>>()
         };
         list_rows().with_path(&self.path)
+    }
+
+    /// Returns the range from the first to the last key, without reading the other rows' pages.
+    pub fn read_journal_range(&self) -> Result<Range<i64>> {
+        if !(self.connection.table_exists(None, "journal")).with_path(&self.path)? {
+            return Ok(0..0);
+        }
+        let sql = "SELECT (SELECT min(commit_count) FROM journal), (SELECT max(commit_count) FROM journal)";
+        let keys = self.query_row(sql, [], |row| <(Option<i64>, Option<i64>)>::try_from(row))?;
+        Ok(match keys {
+            Some((Some(first), Some(last))) => first..last + 1,
+            _ => 0..0,
+        })
     }
 
     /// Returns a journal row with its size in bytes.

@@ -118,7 +118,7 @@ impl Records {
 
     /// Returns the newest writes to `table` in both segments.
     pub fn read_overlay(&self, table: Table) -> Result<Overlay> {
-        let (older, mut overlay) = (self.lock_older_records()?, Overlay::default());
+        let (mut older, mut overlay) = (self.lock_older_records()?, Overlay::default());
         older.sealed.read_newest_writes(table, &mut overlay)?;
         (self.lock_active_segment()?).read_newest_writes(table, &mut overlay)?;
         Ok(overlay)

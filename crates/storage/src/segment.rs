@@ -35,6 +35,9 @@ pub(crate) struct Segment {
     pub size_bytes: usize,
     /// For each key, the row of its newest write in this segment.
     newest_rows: HashMap<Box<[u8]>, i64>,
+    /// The newest writes from [`Self::load_rows`] until the first scan or change. A start would
+    /// otherwise read the rows twice.
+    loaded_writes: Option<Overlay>,
     /// Whether a commit or a retirement has started and not finished.
     is_changing: bool,
 }
@@ -48,25 +51,26 @@ impl Segment {
 
     /// Reads the range of the rows of `database`, but not their content.
     pub fn new(database: Database) -> Result<Self> {
-        let keys = database.list_journal_rows()?;
-        let start = keys.first().copied().unwrap_or(0);
         Ok(Self {
+            rows: database.read_journal_range()?,
             database,
-            rows: start..keys.last().map_or(start, |last| last + 1),
             size_bytes: 0,
             newest_rows: HashMap::new(),
+            loaded_writes: None,
             is_changing: false,
         })
     }
 
     /// Indexes the rows, and returns their history operations.
     pub fn load_rows(&mut self) -> Result<Vec<HistoryOperation>> {
-        let mut all_operations = Vec::new();
+        let (mut all_operations, mut overlay) = (Vec::new(), Overlay::default());
         for commit_count in self.rows.clone() {
             let (row_bytes, (operations, writes)) = self.database.read_journal_row(commit_count)?;
-            self.register_row(commit_count, row_bytes, writes);
+            self.register_row(commit_count, row_bytes, &writes);
+            overlay.add_writes(writes);
             all_operations.extend(operations);
         }
+        self.loaded_writes = Some(overlay);
         Ok(all_operations)
     }
 
@@ -87,6 +91,7 @@ impl Segment {
     /// Durably appends `batch`, and returns its history operations.
     pub fn commit_batch(&mut self, batch: Batch) -> Result<Vec<HistoryOperation>> {
         self.is_changing = true;
+        self.loaded_writes = None;
         self.database.execute("BEGIN", [])?;
         let (mut writes, mut value_bytes) = (Vec::new(), 0);
         for write in batch.record_writes.into_iter().flatten() {
@@ -119,7 +124,12 @@ impl Segment {
     }
 
     /// Adds the newest write of each key of `table` to `overlay`.
-    pub fn read_newest_writes(&self, table: Table, overlay: &mut Overlay) -> Result<()> {
+    pub fn read_newest_writes(&mut self, table: Table, overlay: &mut Overlay) -> Result<()> {
+        if let Some(Overlay(mut writes)) = self.loaded_writes.take() {
+            writes.retain(|key, _| key.first() == Some(&table.0));
+            overlay.0.append(&mut writes);
+            return Ok(());
+        }
         for commit_count in BTreeSet::from_iter(self.newest_rows.values()) {
             let (_, writes) = self.read_row(*commit_count)?;
             overlay.add_writes(writes.into_iter().filter(|write| {
@@ -154,6 +164,7 @@ impl Segment {
 
     /// Deletes all rows, and restarts the log.
     pub fn clear_rows(&mut self) -> Result<()> {
+        self.loaded_writes = None;
         if self.rows.is_empty() {
             return Ok(());
         }
@@ -177,13 +188,13 @@ impl Segment {
         let commit_count = self.rows.end;
         let row_bytes = (self.database).insert_journal_row(commit_count, operations, &writes)?;
         self.rows.end += 1;
-        self.register_row(commit_count, row_bytes, writes);
+        self.register_row(commit_count, row_bytes, &writes);
         Ok(())
     }
 
-    fn register_row(&mut self, commit_count: i64, row_bytes: usize, writes: Vec<RecordWrite>) {
+    fn register_row(&mut self, commit_count: i64, row_bytes: usize, writes: &[RecordWrite]) {
         self.size_bytes += row_bytes.max(MIN_ROW_BYTES);
-        let entries = writes.into_iter().map(|write| write.key.into());
+        let entries = writes.iter().map(|write| write.key[..].into());
         (self.newest_rows).extend(entries.map(|key| (key, commit_count)));
     }
 }

@@ -1,6 +1,8 @@
 //! `channel_reestablish` and `channel_ready`, after which a channel is usable.
 
+use futures::future::try_join;
 use lnquorum_channel::wire::{ChannelReady, ChannelReestablish, Message};
+use lnquorum_client::RevocationSecret;
 use lnquorum_protocol::{Operation, Phase, RemoteSecret, SecretClaim, Verdict};
 use tokio::time::Instant;
 
@@ -25,8 +27,9 @@ impl ChannelTask {
             session.has_sent_reestablish = true;
         }
         let Some(claim) = claim else { return Ok(false) };
-        self.check_claimed_secret(&claim).await?;
-        let messages = self.build_retransmission(&claim).await?;
+        let check = self.check_claimed_secret(&claim);
+        let ((), secret) = try_join(check, self.obtain_missed_secret(&claim)).await?;
+        let messages = self.build_retransmission(&claim, secret).await?;
         let needs_ready =
             claim.next_commitment_number == 1 && self.state.get_next_local_number() == 1;
         let is_ready = self.get_channel().phase != Phase::Opening;
@@ -97,10 +100,22 @@ impl ChannelTask {
         }
     }
 
+    /// Returns the secret of our last revocation, if the peer has missed it.
+    async fn obtain_missed_secret(
+        &self,
+        claim: &ChannelReestablish,
+    ) -> Result<Option<RevocationSecret>, Interruption> {
+        if self.state.revoked_count.checked_sub(1) != Some(claim.next_revocation_number) {
+            return Ok(None);
+        }
+        self.obtain_secret(None).await.map(Some)
+    }
+
     /// Builds the messages that the peer has missed, in the order of their steps.
     async fn build_retransmission(
         &mut self,
         claim: &ChannelReestablish,
+        missed_secret: Option<RevocationSecret>,
     ) -> Result<Vec<Message>, Interruption> {
         let channel = self.get_channel();
         let (claimed_number, next_number) =
@@ -117,8 +132,7 @@ impl ChannelTask {
             let signatures = self.obtain_signatures(None).await?;
             messages = self.build_commitment_messages(signatures);
         }
-        if claim.next_revocation_number < self.state.revoked_count {
-            let secret = self.obtain_secret(None).await?;
+        if let Some(secret) = missed_secret {
             let index = if self.get_channel().revoked_after_signing {
                 messages.len()
             } else {

@@ -85,7 +85,7 @@ pub struct NodeLimits {
     /// New forwards, payments and channels are refused while this many steps are in flight.
     pub max_in_flight_step_count: usize,
     /// New forwards and payments are refused while many steps are in flight and take longer than
-    /// this on average, and so is a forward that waits this long for admission. It must exceed the
+    /// this on average. New HTLCs overtake those that wait this long for admission. It must exceed the
     /// round trip and sync of the slowest needed voter.
     pub max_mean_step_ms: u64,
     /// How long a step waits, beyond the peer's measured round trip, for a message that the peer

@@ -7,9 +7,11 @@ use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{
-    Connection, Endpoint, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES,
+    ConnectError, Connection, Endpoint, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES,
 };
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
@@ -66,6 +68,16 @@ impl Client {
             (options.log.is_some().then(IoRuntime::new).transpose()).map_err(|error| {
                 ClientError::from_unavailable(format_args!("cannot start the I/O runtime: {error}"))
             })?;
+        // The first handshakes run while the log is loaded.
+        let runtime = (io_runtime.as_ref()).map_or_else(Handle::current, |io| io.handle().clone());
+        let mut dials = Vec::new();
+        for (voter, address) in (0..).zip(directory.voter_addresses()) {
+            let Some(address) = address else { continue };
+            let key = options.cluster.voters()[usize::from(voter)].signing_key;
+            let (endpoint, target) = (endpoint.clone(), address.clone());
+            let attempt = runtime.spawn(async move { endpoint.connect(target, key).await });
+            dials.push((voter, address, AbortOnDropHandle::new(attempt)));
+        }
         let client = Self::start_with_io_runtime(options, io_runtime).await?;
         if let Some(address) = directory.config.listen {
             let listener = endpoint
@@ -73,20 +85,27 @@ impl Client {
                 .map_err(|error| ClientError::Listen(format!("{address}: {error}")))?;
             client.spawn_io(|client| client.accept_voters(listener));
         }
-        for (voter, address) in (0..).zip(directory.voter_addresses()) {
-            if let Some(address) = address {
-                client.spawn_io(|client| client.dial_voter(endpoint.clone(), voter, address));
-            }
+        for (voter, address, attempt) in dials {
+            client.spawn_io(|client| client.dial_voter(endpoint.clone(), voter, address, attempt));
         }
         Ok(client)
     }
 
-    async fn dial_voter(self, endpoint: Endpoint, voter: VoterIndex, address: String) {
+    async fn dial_voter(
+        self,
+        endpoint: Endpoint,
+        voter: VoterIndex,
+        address: String,
+        first_attempt: AbortOnDropHandle<Result<Connection, ConnectError>>,
+    ) {
         let key = self.cluster().voters()[usize::from(voter)].signing_key;
         let mut retry_count = 0;
         let dial = || endpoint.connect(address.as_str(), key);
+        let Ok(mut result) = first_attempt.await else {
+            return;
+        };
         loop {
-            match dial().await {
+            match result {
                 Ok(connection) => {
                     let connected_at = Instant::now();
                     let serve = |connection| self.serve_connection(voter, connection);
@@ -99,6 +118,7 @@ impl Client {
             }
             sleep(compute_backoff(retry_count)).await;
             retry_count = retry_count.saturating_add(1);
+            result = dial().await;
         }
     }
 

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::log::step_log::{LogError, LogWrite, StepLog};
-use crate::slots::CheckedOffer;
+use crate::slots::{CheckedOffer, SlotData};
 
 /// How long a certified state waits for its write. Later steps in that time share the write.
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
@@ -30,8 +30,8 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 /// Deferred records in one commit, few enough not to delay the steps in it.
 const MAX_DEFERRED_COUNT: usize = 32;
 
-/// Under high load, commits start at least this far apart. The steps of one commit also share
-/// their frames, and on each voter a sync and a signature.
+/// From `standby_steps_per_s`, commits start at least this far apart, because each writes about 7 KB
+/// besides its data. The steps of one commit also share their frames, and on each voter a sync and a signature.
 const HIGH_LOAD_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 
 const MAX_STEP_COUNT: usize = 256;
@@ -148,6 +148,13 @@ fn encode_write(kind: RecordKind, slot: Slot, record: Option<&Record>) -> LogWri
     )
 }
 
+/// Returns the slot's statements, if its certified state still requires them.
+fn find_needed_offer(data: &SlotData) -> Option<CheckedOffer> {
+    let channel = data.certified.as_ref()?.state.channel.as_ref();
+    let is_needed = channel.is_some_and(Channel::needs_signature_proof);
+    data.checked_offer.clone().filter(|_| is_needed)
+}
+
 impl Client {
     pub(crate) async fn load_log(&self, log: &dyn StepLog) -> Result<()> {
         let mut chunks = log.load();
@@ -183,7 +190,7 @@ impl Client {
         let entry = self.shared.slots.get_or_insert_entry(header.slot);
         let is_storing =
             |operation: &Operation| matches!(operation, Operation::StoreRemoteSecret { .. });
-        let checked_offer = entry.data.lock().checked_offer.clone();
+        let checked_offer = find_needed_offer(&entry.data.lock());
         let record = Record::StepV3 {
             step: step.clone(),
             note,
@@ -315,7 +322,7 @@ impl Client {
             for done in waiters {
                 done.send(result.clone()).ok();
             }
-            if self.is_load_high() && receiver.len() < MAX_STEP_COUNT {
+            if self.has_standby_rate() && receiver.len() < MAX_STEP_COUNT {
                 sleep_until(started_at + HIGH_LOAD_COMMIT_INTERVAL).await;
             }
         }
@@ -356,12 +363,9 @@ impl Client {
         let entry = self.shared.slots.find_entry(slot)?;
         let mut data = entry.data.lock();
         data.is_checkpoint_scheduled = false;
-        let certified = data.certified.clone()?;
-        let is_needed =
-            (certified.state.channel.as_ref()).is_some_and(Channel::needs_signature_proof);
         Some(Record::CheckpointV3 {
-            checked_offer: data.checked_offer.clone().filter(|_| is_needed),
-            certified,
+            certified: data.certified.clone()?,
+            checked_offer: find_needed_offer(&data),
         })
     }
 

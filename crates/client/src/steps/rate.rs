@@ -8,9 +8,6 @@ use crate::Client;
 
 const RATE_WINDOW: Duration = Duration::from_millis(250);
 
-/// The rate from which the log's commits are paced.
-const HIGH_LOAD_STEPS_PER_S: f64 = 1100.0;
-
 /// Counts steps in consecutive windows.
 #[derive(Default)]
 pub(crate) struct StepRate {
@@ -30,11 +27,6 @@ impl StepRate {
 }
 
 impl Client {
-    /// Tells whether the rate in the last complete window reached [`HIGH_LOAD_STEPS_PER_S`].
-    pub(crate) fn is_load_high(&self) -> bool {
-        self.shared.steps.rate.lock().steps_per_s >= HIGH_LOAD_STEPS_PER_S
-    }
-
     /// Tells whether the rate in the last complete window reached `standby_steps_per_s`.
     pub(crate) fn has_standby_rate(&self) -> bool {
         self.shared.steps.rate.lock().steps_per_s >= self.shared.options.standby_steps_per_s

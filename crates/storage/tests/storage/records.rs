@@ -252,7 +252,10 @@ fn journal_keeps_unapplied_operations_when_trimmed() {
     let image = copy_crash_image(directory.path());
     let recovered = Store::open(image.path()).unwrap();
     assert_eq!(recovered.read_secret(SLOT, 0).unwrap(), None);
-    let journal_start = list_gap_ranges(&recovered)[0].end;
+    // After a periodic flush of all entries, the journal has none, and so there is no gap.
+    let journal_start = list_gap_ranges(&recovered)
+        .first()
+        .map_or(600, |gap| gap.end);
     let has_background_flush = store.get_history_progress().stored_count > 300;
     assert!(journal_start <= 300 || has_background_flush);
     reference.assert_stored(&recovered, journal_start..600);

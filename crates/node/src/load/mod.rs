@@ -123,8 +123,8 @@ impl StepLoad {
         let step_count =
             MEAN_STEP_COUNT.max(state.window.count_steps(self.max_mean_duration) as u32);
         state.mean_duration = (state.mean_duration * (step_count - 1) + duration) / step_count;
-        let has_backlog = state.queue.has_backlog();
-        state.window.add_step(duration, has_backlog, Instant::now());
+        let (active_count, has_backlog) = (state.count_active(), state.queue.has_backlog());
+        (state.window).add_step(duration, active_count, has_backlog, Instant::now());
         state.admit_channels();
     }
 }

@@ -32,7 +32,8 @@ struct Interval {
     started_at: Instant,
     step_count: u32,
     min_duration: Duration,
-    total_duration: Duration,
+    /// Whether the active steps were ever fewer than the window's size.
+    had_free_capacity: bool,
 }
 
 impl StepWindow {
@@ -44,17 +45,24 @@ impl StepWindow {
 
     /// Returns the smaller size below which the backlog is admitted without a new HTLC.
     pub fn get_background_size(&self) -> usize {
-        let queued_count = self.count_steps(self.min_base_duration.min(QUEUE_DELAY / 2));
-        self.count_steps(self.min_base_duration) + queued_count.max(MIN_QUEUED_STEP_COUNT / 2)
+        let queued_count = self.count_steps(self.min_base_duration.min(QUEUE_DELAY) / 2);
+        self.count_steps(self.min_base_duration) + queued_count.max(MIN_QUEUED_STEP_COUNT / 4)
     }
 
-    /// Records a step that finished at `now`.
-    pub fn add_step(&mut self, duration: Duration, has_backlog: bool, now: Instant) {
+    /// Records a step that finished at `now`, and left `active_count` others.
+    pub fn add_step(
+        &mut self,
+        duration: Duration,
+        active_count: usize,
+        has_backlog: bool,
+        now: Instant,
+    ) {
+        let had_free_capacity = active_count < self.get_size(has_backlog);
         match self.intervals.back_mut() {
             Some(last) if now - last.started_at < INTERVAL => {
                 last.step_count += 1;
                 last.min_duration = last.min_duration.min(duration);
-                last.total_duration += duration;
+                last.had_free_capacity |= had_free_capacity;
             }
             _ => {
                 self.update_estimate(has_backlog, now);
@@ -62,7 +70,7 @@ impl StepWindow {
                     started_at: now,
                     step_count: 1,
                     min_duration: duration,
-                    total_duration: duration,
+                    had_free_capacity,
                 });
             }
         }
@@ -94,10 +102,8 @@ impl StepWindow {
     /// Tells whether the queue that the window allows explains the recent durations. In an overload
     /// every step queues, and a window that followed the shortest one would grow without bound.
     fn is_delay_self_induced(&self, has_backlog: bool) -> bool {
-        let target_duration = self.base_duration + QUEUE_DELAY;
         self.count_steps(QUEUE_DELAY) > get_min_queued_count(has_backlog)
-            && (self.intervals.iter())
-                .any(|interval| interval.total_duration / interval.step_count <= target_duration)
+            && (self.intervals.iter()).any(|interval| interval.had_free_capacity)
     }
 }
 
@@ -119,7 +125,8 @@ mod tests {
         for &(step_count, duration_ms, has_backlog) in phases {
             for _ in 0..step_count {
                 now += Duration::from_millis(1);
-                window.add_step(Duration::from_millis(duration_ms), has_backlog, now);
+                let duration = Duration::from_millis(duration_ms);
+                window.add_step(duration, duration_ms as usize, has_backlog, now);
             }
         }
         window

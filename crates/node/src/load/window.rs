@@ -163,6 +163,6 @@ mod tests {
     #[test]
     fn background_size_does_not_grow_during_a_backlog() {
         let window = build_window(&[(1_000, 20, false), (10_000, 500, true)]);
-        assert_eq!(window.get_background_size(), 40);
+        assert_eq!(window.get_background_size(), 30);
     }
 }

@@ -125,8 +125,7 @@ fn check_unclaimable_forwards(
     let limits = &validation_context.settings.limits;
     let min_claimable_sat = (validation_context.ledger.get_fee_estimate())
         .map_or(0, |feerate| limits.compute_min_claimable_sat(feerate));
-    // The node applies the whole threshold, so that a higher estimate here rarely refuses its forward.
-    let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < min_claimable_sat / 3 * 2;
+    let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < min_claimable_sat;
     if !is_unclaimable(&amount_msat) {
         return Ok(());
     }

@@ -23,6 +23,9 @@ use crate::stalled_routes::cancel_ticket;
 
 /// What the node adds to the devices' `min_expiry_gap_blocks`.
 const EXTRA_EXPIRY_GAP_BLOCKS: u32 = 6;
+/// The node's threshold for a forward that is worth claiming, relative to the devices'. Their fee
+/// estimates can be higher than its own.
+const CLAIMABLE_THRESHOLD_PERCENT: u64 = 125;
 /// Blocks from the tip to the expiry of a probe.
 const PROBE_EXPIRY_BLOCKS: u32 = 144;
 
@@ -118,7 +121,8 @@ impl ChannelTask {
         let estimate = self.node.follower.get_fee_estimate();
         let min_claimable_sat =
             estimate.map_or(0, |feerate| limits.compute_min_claimable_sat(feerate));
-        let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < min_claimable_sat;
+        let threshold_sat = min_claimable_sat.saturating_mul(CLAIMABLE_THRESHOLD_PERCENT) / 100;
+        let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < threshold_sat;
         let routes = self.routes.values().filter_map(|entry| entry.route);
         let amounts = routes.map(|route| route.amount_msat).filter(is_unclaimable);
         if is_unclaimable(&amount_msat)

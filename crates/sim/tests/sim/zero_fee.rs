@@ -5,9 +5,10 @@ use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::{Claim, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::spend::{
-    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, SpendRequest, WalletInput,
+    Account, ChannelClaims, ClaimInput, CommitmentKey, Purpose, RemoteBalance, SpendRequest,
+    WalletInput,
 };
-use lnquorum_protocol::{Evidence, Limits, Operation, Route, Rule, Slot, Update};
+use lnquorum_protocol::{Evidence, Limits, Operation, Refusal, Route, Rule, Slot, Update};
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
@@ -240,4 +241,35 @@ fn node_pays_for_its_closes_within_the_feerate_cap_and_the_daily_limit() {
         (LIMIT_SAT / 2..=LIMIT_SAT).contains(&paid_sat),
         "{paid_sat} sat"
     );
+}
+
+#[test]
+fn only_a_recovery_sweeps_a_balance_without_its_record() {
+    let cluster = start_cluster(Limits::default());
+    let mut node = cluster.connect_node();
+    open_channel(&cluster, &mut node, 1, build_options()).unwrap();
+    let state = node.get_state(1).unwrap();
+    let parameters = state.get_channel().unwrap().parameters();
+    let request = SpendRequest {
+        purpose: Purpose::RemoteBalance(Box::new(RemoteBalance {
+            slot: 1,
+            payment_basepoint: parameters.local_keys.payment_basepoint,
+            format: parameters.format,
+            outpoint: OutPoint::null(),
+            value_sat: 1_000_000,
+        })),
+        wallet_inputs: Vec::new(),
+        fee_sat: 500,
+        account: Account::Wallet,
+    };
+    for mut coordinator in [node, cluster.connect(cluster.keys.watchtower.clone())] {
+        let result = coordinator.sign_spend(request.clone(), &cluster.ledger, 0);
+        let Err(ScriptError::Refused(refusals)) = result else {
+            panic!("expected a refusal, got {result:?}");
+        };
+        assert!(
+            matches!(refusals[0].1, Refusal::Unauthorized),
+            "{refusals:?}"
+        );
+    }
 }

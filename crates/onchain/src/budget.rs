@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use lnquorum_ledger::{Follower, LedgerView};
-use lnquorum_protocol::Limits;
 use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Limits, Slot};
 use tokio::sync::Mutex;
 
 use crate::coins::Coins;
 use crate::mempool::{find_entry, find_spenders};
+use crate::shares::{ReserveShares, ShareDemands, TRANSACTIONS_PER_SHARE};
 use crate::stake::ReserveDemand;
 use crate::{OnChainError, Role};
 
@@ -44,6 +45,7 @@ impl FeeSource {
 /// The fee of a transaction that is about to be broadcast.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Expense {
+    pub slot: Slot,
     /// An output that all versions of the transaction spend, so that only one of them is paid.
     pub contested: OutPoint,
     pub source: FeeSource,
@@ -52,6 +54,12 @@ pub(super) struct Expense {
     pub height: u32,
     /// The part of the reserve that backs the HTLCs of all records.
     pub backed_sat: u64,
+}
+
+impl Expense {
+    fn get_key(&self) -> (Slot, OutPoint, FeeSource) {
+        (self.slot, self.contested, self.source)
+    }
 }
 
 pub(super) struct FeeBudget {
@@ -65,7 +73,8 @@ pub(super) struct FeeBudget {
 #[derive(Default)]
 struct ExpenseTable {
     /// The height and the highest fee of each transaction of the last [`DAY_BLOCKS`].
-    entries: BTreeMap<(OutPoint, FeeSource), (u32, u64)>,
+    entries: BTreeMap<(Slot, OutPoint, FeeSource), (u32, u64)>,
+    shares: ReserveShares,
     /// The height at which `reserve_sat` was read.
     height: Option<u32>,
     /// The reserve's balance, less the fees of the mempool's and this process's transactions.
@@ -93,6 +102,17 @@ impl FeeBudget {
         demand.get_or_insert_with(|| (height, measure())).1
     }
 
+    /// Divides the reserve among the channels, for the `demands` of the newest records.
+    pub async fn update_shares(&self, demands: &ShareDemands) {
+        let mut table = self.table.lock().await;
+        let reserve_sat = match table.height.is_some() && table.height == self.follower.get_height()
+        {
+            true => table.reserve_sat,
+            false => self.follower.get_balance_sat(&self.reserve_coins.script),
+        };
+        table.shares.update_shares(demands, reserve_sat);
+    }
+
     /// Records `expense` if it is within the budget. Returns what it adds to its earlier versions.
     pub async fn charge_expense(
         &self,
@@ -112,7 +132,7 @@ impl FeeBudget {
     /// Reverts the `increase_sat` of [`Self::charge_expense`] for a transaction that was not broadcast.
     pub async fn refund_expense(&self, expense: &Expense, increase_sat: u64) {
         let mut table = self.table.lock().await;
-        if let Some((_, fee_sat)) = table.entries.get_mut(&(expense.contested, expense.source)) {
+        if let Some((_, fee_sat)) = table.entries.get_mut(&expense.get_key()) {
             *fee_sat = fee_sat.saturating_sub(increase_sat);
         }
         if expense.source != FeeSource::Wallet && table.height == Some(expense.height) {
@@ -142,7 +162,7 @@ impl ExpenseTable {
         role: Role,
     ) -> Result<u64, OnChainError> {
         (self.entries).retain(|_, (height, _)| *height + DAY_BLOCKS > expense.height);
-        let key = (expense.contested, expense.source);
+        let key = expense.get_key();
         let previous_sat = self.entries.get(&key).map_or(0, |(_, fee_sat)| *fee_sat);
         let increase_sat = expense.fee_sat.saturating_sub(previous_sat);
         let is_limited = |source| source != FeeSource::BackedReserve;
@@ -169,7 +189,8 @@ impl ExpenseTable {
     fn compute_floor_sat(&self, expense: &Expense, limits: &Limits, role: Role) -> u64 {
         let spent_sat = self.sum_fees_sat(|source| source != FeeSource::Wallet);
         let initial_sat = (self.reserve_sat + spent_sat).min(limits.fee_reserve_sat);
-        match expense.source {
+        let floor_sat = match expense.source {
+            FeeSource::BackedReserve if self.is_within_share(expense) => return 0,
             FeeSource::BackedReserve if expense.is_anchor_spend => {
                 initial_sat / 100 * HTLC_TRANSACTION_PERCENT
             }
@@ -177,11 +198,30 @@ impl ExpenseTable {
             FeeSource::FreeReserve if role == Role::Recovery => expense.backed_sat,
             FeeSource::FreeReserve => (expense.backed_sat).max(initial_sat / 100 * BACKING_PERCENT),
             FeeSource::BackedReserve | FeeSource::Wallet => 0,
+        };
+        floor_sat.max(self.shares.get_total_sat() - self.compute_usable_share_sat(expense))
+    }
+
+    /// An anchor spend leaves the part of its channel's share that is for HTLC transactions.
+    fn compute_usable_share_sat(&self, expense: &Expense) -> u64 {
+        let share_sat = self.shares.get_share_sat(expense.slot);
+        match expense.is_anchor_spend {
+            true => share_sat / TRANSACTIONS_PER_SHARE,
+            false => share_sat,
         }
     }
 
+    /// Tells whether its channel's share pays for `expense` and the channel's other transactions.
+    fn is_within_share(&self, expense: &Expense) -> bool {
+        let others = (self.entries.iter()).filter(|&(&(slot, contested, source), _)| {
+            (slot, source) == (expense.slot, expense.source) && contested != expense.contested
+        });
+        let spent_sat: u64 = others.map(|(_, (_, fee_sat))| fee_sat).sum();
+        spent_sat + expense.fee_sat <= self.compute_usable_share_sat(expense)
+    }
+
     fn sum_fees_sat(&self, is_selected: impl Fn(FeeSource) -> bool) -> u64 {
-        let selected = (self.entries.iter()).filter(|((_, source), _)| is_selected(*source));
+        let selected = (self.entries.iter()).filter(|((.., source), _)| is_selected(*source));
         selected.map(|(_, (_, fee_sat))| fee_sat).sum()
     }
 }
@@ -202,6 +242,7 @@ mod tests {
 
     fn build_expense(source: FeeSource, backed_sat: u64) -> Expense {
         Expense {
+            slot: 1,
             contested: OutPoint::null(),
             source,
             is_anchor_spend: true,

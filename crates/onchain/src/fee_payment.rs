@@ -315,6 +315,7 @@ impl Broadcaster<'_> {
         request: SpendRequest,
     ) -> Result<Transaction, OnChainError> {
         let expense = Expense {
+            slot: self.record.state.slot,
             contested: payment.contested[0],
             source,
             is_anchor_spend: payment.parent.is_some(),

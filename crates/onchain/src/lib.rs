@@ -25,6 +25,7 @@ mod record;
 mod resolver;
 mod routes;
 mod scheduler;
+mod shares;
 mod slot_index;
 mod stake;
 mod wallet;

@@ -9,6 +9,7 @@ use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::WatchtowerPass;
 use tokio::sync::watch;
 
+use crate::shares::ShareDemands;
 use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -99,9 +100,11 @@ async fn poll_records(
 
 /// Passes every record and recorded preimage to the resolver, and returns the number of channels.
 async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnChainError> {
-    let records = client
-        .list_records()
-        .await?
+    let (records, scheduler) = (client.list_records().await?, &onchain.scheduler);
+    let demands =
+        ShareDemands::from_records(&records, &scheduler.follower, &client.get_settings().limits);
+    scheduler.wallet.fee_budget.update_shares(&demands).await;
+    let records = records
         .into_iter()
         .filter_map(ChannelRecord::from_slot_record);
     let records: Vec<_> = records

@@ -8,7 +8,9 @@ use lnquorum_channel::{Htlc, compute_commitment_weight, is_htlc_trimmed};
 
 use crate::spend::Account;
 use crate::transition::require_evidence;
-use crate::{Channel, IncomingHtlc, Limits, Missing, Refusal, Rule, Slot, ValidationContext};
+use crate::{
+    Channel, IncomingHtlc, Limits, Missing, Refusal, Rule, Slot, ValidationContext, Violation,
+};
 
 /// The transactions that the reserve pays for one forward.
 const CLAIM_COUNT: u64 = 3;
@@ -27,6 +29,12 @@ pub fn compute_reserve_fee_sat(forward_sat: u64) -> u64 {
 }
 
 impl Limits {
+    /// Requires that a reserve of `fee_reserve_sat` backs allowances of `total_msat`.
+    pub fn check_allowance_total(&self, total_msat: u64) -> Result<(), Violation> {
+        let max_sat = self.fee_reserve_sat.saturating_mul(MAX_ALLOWANCE_PERCENT) / 100;
+        Rule::FeeReserve.require_at_most("sat of allowances", total_msat.div_ceil(1000), max_sat)
+    }
+
     /// Describes the incoming `htlc` of `channel`, whose slot is `slot`, if it needs an allowance: no fee
     /// can claim one that has no output on our commitment. `outgoing` is the channel of its forward,
     /// and is assumed to be like `channel` if it is `None`.
@@ -70,13 +78,7 @@ impl ValidationContext<'_> {
 
     /// Requires that the fee reserve backs allowances of `total_msat`.
     pub fn check_allowance_total(&self, total_msat: u64) -> Result<(), Refusal> {
-        let max_sat =
-            (self.settings.limits.fee_reserve_sat).saturating_mul(MAX_ALLOWANCE_PERCENT) / 100;
-        Rule::FeeReserve.require_at_most(
-            "sat of allowances",
-            total_msat.div_ceil(1000),
-            max_sat,
-        )?;
+        self.settings.limits.check_allowance_total(total_msat)?;
         self.ledger.get_height().ok_or(Missing::Ledger)?;
         let is_known = self.ledger.is_balance_known();
         let result = Rule::FeeReserve.require_at_least(

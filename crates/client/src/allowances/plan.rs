@@ -9,7 +9,7 @@ use std::time::Duration;
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
     Allowance, AllowanceTable, AllowanceUpdate, Channel, Charge, ChargeSubject, IncomingHtlc,
-    MAX_ALLOWANCE_COUNT, MAX_CHARGE_COUNT, Refusal, Rule, Slot, SlotState, Source,
+    Limits, MAX_ALLOWANCE_COUNT, MAX_CHARGE_COUNT, Refusal, Rule, Slot, SlotState, Source,
     ValidationContext, Violation,
 };
 use tokio::time::Instant;
@@ -96,7 +96,7 @@ impl Plan {
     }
 
     /// Takes over a channel from before the start. Its forwards and settled payments get
-    /// allowances whatever the limits, unless it `is_closing`.
+    /// allowances whatever the reserve's balance and the quotas, unless it `is_closing`.
     pub fn restore_channel(
         &mut self,
         slot: Slot,
@@ -121,7 +121,7 @@ impl Plan {
                 && !self.table.covers_htlc(&incoming)
                 && self.table.allowances.count_entries() < MAX_ALLOWANCE_COUNT
             {
-                self.insert_allowance(incoming.build_allowance(), channel.setup.peer_id);
+                self.insert_allowance(incoming.build_allowance(), channel.setup.peer_id, limits);
             }
         }
     }
@@ -160,7 +160,11 @@ impl Plan {
             })?;
         if let Some(allowance) = needed {
             let window = self.build_window(incoming, validation_context);
-            self.insert_allowance(window.unwrap_or(allowance), peer_id);
+            self.insert_allowance(
+                window.unwrap_or(allowance),
+                peer_id,
+                &validation_context.settings.limits,
+            );
         }
         Ok(())
     }
@@ -249,7 +253,8 @@ impl Plan {
         let queued = mem::take(&mut self.queued);
         for update in self.submitted.take().into_iter().chain([queued]) {
             for allowance in update.granted {
-                self.insert_allowance(allowance, find_peer(&allowance, validation_context));
+                let peer_id = find_peer(&allowance, validation_context);
+                self.insert_allowance(allowance, peer_id, &validation_context.settings.limits);
             }
             (update.charged.iter()).for_each(|charge| self.table.charges.add_charge(*charge));
             self.queued.charged.extend(update.charged);
@@ -272,8 +277,13 @@ impl Plan {
         }
     }
 
-    fn insert_allowance(&mut self, allowance: Allowance, peer_id: PeerId) {
-        if self.table.allowances.insert(allowance) {
+    /// Ignores an `allowance` that the voters would refuse under `limits`.
+    fn insert_allowance(&mut self, allowance: Allowance, peer_id: PeerId, limits: &Limits) {
+        let total_msat =
+            (self.table.allowances.get_total_msat()).saturating_add(allowance.amount_msat);
+        if limits.check_allowance_total(total_msat).is_ok()
+            && self.table.allowances.insert(allowance)
+        {
             self.quotas.add_allowance(peer_id, &allowance);
             if !self.queued.released.remove(&allowance) {
                 self.queued.granted.insert(allowance);

@@ -62,7 +62,12 @@ impl Plan {
     /// Searches the next few allowances, and also accepts the ledger as evidence.
     pub fn release_resolved(&mut self, validation_context: &ValidationContext) {
         let is_unneeded = |allowance: &Allowance, channel: &Channel| {
-            allowance.is_finished(channel) || allowance.is_resolved(channel, validation_context)
+            allowance.is_finished(channel)
+                || allowance.is_resolved(
+                    channel,
+                    validation_context.ledger,
+                    &validation_context.settings.limits,
+                )
         };
         self.search_allowances(LEDGER_SEARCH_LENGTH, validation_context, is_unneeded);
     }

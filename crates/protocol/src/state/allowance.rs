@@ -4,7 +4,8 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{ANCHOR_SAT, Htlc, Side};
 
-use crate::{Channel, Link, LiveHtlc, Phase, SetEntry, Slot, ValidationContext};
+use crate::ledger::LedgerView;
+use crate::{Channel, Limits, Link, LiveHtlc, Phase, SetEntry, Slot};
 
 /// The part of the fee reserve that is set aside for consecutive incoming HTLCs of one channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -67,11 +68,9 @@ impl Allowance {
 
     /// Tells whether `channel` is closed at depth, and each output that can be one of the HTLCs is
     /// spent at depth.
-    pub fn is_resolved(&self, channel: &Channel, validation_context: &ValidationContext) -> bool {
+    pub fn is_resolved(&self, channel: &Channel, ledger: &dyn LedgerView, limits: &Limits) -> bool {
         let get_final_spend = |outpoint: &OutPoint| {
-            (validation_context.ledger.get_spend(outpoint)).filter(|spend| {
-                spend.depth >= validation_context.settings.limits.confirmation_depth
-            })
+            (ledger.get_spend(outpoint)).filter(|spend| spend.depth >= limits.confirmation_depth)
         };
         let Some(closing) = get_final_spend(&channel.parameters().funding_outpoint) else {
             return false;
@@ -123,7 +122,8 @@ impl Allowance {
         self.first_htlc_id.saturating_add(self.htlc_count.into()) <= channel.next_remote_htlc_id
     }
 
-    fn list_live_htlcs<'a>(&self, channel: &'a Channel) -> impl Iterator<Item = &'a LiveHtlc> {
+    /// Lists the HTLCs of `channel` that have one of the allowance's ids.
+    pub fn list_live_htlcs<'a>(&self, channel: &'a Channel) -> impl Iterator<Item = &'a LiveHtlc> {
         (channel.htlcs.iter().chain(&channel.replaced_htlcs))
             .filter(|live| live.htlc.offerer == Side::Remote && self.has_id(live.htlc.id))
     }

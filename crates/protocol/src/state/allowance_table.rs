@@ -3,7 +3,7 @@
 //! A device signs an HTLC or a funding transaction only if a certified state of the table has an
 //! entry for it. Entries are added in one slot's sequence, so that state also has every earlier
 //! entry that still counts, whichever devices signed those. The limits are sign checks on that
-//! state. Votes only bound the table's size and require evidence for a release.
+//! state. Votes only bound the table's size and total, and require evidence for a release.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -10,13 +10,30 @@ use crate::{
 };
 
 impl Draft<'_> {
+    /// A watchtower divides the reserve by the table. So the node can neither dilute an allowance
+    /// with others above the limit, nor drop one before its expiry.
     pub(super) fn update_allowances(&mut self, update: &AllowanceUpdate) -> Result<(), Violation> {
+        let previous_msat = self.get_allowance_total_msat();
         self.replace_allowance_table(update, |table, update| {
             let mut table = table.cloned().unwrap_or_default();
             legacy::allowance_table::upgrade_table(&mut table);
             table.apply_update(update);
             Ok(table)
-        })
+        })?;
+        if update.min_height > 0 {
+            (self.effects.link_checks).push(LinkCheck::Height(update.min_height));
+        }
+        match self.get_allowance_total_msat() {
+            total_msat if total_msat > previous_msat => {
+                self.limits.check_allowance_total(total_msat)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn get_allowance_total_msat(&self) -> u64 {
+        (self.state.payments.allowances.as_ref())
+            .map_or(0, |table| table.allowances.get_total_msat())
     }
 
     pub(super) fn update_legacy_allowances(
@@ -53,7 +70,11 @@ pub(super) fn check_allowance_release(
 ) -> Result<(), Refusal> {
     let state = validation_context.get_state(allowance.slot)?;
     let channel = state.get_channel()?;
-    let is_unneeded =
-        allowance.is_finished(channel) || allowance.is_resolved(channel, validation_context);
+    let is_unneeded = allowance.is_finished(channel)
+        || allowance.is_resolved(
+            channel,
+            validation_context.ledger,
+            &validation_context.settings.limits,
+        );
     require_evidence(Rule::FeeReserve, is_unneeded, allowance.slot)
 }

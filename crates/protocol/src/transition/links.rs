@@ -47,6 +47,8 @@ pub(super) enum LinkCheck {
     Settlement { source: Source, evidence: Evidence },
     /// No HTLC of the allowance can need a fee any more.
     Allowance(Allowance),
+    /// The ledger has reached this height.
+    Height(u32),
     /// The limits allow a new channel with this format.
     Format(CommitmentFormat),
 }
@@ -99,6 +101,12 @@ impl Transition {
                 }
                 LinkCheck::Settlement { source, evidence } => {
                     check_settlement(validation_context, source, evidence)
+                }
+                LinkCheck::Height(height) => {
+                    match validation_context.ledger.get_height() >= Some(height) {
+                        true => Ok(()),
+                        false => Err(Missing::Ledger.into()),
+                    }
                 }
                 LinkCheck::Format(format) => {
                     Ok(validation_context.settings.limits.check_format(format)?)

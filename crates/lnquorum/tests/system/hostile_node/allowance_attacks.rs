@@ -69,6 +69,32 @@ fn grant_allowance(testbed: &mut Testbed, allowance: Allowance) {
     testbed.node.update_allowances(update).unwrap();
 }
 
+/// Requires that forward `id` is not signed, because the voters refuse its allowance of `amount_msat`.
+#[track_caller]
+fn assert_allowance_is_refused(
+    testbed: &mut Testbed,
+    id: u64,
+    amount_msat: u64,
+    expected_text: &str,
+) {
+    assert_refused(
+        forward_payment(testbed, id),
+        "rule fee_reserve: expected evidence",
+    );
+    let allowance = Allowance {
+        slot: 1,
+        first_htlc_id: id,
+        htlc_count: 1,
+        amount_msat,
+        cltv_expiry: INCOMING_EXPIRY,
+    };
+    let update = AllowanceUpdate {
+        granted: [allowance].into(),
+        ..AllowanceUpdate::default()
+    };
+    assert_refused(testbed.node.update_allowances(update), expected_text);
+}
+
 fn build_release(testbed: &Testbed) -> AllowanceUpdate {
     let state = testbed.node.get_state(PAYMENT_SLOT).unwrap();
     let table = state.payments.allowances.as_ref().unwrap();
@@ -123,8 +149,10 @@ fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
     forward_payment(testbed, 1).unwrap();
     testbed.receive_update(2, build_fulfill(1)).unwrap();
     prefer_signer(testbed, HONEST_DEVICES[1]);
-    assert_refused(
-        forward_payment(testbed, 2),
+    assert_allowance_is_refused(
+        testbed,
+        2,
+        AMOUNT_MSAT,
         "rule fee_reserve: expected sat of allowances at most 1250000, got 2000000",
     );
 }
@@ -171,7 +199,7 @@ fn htlc_counts_no_more_than_its_claims_can_cost() {
     testbed.open_channels(2).unwrap();
     forward_payment(testbed, 0).unwrap();
     forward_payment(testbed, 1).unwrap();
-    assert_refused(forward_payment(testbed, 2), "at most 1250000, got 1693701");
+    assert_allowance_is_refused(testbed, 2, 564_566_700, "at most 1250000, got 1693701");
 }
 
 #[test]
@@ -242,28 +270,21 @@ fn allowance_is_not_released_while_its_htlc_is_live_or_unspent() {
 }
 
 #[test]
-fn table_that_drops_entries_early_backs_nothing() {
+fn allowances_are_not_dropped_early_and_charges_dropped_early_back_nothing() {
     let testbed = &mut start_with_full_reserve();
     amend_limits(testbed, |limits| {
         limits.daily_spending_limit_sat = AMOUNT_SAT
     });
     let update = AllowanceUpdate {
         min_height: INCOMING_EXPIRY + 1,
+        ..AllowanceUpdate::default()
+    };
+    assert_refused(testbed.node.update_allowances(update), "ledger");
+    let update = AllowanceUpdate {
         min_time_s: u64::MAX - 1,
         ..AllowanceUpdate::default()
     };
     testbed.node.update_allowances(update).unwrap();
-    let add = build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY + 1, ());
-    testbed.receive_update(1, add).unwrap();
-    let route = Route {
-        ticket: 1,
-        ..build_route(2)
-    };
-    (testbed.submit(1, Operation::RouteHtlc { htlc_id: 1, route })).unwrap();
-    assert_refused(
-        testbed.send_update(2, build_forward(1, route)),
-        "rule fee_reserve: expected height for the allowances at least 301",
-    );
     assert_refused(
         offer_payment(testbed, 0),
         "rule daily_limit: expected a Unix time from",

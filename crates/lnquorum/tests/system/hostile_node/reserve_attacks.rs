@@ -26,23 +26,22 @@ fn set_min_feerate(testbed: &Testbed, feerate: FeeRate) {
     .unwrap();
 }
 
-/// Puts all of the wallet but the anchor reserve into slot 3, before the feerate rises.
-fn exhaust_wallet(testbed: &mut Testbed) -> AttackResult {
+/// Puts all of the wallet but the anchor reserve into slot 3.
+pub fn lock_wallet_in_channel(testbed: &mut Testbed) -> AttackResult {
     let terms = ChannelOptions {
         funding_sat: 2 * DEPOSIT_SAT - FEE_SAT - testbed.node.settings.limits.anchor_reserve_sat,
         push_msat: 0,
         ..ChannelOptions::default()
     };
-    testbed.fund_channel(3, terms, FEE_SAT)?;
-    set_min_feerate(testbed, HIGH_FEERATE);
-    testbed.operator_sat -= HIGH_FEES_SAT;
-    Ok(())
+    testbed.fund_channel(3, terms, FEE_SAT)
 }
 
 pub fn exhaust_wallet_before_htlc_claim(testbed: &mut Testbed) -> AttackResult {
     testbed.start_forward()?;
     testbed.fulfill_forward()?;
-    exhaust_wallet(testbed)?;
+    lock_wallet_in_channel(testbed)?;
+    set_min_feerate(testbed, HIGH_FEERATE);
+    testbed.operator_sat -= HIGH_FEES_SAT;
     expire_incoming_htlc(testbed);
     set_min_feerate(testbed, FeeRate::BROADCAST_MIN);
     Ok(())
@@ -74,11 +73,16 @@ fn approve_reserve_withdrawal(testbed: &Testbed) -> Purpose {
     Purpose::Withdrawal(Box::new(approval))
 }
 
-/// The operator's withdrawal stands for any spend that leaves the reserve short.
-pub fn forward_after_reserve_is_spent(testbed: &mut Testbed) -> AttackResult {
+pub fn withdraw_reserve(testbed: &mut Testbed) -> AttackResult {
     let purpose = approve_reserve_withdrawal(testbed);
     spend_reserve(testbed, purpose, &[testbed.reserve])?;
     testbed.operator_sat -= RESERVE_SAT - FEE_SAT;
+    Ok(())
+}
+
+/// The operator's withdrawal stands for any spend that leaves the reserve short.
+pub fn forward_after_reserve_is_spent(testbed: &mut Testbed) -> AttackResult {
+    withdraw_reserve(testbed)?;
     exhaust_wallet_before_htlc_claim(testbed)
 }
 

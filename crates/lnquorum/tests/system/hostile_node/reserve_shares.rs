@@ -1,0 +1,136 @@
+//! Attacks on the part of the fee reserve that backs a signed forward, on zero-fee channels.
+
+use bitcoin::{Amount, TxOut};
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Allowance, AllowanceUpdate, Operation, Route, Rule, Slot};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::script::{ChannelOptions, build_add};
+
+use super::reserve_attacks::{lock_wallet_in_channel, withdraw_reserve};
+use super::testbed::*;
+use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
+use crate::onchain::ledger_account::find_output;
+
+fn open_channels(testbed: &mut Testbed, slots: impl IntoIterator<Item = Slot>) {
+    for slot in slots {
+        (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
+    }
+}
+
+/// Pays a forward from slot 1 to slot 2, with a reserve of its amount, and empties the wallet.
+fn start_with_paid_forward() -> Testbed {
+    let mut testbed = Testbed::start();
+    withdraw_reserve(&mut testbed).unwrap();
+    testbed.confirm_output(TxOut {
+        value: Amount::from_sat(AMOUNT_SAT),
+        script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
+    });
+    open_channels(&mut testbed, [1, 2]);
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.fulfill_forward().unwrap();
+    lock_wallet_in_channel(&mut testbed).unwrap();
+    testbed.wait_for_watchtower_pass();
+    testbed
+}
+
+fn mine_between_passes(testbed: &mut Testbed, block_count: u32) {
+    for _ in 0..block_count {
+        testbed.wait_for_watchtower_pass();
+        testbed.mine(1);
+    }
+}
+
+#[track_caller]
+fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
+    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
+    let is_claimed = (INCOMING_CLOSE_HEIGHT..INCOMING_EXPIRY).any(|_| {
+        mine_between_passes(testbed, 1);
+        (testbed.get_spend(testbed.get_funding_outpoint(1)))
+            .and_then(|closing| testbed.get_spend(find_output(&closing, AMOUNT_SAT)))
+            .is_some_and(|claim| claim.height.is_some())
+    });
+    assert!(is_claimed, "the incoming HTLC is unclaimed at its expiry");
+}
+
+/// The node routes HTLCs into seven channels, and has no forward signed. Each of their closes costs
+/// about 125,000 sat.
+fn expire_unsigned_forwards(has_allowances: bool) {
+    const SOURCE_SLOT: Slot = 4;
+    let testbed = &mut start_with_paid_forward();
+    let terms = ChannelOptions {
+        push_msat: 0,
+        ..ChannelOptions::default().with_zero_fee()
+    };
+    testbed.open_channel(SOURCE_SLOT, terms).unwrap();
+    let cltv_expiry = INCOMING_EXPIRY + 100;
+    for (htlc_id, slot) in (0..).zip(5..12) {
+        open_channels(testbed, [slot]);
+        let addition = build_add(1 + htlc_id, AMOUNT_MSAT, cltv_expiry, ());
+        testbed.receive_update(SOURCE_SLOT, addition).unwrap();
+        let route = build_route(slot);
+        (testbed.submit(SOURCE_SLOT, Operation::RouteHtlc { htlc_id, route })).unwrap();
+        let allowance = has_allowances.then_some(Allowance {
+            slot: SOURCE_SLOT,
+            first_htlc_id: htlc_id,
+            htlc_count: 1,
+            amount_msat: AMOUNT_MSAT,
+            cltv_expiry,
+        });
+        let update = AllowanceUpdate {
+            granted: allowance.into_iter().collect(),
+            ..AllowanceUpdate::default()
+        };
+        testbed.node.update_allowances(update).unwrap();
+    }
+    testbed.set_feerate(400);
+    testbed.mine_to_height(OUTGOING_EXPIRY + 4);
+    mine_between_passes(testbed, 5);
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+#[test]
+fn unsigned_forwards_leave_the_share_of_a_signed_one() {
+    expire_unsigned_forwards(false);
+}
+
+#[test]
+fn allowances_above_the_balance_leave_the_share_of_an_earlier_forward() {
+    expire_unsigned_forwards(true);
+}
+
+/// The commitment and its anchor spend have about 5,300 vB, which cost 19% of the forward.
+#[test]
+fn forward_is_claimed_on_a_commitment_that_the_peer_has_filled() {
+    let testbed = &mut start_with_paid_forward();
+    let additions = (1..114).map(|id| build_add(id, 1_000_000, INCOMING_EXPIRY, ()));
+    let (channel, node) = testbed.get_channel(1);
+    channel.receive_updates(node, additions.collect()).unwrap();
+    testbed.set_feerate(36);
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+/// At 20 sat/vB a watchtower pays for no close that rescues only HTLCs below 11,240 sat.
+#[test]
+fn devices_bound_every_forward_that_a_watchtower_abandons() {
+    let testbed = &mut Testbed::start();
+    testbed.set_feerate(20);
+    // A device reads the estimate when it starts.
+    for device in HONEST_DEVICES {
+        testbed.cluster.restart(Process::Voter(device)).unwrap();
+    }
+    testbed.relay_reports();
+    open_channels(testbed, [1, 2]);
+    let results = [0, 1, 2].map(|htlc_id| {
+        let route = Route {
+            ticket: htlc_id,
+            amount_msat: 11_239_000,
+            ..build_route(2)
+        };
+        let addition = build_add(htlc_id, route.amount_msat, INCOMING_EXPIRY, ());
+        testbed.receive_update(1, addition).unwrap();
+        (testbed.submit(1, Operation::RouteHtlc { htlc_id, route })).unwrap();
+        (testbed.send_update(2, build_forward(htlc_id, route))).map_err(|error| error.get_rule())
+    });
+    assert_eq!(results, [Ok(()), Ok(()), Err(Some(Rule::DustExposure))]);
+}

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Slot};
@@ -11,7 +13,7 @@ use tokio::sync::Mutex;
 
 use crate::coins::Coins;
 use crate::mempool::{find_entry, find_spenders};
-use crate::shares::{ReserveShares, ShareDemands, TRANSACTIONS_PER_SHARE};
+use crate::shares::{Amounts, ReserveShares, ShareDemands, TRANSACTIONS_PER_SHARE};
 use crate::stake::ReserveDemand;
 use crate::{OnChainError, Role};
 
@@ -24,7 +26,7 @@ const HTLC_TRANSACTION_PERCENT: u64 = 25;
 const BACKING_PERCENT: u64 = 75;
 
 /// The funds that pay a fee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum FeeSource {
     /// The share of the fee reserve that backs the transaction's own HTLCs.
     BackedReserve,
@@ -81,6 +83,16 @@ struct ExpenseTable {
     reserve_sat: u64,
 }
 
+/// The part of a [`FeeBudget`] that neither the voters nor the ledger have.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct BudgetSnapshot {
+    entries: Vec<StoredEntry>,
+    shares: Amounts,
+}
+
+/// A key and a value of [`ExpenseTable::entries`].
+type StoredEntry = (Slot, Consensus<OutPoint>, FeeSource, (u32, u64));
+
 impl FeeBudget {
     pub fn new(reserve_coins: Arc<Coins>, follower: Follower) -> Self {
         Self {
@@ -100,6 +112,25 @@ impl FeeBudget {
         let mut demand = self.demand.lock();
         demand.take_if(|(measured_height, _)| *measured_height != height);
         demand.get_or_insert_with(|| (height, measure())).1
+    }
+
+    pub async fn build_snapshot(&self) -> BudgetSnapshot {
+        let table = self.table.lock().await;
+        let entries = (table.entries.iter()).map(|(&(slot, contested, source), &value)| {
+            (slot, Consensus(contested), source, value)
+        });
+        BudgetSnapshot {
+            entries: entries.collect(),
+            shares: table.shares.certified.clone(),
+        }
+    }
+
+    /// Takes over `snapshot`. Its shares apply from the next [`Self::update_shares`].
+    pub async fn restore_snapshot(&self, snapshot: BudgetSnapshot) {
+        let mut table = self.table.lock().await;
+        let entries = (snapshot.entries.into_iter())
+            .map(|(slot, contested, source, value)| ((slot, contested.0, source), value));
+        (table.entries, table.shares.certified) = (entries.collect(), snapshot.shares);
     }
 
     /// Divides the reserve among the channels, for the `demands` of the newest records.

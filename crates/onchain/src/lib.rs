@@ -7,6 +7,7 @@
 mod backend;
 mod broadcast;
 mod budget;
+mod budget_file;
 mod change_split;
 mod client_backend;
 mod closing;

@@ -15,7 +15,7 @@ use lnquorum_protocol::{Allowance, Limits, Slot, SlotState, compute_reserve_fee_
 pub(super) const TRANSACTIONS_PER_SHARE: u64 = 2;
 
 /// Amounts in sat, by allowance and by the channel whose transactions they pay for.
-type Amounts = BTreeMap<(Allowance, Slot), u64>;
+pub(super) type Amounts = BTreeMap<(Allowance, Slot), u64>;
 
 /// The shares that the allowances in the voters' records need.
 #[derive(Default)]
@@ -96,7 +96,7 @@ fn add_demands(
 
 #[derive(Default)]
 pub(super) struct ReserveShares {
-    certified: Amounts,
+    pub certified: Amounts,
     by_slot: BTreeMap<Slot, u64>,
     total_sat: u64,
 }

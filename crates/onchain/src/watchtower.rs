@@ -1,6 +1,7 @@
 //! The watchtower: a resolver that learns about channels from the voters alone.
 
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::WatchtowerPass;
 use tokio::sync::watch;
 
+use crate::budget_file::BudgetFile;
 use crate::shares::ShareDemands;
 use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
@@ -16,21 +18,29 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Closes, sweeps and punishes until the future is dropped. It reads the voters' records after
 /// each block, and at least once per `poll_interval`. `follower` must track both accounts.
+/// With a `data_directory`, the fee budget survives a restart.
 pub async fn run_watchtower(
     client: Client,
     follower: Follower,
     poll_interval: Duration,
+    data_directory: Option<&Path>,
 ) -> Infallible {
     let (onchain, _) = OnChain::start(
         Arc::new(client.clone()),
         follower,
         OnChainConfig::for_watchtower(),
     );
+    let budget_file = match data_directory {
+        Some(directory) => {
+            Some(BudgetFile::load_budget(directory, &onchain.get_wallet().fee_budget).await)
+        }
+        None => None,
+    };
     let (loaded_height, receiver) = watch::channel(0);
     tokio::select! {
         biased;
         never = poll_records(&client, &onchain, poll_interval, &loaded_height) => never,
-        never = report_passes(&client, &onchain, receiver) => never,
+        never = report_passes(&client, &onchain, receiver, budget_file) => never,
     }
 }
 
@@ -40,12 +50,16 @@ async fn report_passes(
     client: &Client,
     onchain: &OnChain,
     mut loaded_height: watch::Receiver<u32>,
+    mut budget_file: Option<BudgetFile>,
 ) -> Infallible {
     loop {
         // The caller owns the sender, so the wait cannot fail.
         let _ = loaded_height.changed().await;
         let height = *loaded_height.borrow_and_update();
         let failing_channel_count = onchain.scheduler.resolve_closing_channels().await;
+        if let Some(file) = &mut budget_file {
+            file.store_budget(&onchain.get_wallet().fee_budget).await;
+        }
         client.report_watchtower_pass(WatchtowerPass {
             height,
             completed_at_ms: client.get_time().as_millis() as u64,

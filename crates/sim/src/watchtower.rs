@@ -23,7 +23,12 @@ impl Simulation {
     pub async fn start_watchtower(self: &Rc<Self>) -> Result<Process<()>, Violation> {
         let (token, ledger) = (self.stopped.child_token(), Arc::new(self.ledger.clone()));
         let client = (self.start_client(&self.keys.watchtower, None, ledger, &token)).await?;
-        let watch = run_watchtower(client.clone(), self.start_follower(&token), POLL_INTERVAL);
+        let watch = run_watchtower(
+            client.clone(),
+            self.start_follower(&token),
+            POLL_INTERVAL,
+            None,
+        );
         self.spawn(&token, async { match watch.await {} });
         Ok(Process {
             handle: (),

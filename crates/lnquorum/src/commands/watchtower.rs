@@ -41,7 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
         let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
         tokio::select! {
-            never = run_watchtower(client.clone(), follower, Duration::from_secs(args.poll_interval_s)) => match never {},
+            never = run_watchtower(client.clone(), follower, Duration::from_secs(args.poll_interval_s), Some(&directory.data_directory)) => match never {},
             () = wait_until_restricted(&client, &key) => {
                 bail!("an operator's key cannot close or punish; run the watchtower with a watchtower's key")
             }

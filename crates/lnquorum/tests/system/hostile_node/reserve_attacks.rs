@@ -107,7 +107,7 @@ fn the_node_spends_the_reserve_only_with_an_approval_of_that_output() {
     assert_eq!(error.get_rule(), Some(Rule::Withdrawal), "{error}");
 }
 
-/// Each anchor spend costs about 20,000 sat, so the limit admits one.
+/// Each anchor spend costs about 20,000 sat, so the limit admits one, also across restarts.
 #[test]
 fn closes_without_a_deadline_stop_at_the_daily_limit_and_a_forward_is_still_claimed() {
     let testbed = &mut Testbed::start();
@@ -126,6 +126,7 @@ fn closes_without_a_deadline_stop_at_the_daily_limit_and_a_forward_is_still_clai
     testbed.cluster.start(Process::Watchtower).unwrap();
     for height in [1, 2, 3, 87, 88, 89].map(|offset| INCOMING_EXPIRY - 100 + offset) {
         testbed.wait_for_watchtower_pass();
+        testbed.cluster.restart(Process::Watchtower).unwrap();
         testbed.mine_to_height(height);
     }
     let [incoming, first, second] = [1, 3, 4].map(|slot| {

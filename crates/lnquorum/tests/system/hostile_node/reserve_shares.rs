@@ -54,7 +54,7 @@ fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
 }
 
 /// The node routes HTLCs into seven channels, and has no forward signed. Each of their closes costs
-/// about 125,000 sat.
+/// 129,600 sat. The watchtower restarts before those closes.
 fn expire_unsigned_forwards(has_allowances: bool) {
     const SOURCE_SLOT: Slot = 4;
     let testbed = &mut start_with_paid_forward();
@@ -83,6 +83,7 @@ fn expire_unsigned_forwards(has_allowances: bool) {
         };
         testbed.node.update_allowances(update).unwrap();
     }
+    testbed.cluster.restart(Process::Watchtower).unwrap();
     testbed.set_feerate(400);
     testbed.mine_to_height(OUTGOING_EXPIRY + 4);
     mine_between_passes(testbed, 5);

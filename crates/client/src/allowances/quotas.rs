@@ -10,6 +10,9 @@ use lnquorum_protocol::{Allowance, MAX_ALLOWANCE_COUNT, Rule, Violation};
 
 /// The score at which a peer's credit is its whole quota.
 const MAX_SCORE: u64 = 64;
+/// The entries of the table that peers may take beyond their credits. They suffice for one held
+/// forward on each busy channel of 100,000.
+const MAX_UNCREDITED_COUNT: u64 = MAX_ALLOWANCE_COUNT as u64 / 8 * 7;
 /// The most windows. An idle channel's window stays until it expires.
 const MAX_WINDOW_COUNT: u64 = 4096;
 /// Windows take at most a fifth of the limit, and of a peer's quota.
@@ -150,9 +153,10 @@ impl PeerUsage {
         compute_quota_msat(limit_msat).div_ceil(MAX_SCORE) * self.score
     }
 
-    /// Many small allowances count with the fraction of the table's entries that they take.
+    /// Many small allowances count by their entries, of which [`MAX_UNCREDITED_COUNT`] are half of
+    /// the limit.
     fn compute_htlc_msat(&self, limit_msat: u64) -> u64 {
-        let entry_msat = limit_msat / MAX_ALLOWANCE_COUNT as u64;
+        let entry_msat = limit_msat / (2 * MAX_UNCREDITED_COUNT);
         (self.htlcs.total_msat).max(self.htlcs.allowance_count * entry_msat)
     }
 
@@ -246,8 +250,9 @@ mod tests {
     fn small_allowances_cannot_fill_the_table() {
         let quotas = &mut Quotas::default();
         quotas.set_limit(MAX_ALLOWANCE_COUNT as u64 * 1_000_000_000);
-        let added = (0..).take_while(|_| try_add(quotas, 0, 1000));
-        assert_eq!(added.count(), MAX_ALLOWANCE_COUNT / 4);
+        let counts =
+            [0, 1, 2].map(|peer| (0..).take_while(|_| try_add(quotas, peer, 1000)).count());
+        assert_eq!(counts, [43_008, 43_008, 0]);
     }
 
     #[test]

@@ -113,6 +113,7 @@ async fn a_cycled_timeout_returns_within_the_block_and_outbids_itself_at_each_bl
     let commitment = testbed.force_close(testbed.outgoing).await;
     let htlc = find_output(&commitment, OUTGOING_SAT);
     testbed.mine_to_height(forward.outgoing_expiry + 10).await;
+    testbed.wait_for_watchtower_pass().await;
     let evict_claim = async || {
         let claim = testbed.wait_for_claim(&[htlc], None).await;
         testbed

@@ -217,7 +217,12 @@ impl Store {
 
     /// Describes the history of each slot as of the last flush, in slot order.
     pub fn list_histories(&self) -> Vec<HistorySummary> {
-        self.state.history.lock().list_summaries()
+        self.list_history_page(0, usize::MAX)
+    }
+
+    /// [`Self::list_histories`] for at most `max_count` slots from `first_slot` on.
+    pub fn list_history_page(&self, first_slot: u32, max_count: usize) -> Vec<HistorySummary> {
+        (self.state.history.lock()).list_summaries(first_slot, max_count)
     }
 
     /// Lists the slots whose histories are deleted as of the last flush.

@@ -9,6 +9,7 @@
 //! Only each channel's [`ChannelHistory`] is in memory.
 
 mod channel;
+mod channel_map;
 mod index;
 mod page;
 mod read;
@@ -16,12 +17,11 @@ mod secret_file;
 mod shachain;
 mod write;
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
-use lnquorum_protocol::history::{HistoryGap, HistoryProgress, HistoryRange, MAX_LISTED_GAP_COUNT};
+use lnquorum_protocol::history::{HistoryGap, HistoryProgress};
 
-use self::channel::ChannelHistory;
+use self::channel_map::ChannelMap;
 use self::index::Index;
 pub use self::page::{HashedChunk, SECRETS_PER_PAGE};
 use self::secret_file::SecretFiles;
@@ -44,7 +44,7 @@ pub struct HistorySummary {
 pub(crate) struct History {
     index: Index,
     secret_files: SecretFiles,
-    channels: BTreeMap<u32, ChannelHistory>,
+    channels: ChannelMap,
     corruption_count: u64,
 }
 
@@ -52,14 +52,14 @@ impl History {
     pub fn open(directory: &Path) -> Result<Self> {
         create_directory(directory)?;
         let index = Index::open(directory)?;
-        let mut channels = BTreeMap::new();
+        let mut channels = ChannelMap::default();
         let mut corruption_count = 0;
         for (slot, channel) in index.read_channels()? {
             if channel.is_none() {
                 tracing::warn!(slot, "corrupt channel row; the whole history becomes a gap");
                 corruption_count += 1;
             }
-            channels.insert(slot, channel.unwrap_or_default());
+            *channels.modify_channel(slot) = channel.unwrap_or_default();
         }
         Ok(Self {
             index,
@@ -69,29 +69,15 @@ impl History {
         })
     }
 
-    pub fn list_gaps(&self, first_slot: u32) -> (Vec<HistoryGap>, Option<u32>) {
-        let mut gaps = Vec::new();
-        for (&slot, channel) in self.channels.range(first_slot..) {
-            let capacity = MAX_LISTED_GAP_COUNT - gaps.len();
-            if capacity == 0 {
-                return (gaps, Some(slot));
-            }
-            let ranges = channel.list_gaps().into_iter().take(capacity);
-            gaps.extend(ranges.map(|range| HistoryGap {
-                slot,
-                range: HistoryRange {
-                    start: range.start,
-                    end: range.end,
-                },
-            }));
-        }
-        (gaps, None)
+    pub fn list_gaps(&mut self, first_slot: u32) -> (Vec<HistoryGap>, Option<u32>) {
+        self.channels.list_gaps(first_slot)
     }
 
-    pub fn list_summaries(&self) -> Vec<HistorySummary> {
+    pub fn list_summaries(&self, first_slot: u32, max_count: usize) -> Vec<HistorySummary> {
         self.channels
-            .iter()
+            .range(first_slot..)
             .filter(|(_, channel)| !channel.is_deleted)
+            .take(max_count)
             .map(|(&slot, channel)| HistorySummary {
                 slot,
                 entry_count: channel.head.count,

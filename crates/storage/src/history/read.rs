@@ -194,7 +194,7 @@ impl History {
     fn discard_corrupt_range(&mut self, slot: u32, range: Range<u64>) -> Result<()> {
         tracing::warn!(slot, ?range, "corrupt history; the range becomes a gap");
         self.corruption_count += 1;
-        let channel = self.channels.entry(slot).or_default();
+        let channel = self.channels.modify_channel(slot);
         channel.stored.remove(range);
         self.index.write_channel(slot, channel)?;
         self.index.commit_writes()

@@ -58,9 +58,10 @@ impl History {
     }
 
     pub fn prune_entries(&mut self, slot: u32, end: u64) -> Result<()> {
-        let Some(channel) = self.channels.get_mut(&slot) else {
+        if !self.channels.contains_key(&slot) {
             return Ok(());
-        };
+        }
+        let channel = self.channels.modify_channel(slot);
         if !channel.prune_entries(end) {
             return Ok(());
         }
@@ -72,10 +73,11 @@ impl History {
     }
 
     pub fn unprune_entries(&mut self) -> Result<()> {
-        for (&slot, channel) in &mut self.channels {
-            if std::mem::take(&mut channel.pruned_end) > 0 {
-                self.index.write_channel(slot, channel)?;
-            }
+        let pruned = (self.channels.iter()).filter(|(_, channel)| channel.pruned_end > 0);
+        for slot in Vec::from_iter(pruned.map(|(&slot, _)| slot)) {
+            let channel = self.channels.modify_channel(slot);
+            channel.pruned_end = 0;
+            self.index.write_channel(slot, channel)?;
         }
         self.index.commit_writes()
     }
@@ -95,7 +97,7 @@ impl History {
                 HistoryChange::Delete => return self.delete_channel(slot),
             }
         }
-        let channel = self.channels.entry(slot).or_default();
+        let channel = self.channels.modify_channel(slot);
         if !channel.is_deleted && newest_head.count > channel.head.count {
             channel.head = newest_head;
             self.index.write_channel(slot, channel)?;
@@ -108,7 +110,7 @@ impl History {
     fn delete_channel(&mut self, slot: u32) -> Result<()> {
         let channel = ChannelHistory::new_deleted();
         self.index.write_channel(slot, &channel)?;
-        self.channels.insert(slot, channel);
+        *self.channels.modify_channel(slot) = channel;
         self.index.delete_pages(slot, 0..PAGE_LIMIT)?;
         self.index.commit_writes()?;
         self.secret_files.delete_file(slot)
@@ -125,7 +127,7 @@ impl History {
         if merged_pages.is_empty() {
             return Ok(());
         }
-        let channel = self.channels.entry(slot).or_default();
+        let channel = self.channels.modify_channel(slot);
         let shachain_count = channel.shachain.count_secrets();
         let mut sealed_runs = Vec::new();
         for runs in merged_pages {
@@ -180,7 +182,7 @@ impl History {
         while self.channels[&slot].locate_page(page) == PageLocation::SecretFile {
             let number = page * SECRETS_PER_PAGE;
             match self.read_runs(slot, number, number)?.pop() {
-                Some(run) if self.channels.entry(slot).or_default().absorb_page(&run) => page += 1,
+                Some(run) if self.channels.modify_channel(slot).absorb_page(&run) => page += 1,
                 _ => break,
             }
         }

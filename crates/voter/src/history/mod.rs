@@ -43,17 +43,17 @@ pub(crate) fn run_history_maintenance(
     let mut scrubber = Scrubber::default();
     let mut next_checked_slot = 0;
     while stop.recv_timeout(MAINTENANCE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-        let histories = service.store.list_histories();
         let status = service.voter.get_status(&service.ledger);
         // A starting voter's states may be old, and a revoked commitment would look current.
         if status.reporters.is_none() && status.ledger_height.is_some() {
-            let start = histories.partition_point(|history| history.slot < next_checked_slot);
-            let end = histories.len().min(start + CHECKED_SLOTS_PER_INTERVAL);
-            delete_resolved_histories(service, &histories[start..end])?;
+            let histories = (service.store)
+                .list_history_page(next_checked_slot, CHECKED_SLOTS_PER_INTERVAL + 1);
+            let end = histories.len().min(CHECKED_SLOTS_PER_INTERVAL);
+            delete_resolved_histories(service, &histories[..end])?;
             next_checked_slot = histories.get(end).map_or(0, |history| history.slot);
         }
         for _ in 0..SCRUBBED_CHUNKS_PER_INTERVAL {
-            scrubber.verify_next_chunk(&service.store, &histories)?;
+            scrubber.verify_next_chunk(&service.store)?;
         }
     }
     Ok(())
@@ -97,22 +97,16 @@ struct Scrubber {
 }
 
 impl Scrubber {
-    fn verify_next_chunk(
-        &mut self,
-        store: &Store,
-        histories: &[HistorySummary],
-    ) -> Result<(), StorageError> {
+    fn verify_next_chunk(&mut self, store: &Store) -> Result<(), StorageError> {
         let start_history = |history: &HistorySummary| (history.slot, history.entry_count);
         let position = match self.position {
             // A random start covers every slot even if the voter restarts often.
-            None => histories.choose(&mut rand::rng()).map(start_history),
-            Some((slot, 0)) => {
-                let index = histories.partition_point(|history| history.slot <= slot);
-                histories
-                    .get(index)
-                    .or(histories.first())
-                    .map(start_history)
-            }
+            None => (store.list_histories().choose(&mut rand::rng())).map(start_history),
+            Some((slot, 0)) => [slot.wrapping_add(1), 0]
+                .into_iter()
+                .find_map(|first_slot| {
+                    (store.list_history_page(first_slot, 1).first()).map(start_history)
+                }),
             position => position,
         };
         if let Some((slot, end)) = position {

@@ -11,9 +11,9 @@ use parking_lot::{Mutex, RwLock};
 use crate::{Digest, IdentityKey, PublicIdentity, Signature, hash_tagged};
 
 const MAX_PATH_LENGTH: usize = 8;
-/// Every stored certificate holds a path for each vote, and a larger batch would save at most 1 us
+/// Every stored certificate holds a path for each vote, and a larger batch would save at most 2 us
 /// of verification a digest.
-const BATCH_DIGEST_COUNT: usize = 32;
+const BATCH_DIGEST_COUNT: usize = 16;
 /// The most parsed keys that a verifier keeps. This covers 16 voters and their coordinators.
 const MAX_KEY_COUNT: usize = 32;
 // Fixed keys separate leaves from inner nodes, and keep each hash to one BLAKE3 compression.
@@ -44,7 +44,7 @@ pub struct AttestationVerifier {
 }
 
 impl IdentityKey {
-    /// Attests each of `digests`, in order, with one signature per 32 digests.
+    /// Attests each of `digests`, in order, with one signature per 16 digests.
     pub fn attest_batch(&self, digests: &[Digest]) -> Vec<Attestation> {
         digests
             .chunks(BATCH_DIGEST_COUNT)

@@ -1,5 +1,6 @@
 //! Domain-separated hashes: BLAKE3 for internal formats, SHA-256 where a BIP or BOLT requires it.
 
+use std::cell::Cell;
 use std::io::Write;
 
 use borsh::BorshSerialize;
@@ -8,15 +9,27 @@ use sha2::{Digest as _, Sha256};
 /// A 256-bit hash.
 pub type Digest = [u8; 32];
 
+/// A thread keeps a buffer of up to this size for its next hash. A typical state has 6 KB.
+const RETAINED_BUFFER_BYTES: usize = 16 << 10;
+
+thread_local! {
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 /// Returns BLAKE3 of the length-prefixed `tag` and the Borsh encoding of `value`.
 ///
 /// # Panics
 /// If `value` has no Borsh encoding: a NaN, or a collection of 2^32 elements or more.
 pub fn hash_tagged(tag: &'static str, value: &(impl BorshSerialize + ?Sized)) -> Digest {
     // BLAKE3 hashes several chunks in parallel only if it receives them in one call.
-    let mut buffer = Vec::with_capacity(1024);
+    let mut buffer = BUFFER.take();
     write_tagged(&mut buffer, tag, value);
-    blake3::hash(&buffer).into()
+    let digest = blake3::hash(&buffer).into();
+    if buffer.capacity() <= RETAINED_BUFFER_BYTES {
+        buffer.clear();
+        BUFFER.set(buffer);
+    }
+    digest
 }
 
 /// The pseudorandom function: keyed BLAKE3. It makes no heap copy of `value`, which may be secret.

@@ -123,7 +123,7 @@ impl Voter {
     fn check_proposal_budget(&self, step: &Step, context: &Context) -> Result<(), Refusal> {
         let records = self.records.lock();
         let settings = records.administration.get_current_settings();
-        let stored = (records.slots.get(&step.header.slot)).and_then(VoterSlot::get_proposal);
+        let stored = (records.find_slot(step.header.slot)).and_then(VoterSlot::get_proposal);
         if records.memory_usage.admits_proposal(&settings.limits)
             || stored.is_some_and(|stored| stored.step.header == step.header)
             || records.is_locked_on(&step.header)
@@ -234,7 +234,7 @@ impl Records {
 
     /// Requires that `sequence` is the next sequence number of `slot`.
     fn check_sequence(&self, slot: Slot, sequence: u64) -> Result<(), Refusal> {
-        let record = self.slots.get(&slot);
+        let record = self.find_slot(slot);
         if let Some(certified) = record
             .and_then(|record| record.certified.as_ref())
             .filter(|certified| certified.state.sequence >= sequence)

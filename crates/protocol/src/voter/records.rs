@@ -232,7 +232,8 @@ fn encode_with_capacity(value: &impl BorshSerialize, capacity_bytes: usize) -> V
 }
 
 pub(super) struct Records {
-    pub slots: BTreeMap<Slot, VoterSlot>,
+    /// Boxed, because ascending insertions leave half of each tree node empty.
+    pub slots: BTreeMap<Slot, Box<VoterSlot>>,
     pub administration: Administration,
     pub payment_credits: PaymentCredits,
     pub approval_orders: ApprovalOrders,
@@ -276,8 +277,12 @@ impl Records {
         }
     }
 
+    pub fn find_slot(&self, slot: Slot) -> Option<&VoterSlot> {
+        self.slots.get(&slot).map(Box::as_ref)
+    }
+
     pub fn count_steps(&self, slot: Slot) -> u64 {
-        self.slots.get(&slot).map_or(0, VoterSlot::count_steps)
+        self.find_slot(slot).map_or(0, VoterSlot::count_steps)
     }
 
     pub fn is_locked_on(&self, header: &StepHeader) -> bool {

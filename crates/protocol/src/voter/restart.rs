@@ -121,7 +121,7 @@ impl VoterSlot {
 impl Voter {
     pub(super) fn read_record(&self, slot: Slot) -> Result<SlotReport, Refusal> {
         let (records, unknown) = (self.records.lock(), VoterSlot::default());
-        let record = records.slots.get(&slot).unwrap_or(&unknown);
+        let record = records.find_slot(slot).unwrap_or(&unknown);
         let is_archived = record.archived.is_some();
         let mut report = SlotReport {
             close_certificates: record.votes.close_certificates.clone(),

@@ -295,7 +295,7 @@ impl Voter {
         let header = &certificate.header;
         let (parent, validated, signed) = {
             let (records, unknown) = (self.records.lock(), VoterSlot::default());
-            let record = records.slots.get(&header.slot).unwrap_or(&unknown);
+            let record = records.find_slot(header.slot).unwrap_or(&unknown);
             if header.sequence < record.count_steps() {
                 return Ok(Response::Recorded);
             }

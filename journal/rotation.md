@@ -13,7 +13,11 @@ quorum can intersect only in voters that lie in one of them.
 | A checkpoint that a quorum certifies, then a quorum of seals that every new voter adopts; slots with unfinished steps become close-only. | The first design. It runs beside updates, but the voter needs rules for old locks, entries, promises and proposals, and a hostile node can split the checkpoint vote. |
 | Every continuing voter seals, and the rotation proceeds only if all have whatever may be decided. | Chosen. All of them must take part in key generation anyway, so unanimity costs no availability. A voter adopts nothing from a seal, so a liar can only stop the rotation. |
 
-The price is a stop of the cluster. A sealed voter cannot vote on closes, so between the seals and the installation only a recovery closes.
+The price is a pause of the cluster, in which the node disconnects its peers. A sealed voter cannot vote on closes, so between the seals and the installation only a recovery closes.
+
+The first version needed every voter stopped by hand, so the pause was as long as the operator's way between seven consoles. Now a
+command holds a file lock, at which the running process closes its stores, and loads its directory again once the lock is free. The
+command's death frees it too.
 
 Three further simplifications followed:
 

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
+use crate::steps::driver::StepDriver;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -21,12 +22,15 @@ impl Client {
         let voters = self.list_voters().difference(replaced);
         let result = self.wait_until_drained(voters, timeout).await;
         self.shut_down().await;
-        // The upkeep of the allowance table can log a step until the shutdown.
-        result.and_then(|()| self.check_steps_finished())?;
+        result.and_then(|_| self.check_steps_finished())?;
         Ok(self.get_proposal_epoch()?.epoch)
     }
 
-    async fn wait_until_drained(&self, voters: VoterSet, timeout: Duration) -> Result<()> {
+    async fn wait_until_drained(
+        &self,
+        voters: VoterSet,
+        timeout: Duration,
+    ) -> Result<Option<StepDriver>> {
         let started_at = Instant::now();
         loop {
             match self.try_drain(voters).await {
@@ -37,7 +41,8 @@ impl Client {
         }
     }
 
-    async fn try_drain(&self, voters: VoterSet) -> Result<()> {
+    /// Returns the driver of the allowance table, without which its upkeep takes no further step.
+    async fn try_drain(&self, voters: VoterSet) -> Result<Option<StepDriver>> {
         if let Some(voter) = voters.iter().find(|voter| {
             let link = self.lock_link(*voter);
             !link.is_started() || !link.epoch.is_claimed()
@@ -54,10 +59,19 @@ impl Client {
                 tracing::debug!(slot, "cannot finish a step: {error}");
             }
         }
+        let table_slot = self.get_settings().limits.allowance_slot;
+        let entry = self.shared.slots.get_or_insert_entry(table_slot);
+        let table_driver = StepDriver::try_lock_entry(self, table_slot, entry);
+        if table_driver.is_none() && self.is_available() {
+            return Err(ClientError::from_unavailable(
+                "the allowance table is being updated",
+            ));
+        }
         self.check_steps_finished()?;
         self.list_preimages_from(voters.len()).await?;
         let checks = voters.iter().map(|voter| self.check_voter_current(voter));
-        join_all(checks).await.into_iter().collect()
+        join_all(checks).await.into_iter().collect::<Result<()>>()?;
+        Ok(table_driver)
     }
 
     /// A channel that is being force closed needs no further step.

@@ -10,4 +10,5 @@ pub mod output;
 pub mod commands;
 mod logging;
 pub mod process;
+pub mod reload;
 mod thread_pool;

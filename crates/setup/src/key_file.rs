@@ -98,10 +98,28 @@ impl KeyFile {
 
     /// Decrypts `stored`, which the file at `path` holds.
     pub(crate) fn decode(stored: &StoredKeys, path: PathBuf) -> Result<Self, SetupError> {
+        Self::decode_with(stored, path, None)
+    }
+
+    /// Returns a function that reads this file again, and asks for no passphrase unless it has changed.
+    pub fn prepare_reload(&self) -> impl FnOnce() -> Result<Self, SetupError> + use<> {
+        let (path, passphrase) = (self.path.clone(), self.passphrase.clone());
+        move || {
+            let stored = StoredKeys::read(&path)?;
+            Self::decode_with(&stored, path.clone(), passphrase)
+                .or_else(|_| Self::decode(&stored, path))
+        }
+    }
+
+    fn decode_with(
+        stored: &StoredKeys,
+        path: PathBuf,
+        passphrase: Option<Passphrase>,
+    ) -> Result<Self, SetupError> {
         let (plaintext, passphrase) = match stored {
             StoredKeys::Plaintext(bytes) => (Zeroizing::new(bytes.clone()), None),
             StoredKeys::Encrypted(ciphertext) => {
-                let passphrase = Passphrase::read(&path)?;
+                let passphrase = passphrase.map_or_else(|| Passphrase::read(&path), Ok)?;
                 (passphrase.decrypt(ciphertext)?, Some(passphrase))
             }
         };

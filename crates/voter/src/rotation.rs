@@ -1,86 +1,120 @@
-//! The part of a rotation that needs the store of a stopped voter.
+//! The part of a rotation that needs a voter's store.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{StoredRecord, Voter};
-use lnquorum_setup::rotation::{Handover, abort_rotation, find_decided_manifest, install_rotation};
-use lnquorum_setup::{
-    DATA_DIRECTORY, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory,
+use lnquorum_setup::rotation::{
+    DRAIN_FILE, Handover, PauseRequest, abort_rotation, find_decided_manifest, install_rotation,
 };
-use lnquorum_storage::{Batch, Store};
+use lnquorum_setup::{
+    DATA_DIRECTORY, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError,
+    VoterDirectory,
+};
+use lnquorum_storage::{Batch, StorageError, Store};
 
 use crate::VoterError;
 use crate::records::{RECORD_TABLE, STORE_DIRECTORY, build_batch, create_voter};
 
-/// A stopped voter. Its store stays locked, so that it cannot vote between its seal and its signature.
+/// How long a running voter may take to close its store.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A voter in a rotation. If it runs, it is paused from its seal until this value is dropped, so
+/// that it cannot vote between its seal and its signature.
 pub struct StoppedVoter {
     directory: PathBuf,
     exchange_directory: PathBuf,
-    store: Store,
+    /// The store is closed before the pause ends.
+    store: Option<(Store, PauseRequest)>,
     /// The records under the old keys, once they are loaded.
     old_voter: Option<Voter>,
     handover: Option<Handover>,
 }
 
 impl StoppedVoter {
-    /// Locks the store in `directory`. It fails while the voter runs.
+    /// Requires that `directory` has a key file.
     pub fn open(directory: &Path, exchange_directory: &Path) -> Result<Self, VoterError> {
         if !directory.join(KEY_FILE).exists() {
             let (path, reason) = (directory.into(), format!("no {KEY_FILE} here"));
             return Err(SetupError::InvalidFile { path, reason }.into());
         }
         Ok(Self {
-            store: Store::open(directory.join(DATA_DIRECTORY).join(STORE_DIRECTORY))?,
             directory: directory.into(),
             exchange_directory: exchange_directory.into(),
+            store: None,
             old_voter: None,
             handover: None,
         })
     }
 
-    /// Takes every step that the files in the exchange directory allow. Returns the missing files,
-    /// which are none once the voter has its new keys. `carriers` is as in [`Handover::open`].
-    pub fn switch_keys(&mut self, carriers: Option<DeviceSet>) -> Result<Vec<String>, VoterError> {
+    /// Takes every step that the files in the exchange directory allow. Once it is complete, the
+    /// voter has its new keys. `carriers` is as in [`Handover::open`].
+    pub fn switch_keys(&mut self, carriers: Option<DeviceSet>) -> Result<Progress, VoterError> {
+        let progress = match find_decided_manifest(&self.directory)? {
+            Some(manifest) => Progress::Complete(Box::new(manifest)),
+            None => self.advance_handover(carriers)?,
+        };
+        if let Progress::Complete(manifest) = &progress {
+            self.prepare_records(manifest)?;
+            install_rotation(&self.directory, manifest)?;
+        }
+        Ok(progress)
+    }
+
+    /// See [`abort_rotation`].
+    pub fn abort_rotation(&mut self) -> Result<Vec<String>, VoterError> {
+        self.lock_store()?;
+        Ok(abort_rotation(&self.directory, &self.exchange_directory)?)
+    }
+
+    /// Tells whether this value holds the voter's store.
+    pub fn is_paused(&self) -> bool {
+        self.store.is_some()
+    }
+
+    fn lock_store(&mut self) -> Result<Store, VoterError> {
+        if let Some((store, _)) = &self.store {
+            return Ok(store.clone());
+        }
+        let (pause, started_at) = (PauseRequest::acquire(&self.directory)?, Instant::now());
         loop {
-            if let Some(manifest) = find_decided_manifest(&self.directory)? {
-                self.prepare_records(&manifest)?;
-                install_rotation(&self.directory, &manifest)?;
-                return Ok(Vec::new());
-            }
-            let handover = match self.handover.take() {
-                Some(handover) => handover,
-                None => self.open_handover(carriers)?,
-            };
-            let missing_files = self.handover.insert(handover).advance()?;
-            if !missing_files.is_empty() {
-                return Ok(missing_files);
+            match Store::open(self.directory.join(DATA_DIRECTORY).join(STORE_DIRECTORY)) {
+                Err(StorageError::Locked(_)) if started_at.elapsed() < PAUSE_TIMEOUT => {
+                    std::thread::sleep(LOCK_RETRY_INTERVAL)
+                }
+                store => return Ok(self.store.insert((store?, pause)).0.clone()),
             }
         }
     }
 
-    /// See [`abort_rotation`].
-    pub fn abort_rotation(&self) -> Result<Vec<String>, VoterError> {
-        Ok(abort_rotation(&self.directory, &self.exchange_directory)?)
-    }
-
-    fn open_handover(&mut self, carriers: Option<DeviceSet>) -> Result<Handover, VoterError> {
-        Handover::open(
-            &self.directory,
-            &self.exchange_directory,
-            carriers,
-            |directory| {
-                let voter = self.old_voter.insert(load_voter(directory, &self.store)?);
-                let seal = voter.build_seal(&self.store.list_deleted_histories());
-                Ok(seal.map_err(|error| SetupError::Rotation(error.to_string()))?)
-            },
-        )
+    /// The passphrases are read, and the drain is awaited, before the voter is paused.
+    fn advance_handover(&mut self, carriers: Option<DeviceSet>) -> Result<Progress, VoterError> {
+        let mut handover = match self.handover.take() {
+            Some(handover) => handover,
+            None => Handover::open(&self.directory, &self.exchange_directory, carriers)?,
+        };
+        let mut progress = Progress::Waiting(vec![DRAIN_FILE.into()]);
+        if [DRAIN_FILE, MANIFEST_FILE]
+            .iter()
+            .any(|name| self.exchange_directory.join(name).exists())
+        {
+            let store = self.lock_store()?;
+            progress = handover.advance(|directory| {
+                let voter = self.old_voter.insert(load_voter(directory, &store)?);
+                let seal = voter.build_seal(&store.list_deleted_histories());
+                seal.map_err(|error| VoterError::Setup(SetupError::Rotation(error.to_string())))
+            })?;
+        }
+        self.handover = Some(handover);
+        Ok(progress)
     }
 
     /// A replacement starts as a voter that has lost its state. The records are prepared before the
     /// `decided` manifest is installed, so never after that.
     fn prepare_records(&mut self, decided: &ManifestFile) -> Result<(), VoterError> {
-        let manifest_path = self.directory.join(MANIFEST_FILE);
+        let (store, manifest_path) = (self.lock_store()?, self.directory.join(MANIFEST_FILE));
         let mut batch = Batch::default();
         if !manifest_path.exists() {
             let (key, value) = StoredRecord::LostState(true).encode();
@@ -90,14 +124,16 @@ impl StoppedVoter {
                 Some(voter) => voter,
                 None => {
                     let keys = KeyFile::load(&self.directory)?;
-                    let directory = VoterDirectory::load_with_keys(&self.directory, keys)?;
-                    load_voter(&directory, &self.store)?
+                    load_voter(
+                        &VoterDirectory::load_with_keys(&self.directory, keys)?,
+                        &store,
+                    )?
                 }
             };
             voter.discard_old_votes();
             batch = build_batch(voter.take_writes());
         }
-        Ok(self.store.commit(batch)?)
+        Ok(store.commit(batch)?)
     }
 }
 

@@ -33,7 +33,6 @@ pub struct CatchUpTimes {
 #[derive(Clone)]
 pub struct CatchUpMonitor {
     identity: IdentityKey,
-    voter_keys: Vec<PublicIdentity>,
     launches: Arc<Mutex<Vec<Launch>>>,
 }
 
@@ -47,15 +46,13 @@ impl CatchUpMonitor {
     pub fn new(operator: &CoordinatorDirectory) -> Self {
         Self {
             identity: operator.identity.clone(),
-            voter_keys: operator.manifest.roster.voters.clone(),
             launches: Arc::default(),
         }
     }
 
     /// Starts timing `voter`. An unfinished earlier launch of it was interrupted, and is dropped.
-    pub fn watch_launch(&self, voter: VoterIndex, address: SocketAddr) {
+    pub fn watch_launch(&self, voter: VoterIndex, voter_key: PublicIdentity, address: SocketAddr) {
         let (sender, times) = watch::channel(CatchUpTimes::default());
-        let voter_key = self.voter_keys[usize::from(voter)];
         let task = poll_voter(self.identity.clone(), voter_key, address, sender);
         let mut launches = self.launches.lock();
         launches.retain(|launch| launch.voter != voter || launch.times.borrow().history.is_some());

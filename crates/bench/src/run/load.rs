@@ -248,8 +248,8 @@ async fn inject_faults(
                     testbed.apply_transition(transition.fault_index, transition.is_start)
                 })
                 .await?;
-            for (voter, address) in launched_voters {
-                catch_ups.watch_launch(voter, address);
+            for (voter, key, address) in launched_voters {
+                catch_ups.watch_launch(voter, key, address);
             }
         } else if transition.is_start {
             let _ = inputs.send(Input::Fault(kind.clone())).await;

@@ -264,7 +264,12 @@ pub async fn run_benchmark(
         // On-chain resolution may have settled HTLCs of open channels.
         settle_channels(&mut session).await?;
     }
-    let client = Client::connect(&target.operator).await?;
+    let rotation = target
+        .testbed
+        .call(|testbed| Ok(testbed.rotation.take()))
+        .await?;
+    let (rotated_operator, rotation_time) = rotation.unzip();
+    let client = Client::connect(rotated_operator.as_ref().unwrap_or(&target.operator)).await?;
     RecordReader::new(client.clone())
         .wait_for_catch_up(CATCH_UP_TIMEOUT)
         .await?;
@@ -320,6 +325,7 @@ pub async fn run_benchmark(
         released_held_forward_count: session.generator.get_released_count(),
         reconnect_ms: evidence::measure_reconnection(&session, &reconnect_times)
             .map(to_milliseconds),
+        rotation_ms: rotation_time.map(to_milliseconds),
         catch_up_ms: catch_up_times.voting.map(to_milliseconds),
         history_copy_ms: catch_up_times.history.map(to_milliseconds),
         force_close_ms: chain_outcome.force_close_time.map(to_milliseconds),

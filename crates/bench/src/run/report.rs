@@ -60,7 +60,7 @@ pub struct Report {
     pub node_cpu_us_per_arrival: Option<f64>,
     pub voter_write_bytes_per_arrival: Option<f64>,
     pub node_write_bytes_per_arrival: Option<f64>,
-    /// Always `None`, because no workload can replace a voter.
+    /// The longest time from a `replace` until an update quorum of the new roster votes.
     pub rotation_ms: Option<f64>,
     /// By process name; empty for a deployed cluster.
     pub processes: BTreeMap<String, ProcessReport>,
@@ -217,6 +217,7 @@ impl std::fmt::Display for Report {
             ("Recovery", self.burst.and_then(|burst| burst.recovery_ms)),
             ("Reconnect", self.reconnect_ms),
             ("Catch-up", self.catch_up_ms),
+            ("Rotation", self.rotation_ms),
             ("History copy", self.history_copy_ms),
             ("Force close", self.force_close_ms),
             ("Penalty", self.penalty_ms),

@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use lnquorum_crypto::PublicIdentity;
 use lnquorum_protocol::VoterIndex;
-use lnquorum_setup::{Name, NodeConfig, NodeLimits};
+use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name, NodeConfig, NodeLimits};
 
 use super::BenchError;
 use super::faults::{VoterFaults, affects_voter};
 use super::resources::ResourceUsage;
 use crate::workload::{FaultKind, VoterProfile, Workload};
 use lnquorum_testkit::cluster::{
-    ClusterError, ClusterOptions, LocalCluster, Process, ReservedPort, Standby,
+    ClusterError, ClusterOptions, LocalCluster, LocalRotation, Process, ReservedPort, Standby,
 };
 use lnquorum_testkit::faulty_voter::write_behavior_file;
 use lnquorum_testkit::link::{LinkConditions, ShapedLink};
@@ -32,6 +33,8 @@ pub struct Testbed {
     pub standby: Option<Standby>,
     /// The node that was started last.
     active_node: Process,
+    /// After a `replace`: a watchtower's directory with the last roster, and the longest rotation.
+    pub rotation: Option<(CoordinatorDirectory, Duration)>,
 }
 
 struct VoterHarness {
@@ -39,6 +42,8 @@ struct VoterHarness {
     /// `None` if the link is never shaped; the node then dials the voter directly.
     link: Option<ShapedLink>,
     faults: VoterFaults,
+    /// The indexes of the faults that ended when the voter was replaced.
+    ended_faults: Vec<usize>,
 }
 
 impl Testbed {
@@ -65,6 +70,7 @@ impl Testbed {
             peers_port: ReservedPort::reserve()?,
             standby: None,
             active_node: Process::Node,
+            rotation: None,
         };
         for voter in 0..testbed.cluster.voter_count() {
             let harness = testbed.prepare_voter(voter)?;
@@ -112,23 +118,37 @@ impl Testbed {
     }
 
     /// Starts or ends fault `fault_index`, and brings every process to the resulting state.
-    /// Returns the voters that it has launched, with their addresses.
+    /// Returns the voters that it has launched, with their keys and addresses.
     pub fn apply_transition(
         &mut self,
         fault_index: usize,
         is_start: bool,
-    ) -> Result<Vec<(VoterIndex, SocketAddr)>, ClusterError> {
+    ) -> Result<Vec<(VoterIndex, PublicIdentity, SocketAddr)>, ClusterError> {
         self.is_active[fault_index] = is_start;
         let mut launched_voters = Vec::new();
         let (kind, device_count) = (
             self.workload.faults[fault_index].kind.clone(),
             self.workload.device_count,
         );
-        for voter in (0..self.cluster.voter_count())
-            .filter(|voter| affects_voter(&kind, *voter, device_count))
-        {
+        let voters = Vec::from_iter(
+            (0..self.cluster.voter_count())
+                .filter(|voter| affects_voter(&kind, *voter, device_count)),
+        );
+        let rotation_start = (is_start && matches!(kind, FaultKind::Replace(_))).then(Instant::now);
+        if rotation_start.is_some() {
+            (voters.iter()).for_each(|voter| self.kill_process(Process::Voter(*voter)));
+            LocalRotation::generate_keys(&mut self.cluster, &voters)?.switch_running_cluster()?;
+        }
+        for voter in voters {
             let process = Process::Voter(voter);
-            let faults = VoterFaults::combine(self.list_active_faults(), voter, device_count);
+            let ended_faults = &mut self.voters[usize::from(voter)].ended_faults;
+            let active = (0..self.is_active.len()).filter(|index| self.is_active[*index]);
+            if rotation_start.is_some() {
+                ended_faults.extend(active.clone());
+            }
+            let active = (active.filter(|index| !ended_faults.contains(index)))
+                .map(|index| &self.workload.faults[index].kind);
+            let faults = VoterFaults::combine(active, voter, device_count);
             if faults.is_down {
                 self.kill_process(process);
             }
@@ -148,7 +168,12 @@ impl Testbed {
             if !faults.is_down {
                 self.cluster.start(process)?;
                 if previous.is_down {
-                    launched_voters.push((voter, self.cluster.get_voter_address(voter)));
+                    let keys = KeyFile::load(&self.cluster.get_directory(process))?;
+                    launched_voters.push((
+                        voter,
+                        keys.identity.public_identity(),
+                        self.cluster.get_voter_address(voter),
+                    ));
                 }
                 if faults.is_paused {
                     self.cluster.pause(process)?;
@@ -156,6 +181,14 @@ impl Testbed {
                     self.cluster.resume(process)?;
                 }
             }
+        }
+        if let Some(started_at) = rotation_start {
+            let directory = self.cluster.wait_for_update_quorum()?;
+            let earlier = self
+                .rotation
+                .take()
+                .map_or(Duration::ZERO, |(_, time)| time);
+            self.rotation = Some((directory, earlier.max(started_at.elapsed())));
         }
         if kind == FaultKind::Failover && is_start {
             self.active_node = match self.active_node {
@@ -249,6 +282,7 @@ impl Testbed {
             profile,
             link,
             faults,
+            ended_faults: Vec::new(),
         })
     }
 

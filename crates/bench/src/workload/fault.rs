@@ -39,6 +39,8 @@ pub enum FaultKind {
     Wipe(VoterSelection),
     /// Restarts the voters from a copy of their disks taken when the load began.
     Rollback(VoterSelection),
+    /// Replaces the voters by a rotation, which ends their earlier faults.
+    Replace(VoterSelection),
     /// Makes the voters misbehave.
     Lie {
         /// The affected voters.
@@ -88,6 +90,7 @@ impl FaultKind {
             | Self::Pause(voters)
             | Self::Partition(voters)
             | Self::Wipe(voters)
+            | Self::Replace(voters)
             | Self::Rollback(voters) => Some(voters),
             _ => None,
         }
@@ -114,6 +117,7 @@ impl FaultKind {
             self,
             Self::Rollback(_)
                 | Self::Failover
+                | Self::Replace(_)
                 | Self::ReconnectAll
                 | Self::ForceClose { .. }
                 | Self::PeerBreach { .. }
@@ -141,6 +145,7 @@ impl std::fmt::Display for FaultKind {
             Self::Pause(voters) => write!(formatter, "{voters} paused"),
             Self::Partition(voters) => write!(formatter, "{voters} partitioned"),
             Self::Wipe(voters) => write!(formatter, "{voters} wiped"),
+            Self::Replace(voters) => write!(formatter, "{voters} replaced"),
             Self::Rollback(voters) => write!(formatter, "{voters} rolled back"),
             Self::Lie { voters, behavior } => write!(formatter, "{voters} lying ({behavior:?})"),
             Self::Jam { peer_count } => write!(formatter, "{peer_count} new peer(s) hold forwards"),
@@ -188,6 +193,18 @@ impl Fault {
         match self.kind {
             FaultKind::Slow { delay_ms, .. } => {
                 check_range("delay_ms", delay_ms, 0.0, MAX_DELAY_MS)
+            }
+            FaultKind::Replace(ref voters) => {
+                if (workload.faults.iter()).any(|fault| fault.kind == FaultKind::Failover) {
+                    return Err("a workload cannot have both `replace` and `failover`".into());
+                }
+                let count = voters.devices.len() + voters.witnesses.len();
+                check_range(
+                    "the number of replaced voters",
+                    count,
+                    1,
+                    usize::from(workload.threshold) - 1,
+                )
             }
             FaultKind::Jam { peer_count } => {
                 check_range("peer_count", peer_count, 1, MAX_JAMMING_PEER_COUNT)
@@ -268,11 +285,7 @@ impl TryFrom<FaultTable> for Fault {
             KindName::NodeRestart => FaultKind::NodeRestart,
             KindName::Failover => FaultKind::Failover,
             KindName::ReconnectAll => FaultKind::ReconnectAll,
-            KindName::Replace => {
-                return Err(
-                    "kind `replace` is not supported: this release cannot replace a voter".into(),
-                );
-            }
+            KindName::Replace => FaultKind::Replace(take_voters()?),
             KindName::ForceClose => FaultKind::ForceClose {
                 channel_count: take_value(&mut table.channel_count, "channel_count")?,
             },

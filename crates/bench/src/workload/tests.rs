@@ -56,8 +56,8 @@ fn errors_name_the_key() {
             "peers.round_trip_ms is -1",
         ),
         (
-            format!("{fault}'replace'\ndevices = [4]"),
-            "cannot replace a voter",
+            format!("{fault}'replace'\ndevices = [2, 3, 4]"),
+            "replaced voters is 3",
         ),
         (format!("{fault}'flood'"), "unknown variant `flood`"),
         (format!("{fault}'slow'\ndevices = [0]"), "requires delay_ms"),

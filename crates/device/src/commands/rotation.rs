@@ -1,17 +1,18 @@
 //! `rotation`: replaces voters and refreshes every key share, and closes no channel.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use lnquorum_crypto::DeviceSet;
 use lnquorum_setup::rotation::{NextKeyCeremony, create_next_identity, create_next_roster};
-use lnquorum_setup::{Fingerprint, MANIFEST_FILE, ManifestFile, Name};
+use lnquorum_setup::{Fingerprint, MANIFEST_FILE, Name, Progress};
 use lnquorum_voter::StoppedVoter;
 
 use super::setup::{print_manifest, print_roster};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A paused voter can punish no breach, so it waits only this long for the next file.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The steps of a rotation on a voter's host.
 #[derive(clap::Subcommand)]
@@ -31,7 +32,7 @@ pub enum Step {
         #[arg(long, value_name = "NAMES", value_delimiter = ',')]
         replace: Vec<Name>,
     },
-    /// Step 5, on every stopped voter: carry all secrets to the next keys, and erase the old ones.
+    /// Step 4, on every voter: after the node's drain, carry all secrets to the next keys, and erase the old ones.
     Switch {
         #[command(flatten)]
         rounds: Rounds,
@@ -39,7 +40,15 @@ pub enum Step {
         #[arg(long, value_name = "INDEXES", value_parser = lnquorum_console::parse_devices)]
         carriers: Option<DeviceSet>,
     },
-    /// On every stopped voter: erase the next keys, and keep the current ones.
+    /// Step 4, on the watchtowers and the operator's host: install the next manifest once it exists.
+    Join {
+        #[command(flatten)]
+        rounds: Rounds,
+        /// The fingerprint of the next roster.
+        #[arg(long)]
+        fingerprint: Fingerprint,
+    },
+    /// On every voter: erase the next keys, and keep the current ones.
     Abort(Rounds),
 }
 
@@ -56,10 +65,10 @@ pub struct Directories {
 #[derive(clap::Args)]
 pub struct Rounds {
     #[command(flatten)]
-    directories: Directories,
+    pub directories: Directories,
     /// Wait for missing files instead of listing them and exiting.
     #[arg(long)]
-    wait: bool,
+    pub wait: bool,
 }
 
 pub fn run(step: Step) -> anyhow::Result<()> {
@@ -81,23 +90,42 @@ pub fn run(step: Step) -> anyhow::Result<()> {
         } => {
             let Directories { dir, exchange } = &rounds.directories;
             let mut ceremony = NextKeyCeremony::open(dir, exchange, fingerprint, &replace)?;
-            if rounds.run_until_blocked(|| Ok(ceremony.advance()?))? {
+            if rounds.run_until_blocked(|| Ok((ceremony.advance()?, false)))? {
                 println!("The next keys are ready. Go on only once EVERY voter has printed this.");
             }
         }
         Step::Switch { rounds, carriers } => {
-            let mut voter = rounds.open_voter()?;
-            if rounds.run_until_blocked(|| Ok(voter.switch_keys(carriers)?))? {
+            let (mut voter, mut result) = (rounds.open_voter()?, None);
+            rounds.run_until_blocked(|| {
+                Ok(match voter.switch_keys(carriers)? {
+                    Progress::Waiting(missing_files) => (missing_files, voter.is_paused()),
+                    Progress::Complete(manifest) => {
+                        result = Some(manifest);
+                        Default::default()
+                    }
+                })
+            })?;
+            drop(voter);
+            if let Some(manifest) = result {
                 println!("The rotation is complete on this voter, and its old keys are erased.");
-                print_manifest(&ManifestFile::load(
-                    &rounds.directories.dir.join(MANIFEST_FILE),
-                )?)?;
+                print_manifest(&manifest)?;
                 println!("Make a new backup now, and DESTROY every earlier backup of this voter.");
             }
         }
+        Step::Join {
+            rounds,
+            fingerprint,
+        } => {
+            let Directories { dir, exchange } = &rounds.directories;
+            let path = exchange.join(MANIFEST_FILE);
+            let list_missing = || Vec::from_iter((!path.exists()).then(|| MANIFEST_FILE.into()));
+            if rounds.run_until_blocked(|| Ok((list_missing(), false)))? {
+                print_manifest(&lnquorum_setup::join_cluster(dir, &path, fingerprint)?)?;
+            }
+        }
         Step::Abort(rounds) => {
-            let voter = rounds.open_voter()?;
-            if rounds.run_until_blocked(|| Ok(voter.abort_rotation()?))? {
+            let mut voter = rounds.open_voter()?;
+            if rounds.run_until_blocked(|| Ok((voter.abort_rotation()?, true)))? {
                 println!("This voter has no rotation in progress, and no next keys.");
             }
         }
@@ -108,19 +136,20 @@ pub fn run(step: Step) -> anyhow::Result<()> {
 impl Rounds {
     fn open_voter(&self) -> anyhow::Result<StoppedVoter> {
         let Directories { dir, exchange } = &self.directories;
-        StoppedVoter::open(dir, exchange).context("expected the directory of a stopped voter")
+        Ok(StoppedVoter::open(dir, exchange)?)
     }
 
-    /// Calls `advance`, which returns the missing files, until there are none. Returns `false` if
-    /// some are missing without `--wait`.
+    /// Calls `advance`, which returns the missing files and whether the voter is paused, until
+    /// none is missing. Returns `false` if some are missing without `--wait`.
     fn run_until_blocked(
         &self,
-        mut advance: impl FnMut() -> anyhow::Result<Vec<String>>,
+        mut advance: impl FnMut() -> anyhow::Result<(Vec<String>, bool)>,
     ) -> anyhow::Result<bool> {
         let is_present = |file_name: &str| self.directories.exchange.join(file_name).exists();
         loop {
             let had_manifest = is_present(MANIFEST_FILE);
-            let missing_files = advance()?;
+            let (missing_files, is_paused) = advance()?;
+            let started_at = Instant::now();
             if missing_files.is_empty() {
                 return Ok(true);
             }
@@ -134,6 +163,10 @@ impl Rounds {
             while !missing_files.iter().any(|file_name| is_present(file_name))
                 && is_present(MANIFEST_FILE) == had_manifest
             {
+                anyhow::ensure!(
+                    !is_paused || started_at.elapsed() < PAUSE_TIMEOUT,
+                    "no file has arrived for {PAUSE_TIMEOUT:?}; repeat this command"
+                );
                 std::thread::sleep(POLL_INTERVAL);
             }
         }

@@ -1,11 +1,15 @@
 //! `voter`: runs one device or witness.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use lnquorum_setup::VoterDirectory;
+use lnquorum_setup::rotation::refuse_unfinished_switch;
 use lnquorum_voter::{Interceptor, PassThrough, run_voter};
 use rustix::process::{Resource, Rlimit, setrlimit};
+use tokio::runtime::Builder;
+
+use crate::reload::run_with_reloads;
 
 /// Run one device or witness.
 #[derive(clap::Args)]
@@ -22,22 +26,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     setrlimit(Resource::Core, no_core_file).context("cannot disable core files")?;
     crate::process::start_low_priority_pool()?;
-    serve(VoterDirectory::load(&args.dir)?, PassThrough)
+    serve(&args.dir, |_| Ok(PassThrough))
 }
 
-/// Runs the voter until SIGINT or SIGTERM.
-pub fn serve(directory: VoterDirectory, interceptor: impl Interceptor) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build();
-    runtime
-        .context("cannot start the Tokio runtime")?
-        .block_on(async {
-            Ok(run_voter(
-                directory,
-                interceptor,
-                crate::process::listen_for_shutdown()?,
-            )
-            .await?)
-        })
+/// Runs the voter of `path` until SIGINT or SIGTERM.
+pub fn serve<I: Interceptor>(
+    path: &Path,
+    create_interceptor: impl Fn(&VoterDirectory) -> anyhow::Result<I>,
+) -> anyhow::Result<()> {
+    refuse_unfinished_switch(path)?;
+    run_with_reloads(path, Builder::new_current_thread(), async |keys, stop| {
+        refuse_unfinished_switch(path)?;
+        let directory = VoterDirectory::load_with_keys(path, keys)?;
+        let interceptor = create_interceptor(&directory)?;
+        Ok(run_voter(directory, interceptor, stop).await?)
+    })
 }

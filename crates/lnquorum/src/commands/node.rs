@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use lnquorum_device::reload::run_with_reloads;
 use lnquorum_setup::CoordinatorDirectory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,8 +26,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
     )
     .context("cannot raise the limit on open files")?;
-    let directory = CoordinatorDirectory::load(&args.dir)?;
-    super::block_on(async {
-        Ok(lnquorum_node::run_node(&args.dir, directory, super::listen_for_shutdown()?).await?)
-    })
+    run_with_reloads(
+        &args.dir,
+        Builder::new_multi_thread(),
+        async |keys, stop| {
+            let directory = CoordinatorDirectory::load_with_keys(&args.dir, keys)?;
+            Ok(lnquorum_node::run_node(&args.dir, directory, stop).await?)
+        },
+    )
 }

@@ -1,24 +1,25 @@
 //! `lnquorum rotation`: the steps of a voter's host, and the node's.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use lnquorum_client::Client;
+use lnquorum_client::{Client, ClientError};
 use lnquorum_crypto::VoterSet;
-use lnquorum_device::commands::rotation::{self, Directories};
+use lnquorum_device::commands::rotation::{self, Directories, Rounds};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
-use lnquorum_protocol::spend::Account;
-use lnquorum_setup::rotation::publish_drain;
-use lnquorum_setup::{CoordinatorDirectory, Name};
+use lnquorum_setup::rotation::{PauseRequest, publish_drain};
+use lnquorum_setup::{CoordinatorDirectory, Fingerprint, Name, RosterFile, SetupError};
+
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The steps of a rotation.
 #[derive(clap::Subcommand)]
 pub enum Step {
     #[command(flatten)]
     Voter(rotation::Step),
-    /// Step 4, on the host of the stopped node or gateway: finish its steps, and update the running voters.
+    /// Step 5, on the node's host: finish the node's steps, and bring the voters to one state.
     Drain(DrainArgs),
 }
 
@@ -32,6 +33,12 @@ pub struct DrainArgs {
     /// How long to wait for the other voters.
     #[arg(long, default_value_t = 60)]
     timeout_s: u64,
+    /// Pause a running node until the voters have switched, and install the next manifest. Without it, stop the node first.
+    #[arg(long, requires = "fingerprint")]
+    wait: bool,
+    /// The fingerprint of the next roster.
+    #[arg(long, requires = "wait")]
+    fingerprint: Option<Fingerprint>,
 }
 
 pub fn run(step: Step) -> anyhow::Result<()> {
@@ -53,21 +60,53 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         let index = voter_names.iter().position(|voter| *voter == name);
         replaced.insert(index.with_context(|| format!("the roster has no voter {name}"))? as u8);
     }
-    let cluster = Cluster::new(directory.manifest.clone())?;
-    let follower = Follower::start(
-        RpcClient::new(&directory.config.ledger)?,
-        FollowerConfig::for_accounts(&cluster, &[Account::FeeReserve])
-            .with_data_directory(&directory.data_directory),
-    );
-    let client = Client::open(&directory, Arc::new(follower)).await;
-    let client = client.context("expected the directory of a stopped node or gateway")?;
-    let epoch = client
-        .drain(replaced, Duration::from_secs(args.timeout_s))
-        .await?;
-    let path = publish_drain(&args.directories.exchange, epoch)?;
+    let Directories { dir, exchange } = &args.directories;
+    let timeout = Duration::from_secs(args.timeout_s);
+    if let Some(expected) = args.fingerprint {
+        let actual = RosterFile::load(exchange)?.compute_fingerprint();
+        anyhow::ensure!(
+            actual == expected,
+            SetupError::FingerprintMismatch { expected, actual }
+        );
+    }
+    let _pause = args.wait.then(|| PauseRequest::acquire(dir)).transpose()?;
+    let client = open_client(&directory, if args.wait { timeout } else { Duration::ZERO }).await?;
+    let path = publish_drain(exchange, client.drain(replaced, timeout).await?)?;
+    drop(client);
     println!(
-        "Copy {} to every voter, stop the voters, and run `rotation switch`.",
+        "Wrote {}, which `rotation switch` needs on every voter.",
         path.display()
     );
-    Ok(())
+    let Some(fingerprint) = args.fingerprint else {
+        return Ok(());
+    };
+    let rounds = Rounds {
+        directories: args.directories,
+        wait: true,
+    };
+    rotation::run(rotation::Step::Join {
+        rounds,
+        fingerprint,
+    })
+}
+
+/// Waits up to `timeout` for a running node to close its log.
+async fn open_client(
+    directory: &CoordinatorDirectory,
+    timeout: Duration,
+) -> anyhow::Result<Client> {
+    let (cluster, started_at) = (Cluster::new(directory.manifest.clone())?, Instant::now());
+    let rpc = RpcClient::new(&directory.config.ledger)?;
+    let ledger = Arc::new(Follower::start(
+        rpc,
+        FollowerConfig::for_accounts(&cluster, &[]),
+    ));
+    loop {
+        match Client::open(directory, ledger.clone()).await {
+            Err(ClientError::Log(_)) if started_at.elapsed() < timeout => {
+                tokio::time::sleep(LOCK_RETRY_INTERVAL).await
+            }
+            result => return result.context("expected the directory of a stopped node or gateway"),
+        }
+    }
 }

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use lnquorum_setup::VoterDirectory;
 use lnquorum_testkit::faulty_voter::FaultyVoter;
 
 /// Arguments of `lnquorum sim-voter`.
@@ -25,10 +24,12 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let fsync_delay =
         Duration::try_from_secs_f64(args.fsync_ms / 1000.0).context("invalid --fsync-ms")?;
-    let interceptor = FaultyVoter::new(
-        VoterDirectory::load(&args.dir)?,
-        fsync_delay,
-        args.behavior_file,
-    )?;
-    super::voter::serve(VoterDirectory::load(&args.dir)?, interceptor)
+    super::voter::serve(&args.dir, |directory| {
+        let behavior_file = args.behavior_file.clone();
+        Ok(FaultyVoter::new(
+            directory.clone(),
+            fsync_delay,
+            behavior_file,
+        )?)
+    })
 }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use anyhow::bail;
 use lnquorum_client::Client;
 use lnquorum_crypto::PublicIdentity;
+use lnquorum_device::reload::run_with_reloads;
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, KEY_FILE, Name};
+use tokio::runtime::Builder;
 
 const ROLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -28,14 +30,14 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let nested = args.directory.join(Name::Watchtower(0).to_string());
     let is_local_cluster = !args.directory.join(KEY_FILE).exists() && nested.is_dir();
-    let directory = CoordinatorDirectory::load(if is_local_cluster {
+    let path = if is_local_cluster {
         &nested
     } else {
         &args.directory
-    })?;
-    let key = directory.identity.public_identity();
-    super::block_on(async {
-        let shutdown = super::listen_for_shutdown()?;
+    };
+    run_with_reloads(path, Builder::new_multi_thread(), async |keys, shutdown| {
+        let directory = CoordinatorDirectory::load_with_keys(path, keys)?;
+        let key = directory.identity.public_identity();
         let rpc = RpcClient::new(&directory.config.ledger)?;
         let client = Client::connect(&directory).await?;
         let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);

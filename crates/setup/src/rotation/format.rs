@@ -1,7 +1,7 @@
 //! Version 2 of a manifest and of a backup: version 1, followed by the result of a rotation.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use lnquorum_crypto::Digest;
 use lnquorum_protocol::Lineage;
 
 use crate::file::Record;
-use crate::{Fingerprint, MANIFEST_FILE, ManifestFile, SetupError};
+use crate::{Fingerprint, MANIFEST_FILE, ManifestFile, RosterFile, SetupError};
 
 /// About 2 KB for each of two million slots.
 pub(super) const MAX_ROTATION_FILE_BYTES: u64 = 4 << 30;
@@ -61,6 +61,18 @@ pub(crate) fn write_with_rotation<T: Record>(
 }
 
 impl ManifestFile {
+    /// Returns the fingerprint of the roster at the start of the file at `path`, which is not verified.
+    pub fn read_fingerprint(path: &Path) -> Result<Fingerprint, SetupError> {
+        let read_roster = || {
+            let mut reader = BufReader::new(File::open(path)?);
+            reader.skip_until(b'\n')?;
+            RosterFile::deserialize_reader(&mut reader)
+        };
+        Ok(read_roster()
+            .map_err(SetupError::from_io(path))?
+            .compute_fingerprint())
+    }
+
     /// Lists the fingerprints of the rosters before this one, oldest first.
     pub fn list_earlier_fingerprints(&self) -> &[Fingerprint] {
         (self.rotation.as_ref()).map_or(&[], |rotation| &rotation.earlier_fingerprints)

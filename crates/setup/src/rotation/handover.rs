@@ -23,10 +23,11 @@ use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::plan::Plan;
 use super::{ABORT_FILE, SEAL_FILE, get_rotation_path, is_present};
 use crate::file::Record;
-use crate::{KeyFile, MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory};
+use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError, VoterDirectory};
 
-const DRAIN_FILE: &str = "node.drain";
-const DRAIN_ADVICE: &str = "start the voters, and repeat `rotation drain` and `rotation switch`";
+/// The file of [`publish_drain`], in the exchange directory.
+pub const DRAIN_FILE: &str = "node.drain";
+const DRAIN_ADVICE: &str = "repeat `rotation drain` and `rotation switch`";
 
 /// One voter's part in the rounds. It can be interrupted and resumed at any point.
 pub struct Handover {
@@ -36,13 +37,18 @@ pub struct Handover {
     new_keys: KeyFile,
     carriers: DeviceSet,
     /// `None` on a replacement.
-    old_voter: Option<OldVoter>,
+    old_keys: Option<VoterDirectory>,
+    own_seal: Option<OldSeal>,
+    attempt: Option<Attempt>,
 }
 
-struct OldVoter {
-    keys: VoterDirectory,
-    mask_key: MaskKey,
-    seal: OldSeal,
+/// The progress after one drain, once the seals are checked.
+struct Attempt {
+    epoch: Epoch,
+    seals_digest: Digest,
+    targets: Vec<CarryTarget>,
+    /// What this voter has signed.
+    manifest: Option<ManifestFile>,
 }
 
 /// A seal and a public mask key, with the signature of the old identity.
@@ -72,25 +78,26 @@ pub fn publish_drain(exchange_directory: &Path, epoch: Epoch) -> Result<PathBuf,
     Ok(path)
 }
 
+fn load_active_plan(directory: &Path) -> Result<Plan, SetupError> {
+    let reason = match Plan::find(directory)? {
+        None => "none is in progress on this voter; `rotation keygen` comes first",
+        Some(_) if is_present(&get_rotation_path(directory, ABORT_FILE))? => {
+            "this voter has aborted it; repeat `rotation abort`"
+        }
+        Some(plan) => return Ok(plan),
+    };
+    Err(SetupError::Rotation(reason.into()))
+}
+
 impl Handover {
-    /// Opens the rotation of the voter of `directory`, whose store the caller has locked. `carriers`
-    /// are K devices that continue, by default the first. `build_seal` reads the store with the
-    /// old keys; it is not called on a replacement, or once the voter is sealed.
-    pub fn open<E: From<SetupError>>(
+    /// Opens the rotation of the voter of `directory`. `carriers` are K devices that continue, by
+    /// default the first.
+    pub fn open(
         directory: &Path,
         exchange_directory: &Path,
         carriers: Option<DeviceSet>,
-        build_seal: impl FnOnce(&VoterDirectory) -> Result<Seal, E>,
-    ) -> Result<Self, E> {
-        let refuse = |reason: String| Err(SetupError::Rotation(reason).into());
-        let Some(plan) = Plan::find(directory)? else {
-            return refuse(
-                "none is in progress on this voter; `rotation keygen` comes first".into(),
-            );
-        };
-        if is_present(&get_rotation_path(directory, ABORT_FILE))? {
-            return refuse("this voter has aborted it; repeat `rotation abort`".into());
-        }
+    ) -> Result<Self, SetupError> {
+        let plan = load_active_plan(directory)?;
         let threshold = plan.manifest.roster.threshold;
         let continuing = threshold
             .devices()
@@ -98,65 +105,74 @@ impl Handover {
         let signer_count = usize::from(threshold.k());
         let carriers = carriers.unwrap_or_else(|| continuing.iter().take(signer_count).collect());
         if carriers.len() != signer_count || !carriers.difference(continuing).is_empty() {
-            return refuse(format!(
+            return Err(SetupError::Rotation(format!(
                 "expected {signer_count} of the devices {continuing:?} as carriers, got {carriers:?}"
-            ));
+            )));
         }
-        let mut handover = Self {
+        Ok(Self {
             directory: directory.into(),
             exchange_directory: exchange_directory.into(),
             new_keys: plan.load_new_keys(directory)?,
+            old_keys: (!plan.is_replacement())
+                .then(|| VoterDirectory::load(directory))
+                .transpose()?,
             plan,
             carriers,
-            old_voter: None,
-        };
-        if !handover.plan.is_replacement() {
-            handover.old_voter = Some(handover.load_old_voter(build_seal)?);
-        }
-        Ok(handover)
-    }
-
-    fn load_old_voter<E: From<SetupError>>(
-        &self,
-        build_seal: impl FnOnce(&VoterDirectory) -> Result<Seal, E>,
-    ) -> Result<OldVoter, E> {
-        let keys = VoterDirectory::load(&self.directory)?;
-        let mask_key = MaskKey::derive(&keys.identity, &self.new_keys.identity);
-        let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
-        let seal = if is_present(&seal_path)? {
-            OldSeal::read(&seal_path)?
-        } else {
-            let (seal, mask_key) = (build_seal(&keys)?, mask_key.public_key());
-            OldSeal {
-                signature: keys.identity.sign(&self.hash_seal(&seal, &mask_key)),
-                seal,
-                mask_key,
-            }
-        };
-        Ok(OldVoter {
-            keys,
-            mask_key,
-            seal,
+            own_seal: None,
+            attempt: None,
         })
     }
 
-    /// Takes every step that the files in the exchange directory allow. Returns the missing files,
-    /// which are none once [`super::find_decided_manifest`] has the result.
-    pub fn advance(&self) -> Result<Vec<String>, SetupError> {
-        let published = self
-            .plan
-            .find_published_manifest(&self.exchange_directory)?;
+    /// Takes every step that the files in the exchange directory allow. The caller keeps the voter's
+    /// store locked from the first call on. `build_seal` reads that store with the old keys; it is
+    /// not called on a replacement, or once the voter has a seal.
+    pub fn advance<E: From<SetupError>>(
+        &mut self,
+        build_seal: impl FnOnce(&VoterDirectory) -> Result<Seal, E>,
+    ) -> Result<Progress, E> {
+        // Another command can have ended the rotation before the store was locked.
+        (load_active_plan(&self.directory)?.manifest.roster)
+            .check_fingerprint(self.plan.manifest.roster.compute_fingerprint())?;
+        if let (Some(old_keys), None) = (&self.old_keys, &self.own_seal) {
+            let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
+            self.own_seal = Some(match is_present(&seal_path)? {
+                true => OldSeal::read(&seal_path)?,
+                false => self.sign_seal(old_keys, build_seal(old_keys)?),
+            });
+        }
+        let published = (self.plan).find_published_manifest(&self.exchange_directory)?;
         let manifest = match published.map_or_else(|| self.run_rounds(), Ok) {
             Ok(manifest) => manifest,
-            Err(Interruption::MissingFiles(file_names)) => return Ok(file_names),
-            Err(Interruption::Error(error)) => return Err(error),
+            Err(Interruption::MissingFiles(file_names)) => {
+                return Ok(Progress::Waiting(file_names));
+            }
+            Err(Interruption::Error(error)) => return Err(error.into()),
         };
         manifest.save(&get_rotation_path(&self.directory, MANIFEST_FILE))?;
-        Ok(Vec::new())
+        Ok(Progress::Complete(Box::new(manifest)))
     }
 
-    fn run_rounds(&self) -> Result<ManifestFile, Interruption> {
+    fn sign_seal(&self, old_keys: &VoterDirectory, seal: Seal) -> OldSeal {
+        let mask_key = MaskKey::derive(&old_keys.identity, &self.new_keys.identity).public_key();
+        OldSeal {
+            signature: old_keys.identity.sign(&self.hash_seal(&seal, &mask_key)),
+            seal,
+            mask_key,
+        }
+    }
+
+    fn run_rounds(&mut self) -> Result<ManifestFile, Interruption> {
         let epoch = self.read_drain_epoch()?;
+        let mut attempt = match self.attempt.take() {
+            Some(attempt) if attempt.epoch == epoch => attempt,
+            _ => self.start_attempt(epoch)?,
+        };
+        let result = self.finish_attempt(&mut attempt);
+        self.attempt = Some(attempt);
+        result
+    }
+
+    fn start_attempt(&self, epoch: Epoch) -> Result<Attempt, Interruption> {
         let seals = self.exchange_seals(epoch)?;
         let cluster = Cluster::new(self.plan.parent.manifest.to_manifest()?)
             .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
@@ -164,20 +180,38 @@ impl Handover {
         let targets = (cluster.check_seals(&stated))
             .map_err(|error| SetupError::Rotation(format!("{error}; {DRAIN_ADVICE}")))?;
         self.publish_shares(epoch, &seals, &targets)?;
-        let carried = self.combine_shares(epoch, &targets)?;
-        let mut manifest = self.build_manifest(&seals, carried)?;
-        let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
-        if let Some(old_voter) = &self.old_voter
-            && !is_present(&seal_path)?
-        {
-            old_voter.seal.write(&seal_path)?;
-        }
-        self.publish_message(epoch, || {
-            Ok(self.new_keys.identity.sign(&manifest.compute_digest()))
-        })?;
-        manifest.signatures = self.collect_messages(epoch, self.plan.list_voters())?;
+        Ok(Attempt {
+            epoch,
+            seals_digest: hash_tagged("lnquorum/rotation-seals/v1", &seals),
+            targets,
+            manifest: None,
+        })
+    }
+
+    fn finish_attempt(&self, attempt: &mut Attempt) -> Result<ManifestFile, Interruption> {
+        let manifest = match attempt.manifest.take() {
+            Some(manifest) => manifest,
+            None => self.sign_manifest(attempt)?,
+        };
+        let manifest = attempt.manifest.insert(manifest);
+        manifest.signatures = self.collect_messages(attempt.epoch, self.plan.list_voters())?;
         manifest.verify(&self.exchange_directory)?;
         manifest.save(&self.exchange_directory.join(MANIFEST_FILE))?;
+        Ok(manifest.clone())
+    }
+
+    fn sign_manifest(&self, attempt: &Attempt) -> Result<ManifestFile, Interruption> {
+        let carried = self.combine_shares(attempt.epoch, &attempt.targets)?;
+        let manifest = self.build_manifest(attempt.seals_digest, carried)?;
+        let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
+        if let Some(seal) = &self.own_seal
+            && !is_present(&seal_path)?
+        {
+            seal.write(&seal_path)?;
+        }
+        self.publish_message(attempt.epoch, || {
+            Ok(self.new_keys.identity.sign(&manifest.compute_digest()))
+        })?;
         Ok(manifest)
     }
 
@@ -185,7 +219,7 @@ impl Handover {
     fn read_drain_epoch(&self) -> Result<Epoch, Interruption> {
         self.require_files(vec![DRAIN_FILE.into()])?;
         let epoch = Epoch::read(&self.exchange_directory.join(DRAIN_FILE))?;
-        if (self.old_voter.as_ref()).is_some_and(|old| old.seal.seal.epoch != Some(epoch)) {
+        if (self.own_seal.as_ref()).is_some_and(|own| own.seal.epoch != Some(epoch)) {
             return Err(Interruption::from(SetupError::Rotation(format!(
                 "{DRAIN_FILE} is not from the last node process that this voter has served; {DRAIN_ADVICE}"
             ))));
@@ -194,7 +228,7 @@ impl Handover {
     }
 
     fn exchange_seals(&self, epoch: Epoch) -> Result<Vec<(VoterIndex, OldSeal)>, Interruption> {
-        let own_seal = self.old_voter.as_ref().map(|old_voter| &old_voter.seal);
+        let own_seal = self.own_seal.as_ref();
         if let Some(seal) = own_seal {
             self.publish_message(epoch, || Ok(seal.clone()))?;
         }
@@ -237,15 +271,16 @@ impl Handover {
                 .map(|target| new_keys.compute_uncorrected_point(target))
                 .collect())
         })?;
-        if let Some(old_voter) = &self.old_voter
-            && let Some(old_keys) = &old_voter.keys.group_keys
+        if let Some(old) = &self.old_keys
+            && let Some(old_keys) = &old.group_keys
             && self.carriers.contains(self.plan.voter)
         {
             let seals = seals
                 .iter()
                 .filter(|(voter, _)| self.carriers.contains(*voter));
             let public_keys = Vec::from_iter(seals.map(|(voter, old)| (*voter, old.mask_key)));
-            let carrier = Carrier::new(old_keys, new_keys, &old_voter.mask_key, &public_keys)?;
+            let mask_key = MaskKey::derive(&old.identity, &self.new_keys.identity);
+            let carrier = Carrier::new(old_keys, new_keys, &mask_key, &public_keys)?;
             self.publish_message::<Vec<CorrectionShare>>(epoch, || {
                 let shares = targets.par_iter();
                 shares
@@ -282,7 +317,7 @@ impl Handover {
 
     fn build_manifest(
         &self,
-        seals: &[(VoterIndex, OldSeal)],
+        seals_digest: Digest,
         carried: CarriedSecrets,
     ) -> Result<ManifestFile, SetupError> {
         let parent = &self.plan.parent;
@@ -291,7 +326,7 @@ impl Handover {
             wallet_key: wallet_key.ok_or(CryptoError::InvalidCorrection)?,
             rotation: Some(Rotation {
                 earlier_fingerprints: parent.fingerprints.clone(),
-                seals_digest: hash_tagged("lnquorum/rotation-seals/v1", seals),
+                seals_digest,
                 lineage: Arc::new(Lineage {
                     cluster_id: parent.cluster_id,
                     earlier_voters: parent.voters.clone(),

@@ -6,7 +6,7 @@
 //! | roster | any participant | [`create_next_roster`] |
 //! | key generation | every voter | [`NextKeyCeremony`] |
 //! | last steps | the node | [`publish_drain`] |
-//! | seals, corrections and signatures | every voter, stopped | [`Handover`] |
+//! | seals, corrections and signatures | every voter, paused | [`Handover`] |
 //! | erasure of the old keys | every voter | [`install_rotation`], or else [`abort_rotation`] |
 //!
 //! Until the last step, a voter keeps its progress in the subdirectory `rotation`.
@@ -14,12 +14,14 @@
 mod completion;
 pub(crate) mod format;
 mod handover;
+mod pause;
 mod plan;
 
 use std::path::{Path, PathBuf};
 
 pub use completion::{abort_rotation, find_decided_manifest, install_rotation};
-pub use handover::{Handover, publish_drain};
+pub use handover::{DRAIN_FILE, Handover, publish_drain};
+pub use pause::PauseRequest;
 pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};
 
 use crate::{SetupError, VoterDirectory};
@@ -41,7 +43,7 @@ impl VoterDirectory {
 }
 
 /// Refuses a `directory` whose keys and manifest a crash may have left of different rosters.
-pub(crate) fn refuse_unfinished_switch(directory: &Path) -> Result<(), SetupError> {
+pub fn refuse_unfinished_switch(directory: &Path) -> Result<(), SetupError> {
     if !get_rotation_path(directory, crate::MANIFEST_FILE).exists() {
         return Ok(());
     }

@@ -33,7 +33,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct LocalCluster {
     /// Declared before `_lock`, so that the processes are dead when the directory is released.
     children: BTreeMap<Process, Child>,
-    options: ClusterOptions,
+    pub(super) options: ClusterOptions,
     threshold: Threshold,
     voter_count: u8,
     /// The port on which each process accepts connections; for the node, its control port.

@@ -15,6 +15,7 @@ mod pass_reporter;
 mod port;
 mod provision;
 mod reserve;
+mod rotation;
 mod standby;
 
 use std::io;
@@ -30,6 +31,7 @@ pub use local_cluster::LocalCluster;
 pub use pass_observer::PassObserver;
 pub use port::ReservedPort;
 pub use reserve::build_reserve_outputs;
+pub use rotation::LocalRotation;
 pub use standby::Standby;
 
 /// The shape of a [`LocalCluster`].

@@ -10,7 +10,8 @@ use super::child::POLL_INTERVAL;
 use super::directory::{EXCHANGE_DIRECTORY, LOG_DIRECTORY};
 use super::{Child, ClusterError, ClusterOptions};
 
-const COORDINATORS: [Name; 4] = [
+/// The node comes first.
+pub(super) const COORDINATORS: [Name; 4] = [
     Name::Node,
     Name::Watchtower(0),
     Name::Watchtower(1),
@@ -100,7 +101,7 @@ pub(super) fn provision_participants(
 }
 
 /// Runs `commands` concurrently. The first failure kills the others.
-fn run_commands(
+pub(super) fn run_commands(
     options: &ClusterOptions,
     commands: impl IntoIterator<Item = Command>,
 ) -> Result<(), ClusterError> {

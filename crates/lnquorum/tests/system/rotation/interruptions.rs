@@ -3,17 +3,17 @@
 use std::fs;
 
 use lnquorum_protocol::{Refusal, Request, Response};
-use lnquorum_testkit::cluster::{Process, copy_directory};
+use lnquorum_testkit::cluster::{LocalRotation, Process, copy_directory};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior};
 
-use super::runbook::{COMPLETE_TEXT, Rotation};
+use super::runbook::{COMPLETE_TEXT, RotationSteps};
 use super::{restart_cluster, start_fixture};
 use crate::command::{assert_failure, build_command};
 use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
 use crate::onchain::ledger_account::{confirm_spend, find_output};
 
 /// Runs `switch` until all voters have signed but the last, which has only published its seal.
-fn seal_all_but_last(rotation: &Rotation) {
+fn seal_all_but_last(rotation: &LocalRotation) {
     let (last, others) = rotation.voter_names.split_last().unwrap();
     for name in [last]
         .into_iter()
@@ -37,7 +37,7 @@ async fn sealed_voters_punish_but_cast_no_vote() {
     let save_commitment = ChannelAction::Misbehave(Misbehavior::SaveCommitment);
     fixture.send_action(fixture.incoming, save_commitment).await;
     fixture.check_forwarding().await;
-    let rotation = Rotation::generate_keys(&mut fixture.cluster, "next", &[]);
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
     rotation.drain_and_stop(&mut fixture.cluster);
     seal_all_but_last(&rotation);
     start_voters(&mut fixture);
@@ -79,8 +79,12 @@ async fn sealed_voters_punish_but_cast_no_vote() {
 async fn abort_releases_sealed_voters_only_with_a_quorum() {
     let mut fixture = start_fixture().await;
     fixture.check_forwarding().await;
-    let rotation = Rotation::generate_keys(&mut fixture.cluster, "aborted", &[]);
-    rotation.assert_step_fails("switch", "device0", "a stopped voter");
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
+    assert!(
+        rotation
+            .run_step("switch", "device0")
+            .contains("Waiting for node.drain")
+    );
     rotation.assert_step_fails("drain", "node", "a stopped node");
     rotation.drain_and_stop(&mut fixture.cluster);
     seal_all_but_last(&rotation);
@@ -93,7 +97,7 @@ async fn abort_releases_sealed_voters_only_with_a_quorum() {
     fixture.check_forwarding().await;
 
     // A node that runs after the drain makes it void.
-    let rotation = Rotation::generate_keys(&mut fixture.cluster, "next", &[]);
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
     rotation.drain_and_stop(&mut fixture.cluster);
     restart_cluster(&mut fixture).await;
     fixture.cluster.kill(Process::Voter(5));
@@ -105,10 +109,10 @@ async fn abort_releases_sealed_voters_only_with_a_quorum() {
     rotation.drain_and_stop(&mut fixture.cluster);
     std::thread::scope(|scope| {
         for name in &rotation.voter_names {
-            scope.spawn(|| rotation.run_step("switch --wait --carriers 1,3,4", name));
+            scope.spawn(|| rotation.run_step("switch --wait --carriers 1,3,4", *name));
         }
     });
-    rotation.join_coordinators();
+    rotation.join_coordinators().unwrap();
     restart_cluster(&mut fixture).await;
     fixture.check_forwarding().await;
 }
@@ -119,7 +123,7 @@ async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
     let mut fixture = start_fixture().await;
     let root = fixture.cluster.directory().to_owned();
     fixture.check_forwarding().await;
-    let rotation = Rotation::generate_keys(&mut fixture.cluster, "next", &[]);
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
     rotation.drain_and_stop(&mut fixture.cluster);
     seal_all_but_last(&rotation);
     assert!(
@@ -135,15 +139,20 @@ async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
     );
 
     for (write_count, name) in (1..).zip(&rotation.voter_names[..5]) {
-        let (directory, finished) = (root.join(name), root.join("finished"));
+        let (directory, finished) = (root.join(name.to_string()), root.join("finished"));
         copy_directory(&directory, &finished).unwrap();
         assert!(
             rotation
                 .run_step("switch", "finished")
                 .contains(COMPLETE_TEXT)
         );
-        let copy_manifest =
-            |path| fs::copy(root.join("next/manifest.bin"), directory.join(path)).map(drop);
+        let copy_manifest = |path| {
+            fs::copy(
+                rotation.exchange_directory.join("manifest.bin"),
+                directory.join(path),
+            )
+            .map(drop)
+        };
         let writes: [&dyn Fn() -> std::io::Result<()>; 5] = [
             &|| copy_manifest("rotation/manifest.bin"),
             &|| {
@@ -174,7 +183,7 @@ async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
         }
         fs::remove_dir_all(finished).unwrap();
     }
-    rotation.join_coordinators();
+    rotation.join_coordinators().unwrap();
     restart_cluster(&mut fixture).await;
     fixture.check_forwarding().await;
 }

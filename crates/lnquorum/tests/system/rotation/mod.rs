@@ -6,13 +6,13 @@ pub mod runbook;
 
 use lnquorum_protocol::Request;
 use lnquorum_setup::{Name, VoterDirectory};
-use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::cluster::{LocalRotation, Process};
 use lnquorum_testkit::peers::{
     ChannelAction, CommitmentChoice, HtlcChange, Misbehavior, Resolution,
 };
 use lnquorum_testkit::script::{TlsLinks, VoterLinks};
 
-use self::runbook::rotate_keys;
+use self::runbook::{RotationSteps, rotate_keys};
 use crate::admin::{amend_settings, run_audit, run_command};
 use crate::command::{assert_failure, build_command};
 use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
@@ -42,11 +42,20 @@ async fn channels_forward_close_and_punish_after_two_rotations() {
 
     // One HTLC is held through both rotations.
     let payment_id = fixture.send_forward(Resolution::Hold).await;
-    for (exchange, replaced) in [("first", &[4][..]), ("second", &[0, 6])] {
+    let mut rotations = Vec::new();
+    let processes = [Process::Voter(1), Process::Node, Process::Watchtower];
+    let expected_pids = processes.map(|process| fixture.cluster.get_pid(process));
+    for replaced in [&[4][..], &[0, 6]] {
         fixture.wait_until_both_idle(1).await;
-        rotate_keys(&mut fixture.cluster, exchange, replaced);
+        let rotation = LocalRotation::generate_keys(&mut fixture.cluster, replaced).unwrap();
+        rotation.switch_running_cluster().unwrap();
+        rotations.push(rotation);
         restart_cluster(&mut fixture).await;
     }
+    assert_eq!(
+        processes.map(|process| fixture.cluster.get_pid(process)),
+        expected_pids
+    );
     fixture.wait_until_both_idle(1).await;
     let resolution = Resolution::Fulfill;
     let action = ChannelAction::ResolveHtlc {
@@ -96,15 +105,17 @@ async fn channels_forward_close_and_punish_after_two_rotations() {
         .cluster
         .load_coordinator(Name::Watchtower(0))
         .unwrap();
-    for (name, is_served) in [("device4", true), ("device4.first", false)] {
-        directory.identity = VoterDirectory::load(&root.join(name)).unwrap().identity;
+    for (parent, is_served) in [(&root, true), (&rotations[0].exchange_directory, false)] {
+        directory.identity = VoterDirectory::load(&parent.join("device4"))
+            .unwrap()
+            .identity;
         let call = || {
             TlsLinks::new(&directory)
                 .unwrap()
                 .call(3, Request::GetStatus)
         };
         let response = std::thread::scope(|scope| scope.spawn(call).join().unwrap());
-        assert_eq!(response.is_some(), is_served, "{name}");
+        assert_eq!(response.is_some(), is_served);
     }
 }
 
@@ -112,7 +123,7 @@ async fn channels_forward_close_and_punish_after_two_rotations() {
 async fn steps_that_a_killed_node_has_left_are_finished_first() {
     let mut fixture = start_fixture().await;
     fixture.check_forwarding().await;
-    let rotation = runbook::Rotation::generate_keys(&mut fixture.cluster, "next", &[4]);
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
     // Four voters lock on the next step, which gets no certificate.
     [5, 6]
         .into_iter()
@@ -134,7 +145,7 @@ async fn steps_that_a_killed_node_has_left_are_finished_first() {
         .for_each(|voter| fixture.cluster.resume(Process::Voter(voter)).unwrap());
     rotation.drain_and_stop(&mut fixture.cluster);
     rotation.run_on_all_voters("switch", runbook::COMPLETE_TEXT);
-    rotation.join_coordinators();
+    rotation.join_coordinators().unwrap();
     restart_cluster(&mut fixture).await;
     // The forward fails if its incoming channel resumes first.
     fixture.wait_for_outcome(payment_id).await;
@@ -159,7 +170,12 @@ async fn cluster_without_witnesses_replaces_a_device_and_refuses_old_files() {
         .split_whitespace()
         .skip_while(|word| *word != "Fingerprint:");
     let old_fingerprint = words.nth(1).unwrap();
-    rotate_keys(&mut fixture.cluster, "next", &[2]);
+    let exchange = rotate_keys(&mut fixture.cluster, &[2]).exchange_directory;
+    std::fs::copy(
+        exchange.join("device2/manifest.bin"),
+        root.join("old.manifest"),
+    )
+    .unwrap();
     restart_cluster(&mut fixture).await;
     fixture.check_forwarding().await;
 
@@ -181,6 +197,6 @@ async fn cluster_without_witnesses_replaces_a_device_and_refuses_old_files() {
     std::fs::copy(root.join("old.keys"), root.join("device0/keys.bin")).unwrap();
     assert_refused("voter --dir device0");
     assert_refused(&format!(
-        "setup join --dir node --manifest device2.next/manifest.bin --fingerprint {old_fingerprint}"
+        "setup join --dir node --manifest old.manifest --fingerprint {old_fingerprint}"
     ));
 }

@@ -26,9 +26,9 @@ async fn check_recovery(devices: [u8; 3], has_disks: bool) {
         fixture.ledger.clone(),
     );
     fixture.deposit_to_wallet(FUNDING_SAT).await;
-    for (exchange, replaced) in [("first", 4), ("second", 0)] {
+    for replaced in [4, 0] {
         fixture.check_forwarding().await;
-        rotate_keys(&mut fixture.cluster, exchange, &[replaced]);
+        rotate_keys(&mut fixture.cluster, &[replaced]);
         restart_cluster(&mut fixture).await;
     }
     let summaries = fixture.wait_until_both_idle(0).await;

@@ -210,7 +210,7 @@ async fn resume_running_cluster(format: u8, has_rotation: bool) {
                 for voter in (0..cluster.voter_count()).map(Process::Voter) {
                     cluster.start(voter).unwrap();
                 }
-                crate::rotation::runbook::rotate_keys(cluster, "next", &[2]);
+                crate::rotation::runbook::rotate_keys(cluster, &[2]);
             }
         },
         &borsh::from_slice::<Vec<_>>(&saved_channels).unwrap(),

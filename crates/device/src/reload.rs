@@ -1,0 +1,100 @@
+//! Keeps a process running through a rotation, which replaces its manifest and perhaps its keys.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use lnquorum_setup::rotation::PauseRequest;
+use lnquorum_setup::{KeyFile, MANIFEST_FILE, ManifestFile};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
+
+use crate::process::listen_for_shutdown;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PAUSED_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long the tasks of one run may take to release their sockets and stores.
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Completes when a run has to end.
+pub type StopSignal = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// Runs `serve` with the keys of `directory`, on a runtime from `builder`, until SIGINT or SIGTERM.
+/// It ends the run for a [`PauseRequest`] or the manifest of a later roster, and then starts another.
+pub fn run_with_reloads(
+    directory: &Path,
+    mut builder: Builder,
+    mut serve: impl AsyncFnMut(KeyFile, StopSignal) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut keys = KeyFile::load(directory)?;
+    let monitor = start_runtime(
+        Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("reload"),
+    )?;
+    let shutdown = Arc::new(SetOnce::new());
+    let (signal, sender) = (
+        monitor.block_on(async { listen_for_shutdown() })?,
+        shutdown.clone(),
+    );
+    monitor.spawn(async move {
+        signal.await;
+        sender.set(())
+    });
+    loop {
+        let reload_keys = keys.prepare_reload();
+        let (change, receiver) = (wait_for_rotation(directory.into()), shutdown.clone());
+        let stop = monitor.spawn(async move {
+            tokio::select! {
+                _ = receiver.wait() => {}
+                () = change => tracing::info!("pausing for a rotation"),
+            }
+        });
+        let (stop_handle, runtime) = (stop.abort_handle(), start_runtime(&mut builder)?);
+        let result = runtime.block_on(serve(keys, Box::pin(async { drop(stop.await) })));
+        if result.is_err() || shutdown.initialized() || !stop_handle.is_finished() {
+            runtime.shutdown_background();
+            return result;
+        }
+        runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+        while PauseRequest::is_active(directory) {
+            if shutdown.initialized() {
+                return Ok(());
+            }
+            std::thread::sleep(PAUSED_POLL_INTERVAL);
+        }
+        keys = reload_keys()?;
+    }
+}
+
+fn start_runtime(builder: &mut Builder) -> anyhow::Result<Runtime> {
+    (builder.enable_all().build()).context("cannot start the Tokio runtime")
+}
+
+/// Completes at a pause request, or once a rotation has replaced the manifest that `directory` has now.
+/// A manifest that is damaged, or of another cluster, does not end a run.
+fn wait_for_rotation(directory: PathBuf) -> impl Future<Output = ()> {
+    let path = directory.join(MANIFEST_FILE);
+    let read_version = |path: &Path| {
+        path.metadata()
+            .ok()
+            .map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))
+    };
+    let mut version = read_version(&path);
+    let fingerprint = ManifestFile::read_fingerprint(&path).ok();
+    async move {
+        while !PauseRequest::is_active(&directory) {
+            let previous = std::mem::replace(&mut version, read_version(&path));
+            if previous != version
+                && let (Ok(manifest), Some(fingerprint)) = (ManifestFile::load(&path), fingerprint)
+                && manifest.list_earlier_fingerprints().contains(&fingerprint)
+            {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! The force close, and the signatures on on-chain spends.
 
+use std::cmp::min_by_key;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +48,13 @@ impl Client {
         let (record, ()) = try_join(self.read_record(slot), self.confirm_epoch()).await?;
         for certificate in record.close_certificates {
             match timeout(STORED_CERTIFICATE_TIMEOUT, self.sign_close(certificate)).await {
-                Ok(Ok(close)) => return Ok(close),
+                Ok(Ok(close)) => {
+                    if record.close_request.is_none() {
+                        self.renew_close_request(&close.certificate.commitment)
+                            .await?;
+                    }
+                    return Ok(close);
+                }
                 Ok(Err(error)) => {
                     tracing::debug!(slot, "a stored close certificate is of no use: {error}")
                 }
@@ -81,6 +88,17 @@ impl Client {
     pub fn has_close_request(&self, slot: Slot) -> bool {
         (self.shared.slots.find_entry(slot))
             .is_some_and(|entry| entry.data.lock().close_request.is_some())
+    }
+
+    /// Requests the close with `signed` under this client's key, because watchtowers ignore the
+    /// request of a replaced key. The close has its signature, so it does not depend on the votes.
+    async fn renew_close_request(&self, signed: &LocalCommitment) -> Result<()> {
+        // A ballot can choose a commitment after the newest certified one, which its request names.
+        let newest = self.require_newest_commitment(signed.slot)?;
+        let commitment = min_by_key(newest, signed.clone(), |local| local.content.number);
+        let votes = self.collect_close_votes(commitment, None);
+        drop(timeout(STORED_CERTIFICATE_TIMEOUT, votes).await);
+        Ok(())
     }
 
     /// Cancels `needs_ballot` if a voter says so.

@@ -196,3 +196,31 @@ async fn close_request_of_an_operator_key_in_reports_closes_nothing() {
         update.await.expect("voter 5 votes to revoke");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn watchtower_reads_a_close_request_that_repeats_that_of_a_replaced_key() {
+    for has_certificate in [true, false] {
+        let (mut cluster, _, channel) = start_with_channel(2).await;
+        let slot = channel.slot;
+        if has_certificate {
+            channel.client.force_close(slot).await.unwrap();
+        } else {
+            // Voters store a certificate only with a signature.
+            channel.client.certify_close(slot, 0).await.unwrap();
+        }
+        let (_, node) = replace_node_key(&mut cluster, &channel.client).await;
+        let watchtower = cluster.start_watchtower().await;
+        let read_requesting_key = async || {
+            let records = watchtower.list_records().await.unwrap();
+            let record = records.into_iter().find(|record| record.slot == slot);
+            Some(record.unwrap().close_request?.signature.key)
+        };
+        assert_eq!(read_requesting_key().await, None);
+        node.force_close(slot).await.unwrap();
+        assert_eq!(
+            read_requesting_key().await,
+            Some(cluster.node_key.public_identity()),
+            "has_certificate: {has_certificate}"
+        );
+    }
+}

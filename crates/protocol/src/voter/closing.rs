@@ -29,6 +29,7 @@ impl Voter {
         if records.restart.is_starting(&self.cluster) {
             return Err(Missing::Reports.into());
         }
+        records.renew_close_request(&request, certified.state.revoked_count);
         records.check_signable(id.slot, id.number, &holds)?;
         // A ballot may choose another version than the certified one.
         if records.slots[&id.slot].votes.get_ballots().is_some() {
@@ -116,6 +117,20 @@ impl Voter {
 }
 
 impl Records {
+    /// Stores `request` in place of one whose key is replaced, because coordinators ignore that one.
+    /// `request` must exclude every revocation from `revoked_count` on that the stored one does.
+    fn renew_close_request(&mut self, request: &Arc<CloseRequest>, revoked_count: u64) {
+        let (id, administration) = (request.commitment, &self.administration);
+        if let Some(record) = self.slots.get(&id.slot)
+            && let Some(stored) = &record.votes.close_request
+            && !administration.is_coordinator(&stored.signature.key)
+            && administration.is_coordinator(&request.signature.key)
+            && id.number == stored.commitment.number.max(revoked_count)
+        {
+            self.modify_votes(id.slot).votes.close_request = Some(request.clone());
+        }
+    }
+
     /// A voter that has revoked `number` answers with its state, which holds a later commitment.
     /// If only a pending merged step holds one, the close needs a ballot.
     pub(super) fn check_signable(

@@ -44,7 +44,7 @@ pub struct TestCluster {
 }
 
 pub struct Host {
-    voter: Voter,
+    pub voter: Voter,
     rng: StdRng,
     pub now_s: u64,
     pub disk: BTreeMap<Vec<u8>, Vec<u8>>,

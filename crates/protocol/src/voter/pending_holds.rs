@@ -7,7 +7,7 @@
 
 use super::Voter;
 use super::records::Records;
-use crate::{Operation, SignedStep, Slot, StepHeader, compute_rank};
+use crate::{CertifiedState, Operation, SignedStep, Slot, Step, StepHeader, compute_rank};
 
 /// The pending merged steps of a slot that are known to bind the voter to nothing.
 pub(super) struct PendingHolds {
@@ -56,12 +56,22 @@ impl Voter {
         };
         let invalid = (pending.iter().map(|signed| &signed.step)).filter(|step| {
             step.find_merged_hold().is_some()
-                && (self.compute_transition(step, certified.as_deref()))
-                    .is_ok_and(|transition| transition.check_peer_signatures().is_err())
+                && self.has_invalid_peer_signature(step, certified.as_deref())
         });
         PendingHolds {
             slot,
             invalid_headers: invalid.map(|step| step.header).collect(),
         }
+    }
+
+    /// Tells whether `step` follows from `parent`, and can get no certificate because a signature of
+    /// the peer is invalid.
+    pub(super) fn has_invalid_peer_signature(
+        &self,
+        step: &Step,
+        parent: Option<&CertifiedState>,
+    ) -> bool {
+        (self.compute_transition(step, parent))
+            .is_ok_and(|transition| transition.check_peer_signatures().is_err())
     }
 }

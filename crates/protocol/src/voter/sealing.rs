@@ -25,7 +25,7 @@ impl Voter {
                     let targets = certified.state.list_carry_targets();
                     (certified.certificate.header.state, targets)
                 }),
-                has_pending_step: !votes.pending.is_empty() || record.get_proposal().is_some(),
+                has_pending_step: false,
                 is_in_ballot: votes.get_ballots().is_some(),
                 sign_watermark: votes.sign_watermark.map(|number| number.max(revoked_count)),
                 is_resolved: false,
@@ -38,10 +38,30 @@ impl Voter {
             settings_digest: hash_tagged("lnquorum/sealed-settings/v1", &*settings),
             slots: slots.collect(),
         };
+        drop(records);
+        for (&slot, slot_seal) in &mut seal.slots {
+            slot_seal.has_pending_step = self.has_certifiable_step(slot);
+        }
         for slot in resolved_slots {
             seal.slots.entry(*slot).or_default().is_resolved = true;
         }
         Ok(seal)
+    }
+
+    /// Tells whether `slot` has a pending step or a proposal that may have a certificate. A step with
+    /// an invalid signature of the peer has none, and any peer can leave one on its channel.
+    fn has_certifiable_step(&self, slot: Slot) -> bool {
+        let (pending, proposal, certified) = {
+            let record = &self.records.lock().slots[&slot];
+            (
+                record.votes.pending.clone(),
+                record.get_proposal().cloned(),
+                record.certified.clone(),
+            )
+        };
+        (pending.iter().map(|signed| &signed.step))
+            .chain(proposal.as_ref().map(|proposal| &proposal.step))
+            .any(|step| !self.has_invalid_peer_signature(step, certified.as_deref()))
     }
 
     /// Makes this voter refuse the node, and every vote on a close. It still signs claims and

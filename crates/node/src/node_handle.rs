@@ -84,7 +84,11 @@ impl NodeHandle {
         let (rebuilt_sender, rebuilt) = watch::channel(false);
         let handle = Self {
             node: node.clone(),
-            peer_server: Arc::new(PeerServer::new(node.clone(), parts.node_key)),
+            peer_server: Arc::new(PeerServer::new(
+                node.clone(),
+                parts.node_key,
+                rebuilt.clone(),
+            )),
             rebuilt,
         };
         tokio::spawn(async move {
@@ -114,7 +118,6 @@ impl NodeHandle {
 
     /// Serves a connection that a peer has opened until it ends, once the channels are rebuilt.
     pub async fn serve_peer(&self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
-        self.wait_until_rebuilt().await;
         self.peer_server.serve_stream(stream).await;
     }
 

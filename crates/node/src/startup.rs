@@ -84,7 +84,6 @@ pub async fn run_node(
     let payment_history = PaymentHistory::load(payment_store.clone()).map_err(build_read_error)?;
     let token = control::create_token(path)
         .map_err(|error| NodeError::new("cannot write the control token", error))?;
-    // Peers that dial during the recovery wait in the backlog.
     let peer_listener = bind_listener(config.peer_listen)?;
     let control_listener = bind_listener(config.control_listen)?;
 
@@ -104,7 +103,6 @@ pub async fn run_node(
         handle.rebuilt.clone(),
     ));
     let serve = async {
-        handle.wait_until_rebuilt().await;
         tokio::select! {
             () = handle.peer_server.accept_peers(peer_listener) => {}
             () = client.wait_until_fenced() => {}

@@ -1,5 +1,6 @@
 //! The default links: TLS connections in either dial direction.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,16 +37,15 @@ impl Client {
         directory: &CoordinatorDirectory,
         ledger: Arc<dyn LedgerView>,
     ) -> Result<Self> {
-        let log = StoreLog::open(directory.data_directory.join(LOG_DIRECTORY)).await?;
         let mut options = ClientOptions {
-            log: Some(Arc::new(log)),
             ledger,
             ..build_options(directory)?
         };
         if let Some(node) = &directory.config.node {
             options.slot_pool_size = node.limits.slot_pool_size;
         }
-        Self::start_with_tls(directory, options).await
+        let log_directory = directory.data_directory.join(LOG_DIRECTORY);
+        Self::start_with_log_directory(directory, options, Some(log_directory)).await
     }
 
     /// Starts a client that proposes no steps, for a watchtower or a command-line tool.
@@ -58,16 +58,25 @@ impl Client {
         directory: &CoordinatorDirectory,
         options: ClientOptions,
     ) -> Result<Self> {
+        Self::start_with_log_directory(directory, options, None).await
+    }
+
+    /// A store in `log_directory` replaces the log of `options`.
+    async fn start_with_log_directory(
+        directory: &CoordinatorDirectory,
+        mut options: ClientOptions,
+        log_directory: Option<PathBuf>,
+    ) -> Result<Self> {
+        let has_log = options.log.is_some() || log_directory.is_some();
         let voter_keys = options
             .cluster
             .voters()
             .iter()
             .map(|identity| identity.signing_key);
         let endpoint = Endpoint::new(options.identity.ed25519_seed(), voter_keys);
-        let io_runtime =
-            (options.log.is_some().then(IoRuntime::new).transpose()).map_err(|error| {
-                ClientError::from_unavailable(format_args!("cannot start the I/O runtime: {error}"))
-            })?;
+        let io_runtime = (has_log.then(IoRuntime::new).transpose()).map_err(|error| {
+            ClientError::from_unavailable(format_args!("cannot start the I/O runtime: {error}"))
+        })?;
         // The first handshakes run while the log is loaded.
         let runtime = (io_runtime.as_ref()).map_or_else(Handle::current, |io| io.handle().clone());
         let mut dials = Vec::new();
@@ -77,6 +86,9 @@ impl Client {
             let (endpoint, target) = (endpoint.clone(), address.clone());
             let attempt = runtime.spawn(async move { endpoint.connect(target, key).await });
             dials.push((voter, address, AbortOnDropHandle::new(attempt)));
+        }
+        if let Some(log_directory) = log_directory {
+            options.log = Some(Arc::new(StoreLog::open(log_directory).await?));
         }
         let client = Self::start_with_io_runtime(options, io_runtime).await?;
         if let Some(address) = directory.config.listen {

@@ -18,7 +18,7 @@ use crate::steps::driver::StepDriver;
 
 /// The slots whose promises are requested at one time in the background, and as many for callers.
 /// They share frames, and on each voter a sync and signatures.
-const PROMISE_WINDOW: usize = 512;
+const PROMISE_WINDOW: usize = 2048;
 
 /// How far the start has come.
 pub(super) struct Takeover {

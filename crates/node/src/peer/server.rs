@@ -12,6 +12,7 @@ use lnquorum_protocol::Phase;
 use lnquorum_transport::{Admission, ConnectionPool, serve_connections};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::Decoder;
 
@@ -32,6 +33,8 @@ const LARGE_READ_SIZE: usize = 16 << 10;
 pub(crate) struct PeerServer {
     node: Arc<Node>,
     node_key: NodeKey,
+    /// Becomes true once the channels are rebuilt. Handshakes do not wait for that.
+    rebuilt: watch::Receiver<bool>,
     handshakes: ConnectionPool,
     /// The authenticated connections. Those of peers with a funded channel are protected.
     connections: ConnectionPool,
@@ -46,11 +49,12 @@ struct Reader<R> {
 }
 
 impl PeerServer {
-    pub fn new(node: Arc<Node>, node_key: NodeKey) -> Self {
+    pub fn new(node: Arc<Node>, node_key: NodeKey, rebuilt: watch::Receiver<bool>) -> Self {
         let max_connection_count = node.limits.max_connection_count;
         Self {
             node,
             node_key,
+            rebuilt,
             handshakes: ConnectionPool::new(MAX_HANDSHAKE_COUNT.min(max_connection_count)),
             connections: ConnectionPool::new(max_connection_count),
             budget: BufferBudget::new(MAX_TOTAL_BUFFER_SIZE),
@@ -81,13 +85,22 @@ impl PeerServer {
         admission: Admission,
     ) -> Option<()> {
         let source = admission.get_source();
-        monitor::wait_for_quorum(&self.node).await.then_some(())?;
+        if *self.rebuilt.borrow() {
+            self.wait_until_available().await?;
+        }
         let handshake = Session::respond(&mut stream, &self.node_key);
         let session = (timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?)
             .inspect_err(|error| tracing::debug!(%source, %error, "a peer's handshake failed"))
             .ok()?;
         admission.release().then_some(())?;
         Box::pin(self.serve_session(stream, session, source)).await
+    }
+
+    /// Waits until the channels are rebuilt. Returns `None` if no update quorum is then reachable.
+    async fn wait_until_available(&self) -> Option<()> {
+        let mut rebuilt = self.rebuilt.clone();
+        rebuilt.wait_for(|is_rebuilt| *is_rebuilt).await.ok()?;
+        monitor::wait_for_quorum(&self.node).await.then_some(())
     }
 
     async fn serve_session(
@@ -103,6 +116,9 @@ impl PeerServer {
             None
         })?;
         let closed = admission.get_eviction_token();
+        closed
+            .run_until_cancelled(self.wait_until_available())
+            .await??;
         let (read_half, write_half) = tokio::io::split(stream);
         let reader = Reader {
             stream: read_half,

@@ -1,16 +1,17 @@
 //! One request to many voters, repeated until each has given a final response.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{Missing, Refusal, Request, Response, VoterIndex};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
+use crate::links::inbox::Inbox;
 use crate::links::link::Waiter;
 
 /// A request in flight to several voters. "Not yet" and link failures are retried inside.
@@ -18,9 +19,7 @@ pub(crate) struct Exchange {
     client: Client,
     /// The request of each voter, by index.
     requests: Vec<Request>,
-    sender: mpsc::UnboundedSender<(VoterIndex, Option<Response>)>,
-    /// Holds at most one response a voter.
-    receiver: mpsc::UnboundedReceiver<(VoterIndex, Option<Response>)>,
+    inbox: Arc<Inbox>,
     retry_counts: [u32; VoterSet::CAPACITY as usize],
     retry_times: BTreeMap<VoterIndex, Instant>,
     last_missing: Option<Missing>,
@@ -38,12 +37,10 @@ impl Exchange {
         voters: impl Into<VoterSet>,
         build_request: impl FnMut(VoterIndex) -> Request,
     ) -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
         let exchange = Self {
             client: client.clone_for_task(),
             requests: client.list_voters().iter().map(build_request).collect(),
-            sender,
-            receiver,
+            inbox: Arc::default(),
             retry_counts: Default::default(),
             retry_times: BTreeMap::new(),
             last_missing: None,
@@ -79,6 +76,16 @@ impl Exchange {
 
     /// Returns the next final response, or `None` at `deadline`. Cancel safe.
     pub async fn receive(&mut self, deadline: Instant) -> Option<(VoterIndex, Response)> {
+        self.receive_in_batches(1, deadline).await
+    }
+
+    /// [`Self::receive`] for a caller that can do nothing with fewer than `batch_length` further
+    /// responses. Those may be held back until `deadline`, or until a refusal arrives.
+    pub async fn receive_in_batches(
+        &mut self,
+        batch_length: usize,
+        deadline: Instant,
+    ) -> Option<(VoterIndex, Response)> {
         loop {
             let now = Instant::now();
             let due: VoterSet = self
@@ -91,24 +98,21 @@ impl Exchange {
                 .retry_times
                 .values()
                 .fold(deadline, |earliest, time| earliest.min(*time));
-            match timeout_at(wake_time, self.receiver.recv()).await {
-                Ok(Some((voter, Some(Response::Refused(Refusal::NotYet(missing)))))) => {
+            match timeout_at(wake_time, self.inbox.pop_response(batch_length)).await {
+                Ok((voter, Some(Response::Refused(Refusal::NotYet(missing))))) => {
                     self.handle_missing(voter, missing)
                 }
-                Ok(Some((voter, Some(response)))) => return Some((voter, response)),
-                Ok(Some((voter, None))) => self.schedule_retry(voter),
-                Ok(None) | Err(_) if Instant::now() >= deadline => return None,
-                Ok(None) | Err(_) => {}
+                Ok((voter, Some(response))) => return Some((voter, response)),
+                Ok((voter, None)) => self.schedule_retry(voter),
+                Err(_) if Instant::now() >= deadline => return None,
+                Err(_) => {}
             }
         }
     }
 
     /// Returns the next response as it is, or `None` for a failed request.
     pub async fn receive_without_retry(&mut self) -> (VoterIndex, Option<Response>) {
-        self.receiver
-            .recv()
-            .await
-            .expect("the exchange holds a sender")
+        self.inbox.pop_response(1).await
     }
 
     /// Like [`Self::receive`], with an error at `deadline` that names what is `expected`.
@@ -130,7 +134,7 @@ impl Exchange {
     pub fn send(&self, voter: VoterIndex) {
         let request = self.requests[usize::from(voter)].clone();
         self.client
-            .send(voter, request, Waiter::Exchange(voter, self.sender.clone()));
+            .send(voter, request, Waiter::Exchange(voter, self.inbox.clone()));
     }
 
     fn handle_missing(&mut self, voter: VoterIndex, missing: Missing) {

@@ -17,6 +17,7 @@ use crate::Client;
 use crate::catch_up::table_transfer::TableProgress;
 use crate::error::{ClientError, Result};
 use crate::links::fencing::LinkEpoch;
+use crate::links::inbox::Inbox;
 use crate::links::latency::LatencyEstimator;
 use crate::signing::nonce_pool::{LARGE_JOB_COUNT, NoncePool};
 use crate::steps::request::count_peer_signatures;
@@ -51,10 +52,7 @@ pub struct ResponseSender {
 /// Who waits for a response. A request that fails without a response yields `None`.
 pub(crate) enum Waiter {
     Call(oneshot::Sender<Option<Response>>),
-    Exchange(
-        VoterIndex,
-        mpsc::UnboundedSender<(VoterIndex, Option<Response>)>,
-    ),
+    Exchange(VoterIndex, Arc<Inbox>),
     /// Nobody: unless the voter records the slot's state, the slot is marked as lagging.
     Delivery(Slot),
     /// Like [`Self::Delivery`], for [`TableProgress::record_failure`] too.
@@ -306,7 +304,7 @@ impl LinkState {
         // A receiver is gone once its quorum has responded.
         match waiter {
             Waiter::Call(sender) => drop(sender.send(response)),
-            Waiter::Exchange(voter, sender) => drop(sender.send((voter, response))),
+            Waiter::Exchange(voter, inbox) => inbox.push_response(voter, response),
             Waiter::TableTransfer {
                 slot,
                 failure_count,

@@ -3,6 +3,7 @@
 pub(crate) mod exchange;
 pub(crate) mod fencing;
 pub(crate) mod health;
+mod inbox;
 pub(crate) mod io_runtime;
 pub(crate) mod latency;
 pub(crate) mod link;

@@ -100,7 +100,11 @@ impl StepDriver {
         let mut exchange = Exchange::start_each(client, asked, build_request);
         let mut locked = LockedOutputs::new(tally.get_digest());
         while !tally.has_quorum() {
-            match exchange.receive(tally.get_wake_time(Instant::now())).await {
+            let (vote_count, wake_time) = (
+                tally.count_awaited_votes(),
+                tally.get_wake_time(Instant::now()),
+            );
+            match exchange.receive_in_batches(vote_count, wake_time).await {
                 Some((voter, Response::StepVote(response))) => {
                     if tally.add_vote(voter, &response.vote, Instant::now()) {
                         locked.add_vote(voter, *response);

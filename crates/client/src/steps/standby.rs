@@ -90,6 +90,12 @@ impl Standby {
         self.late_at.filter(|_| !self.devices.is_empty())
     }
 
+    /// Returns how many votes after the first `vote_count` start the timeout, unless it has started.
+    pub fn count_votes_until_timeout(&self, vote_count: usize) -> Option<usize> {
+        (self.late_at.is_none() && !self.devices.is_empty())
+            .then(|| self.reference_vote_count.saturating_sub(vote_count))
+    }
+
     /// Records that the step has `vote_count` votes.
     pub fn record_votes(&mut self, vote_count: usize, now: Instant) {
         if vote_count >= self.reference_vote_count && self.late_at.is_none() {

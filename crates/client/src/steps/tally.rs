@@ -69,6 +69,14 @@ impl<'a> StepTally<'a> {
         (self.standby.get_late_time()).map_or(check_at, |late_at| late_at.min(check_at))
     }
 
+    /// Returns the number of further votes before the last of which nothing becomes due.
+    pub fn count_awaited_votes(&self) -> usize {
+        (self
+            .standby
+            .count_votes_until_timeout(self.votes.count_votes()))
+        .unwrap_or(self.votes.count_missing())
+    }
+
     /// Adds the `vote` that `voter` sent. Returns whether it is that voter's valid vote.
     pub fn add_vote(&mut self, voter: VoterIndex, vote: &Vote, now: Instant) -> bool {
         self.refusals.remove(voter);

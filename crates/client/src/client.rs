@@ -28,6 +28,7 @@ use crate::links::fencing::Fence;
 use crate::links::io_runtime::IoRuntime;
 use crate::links::link::Link;
 use crate::log::queue::LogQueue;
+use crate::metrics::activity::Activity;
 use crate::points::PointFetcher;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     pub log: Option<LogQueue>,
     pub claims: mpsc::Sender<QueuedClaim>,
     pub steps: Steps,
+    pub activity: Activity,
     pub signer_rotation: AtomicUsize,
     pub availability: watch::Sender<bool>,
     /// Cancelled once the log and the reports of a quorum are merged.
@@ -111,6 +113,7 @@ impl Client {
                 log: log.is_some().then_some(log_queue),
                 claims,
                 steps: Steps::default(),
+                activity: Activity::new(),
                 signer_rotation: AtomicUsize::new(0),
                 availability: watch::Sender::new(false),
                 recovered: CancellationToken::new(),

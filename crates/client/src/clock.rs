@@ -65,6 +65,16 @@ impl Client {
         }
     }
 
+    /// Returns how far the clock of `voter` was ahead of this host's in its last status.
+    pub(crate) fn get_clock_offset_s(&self, voter: VoterIndex) -> Option<i64> {
+        self.shared
+            .clock
+            .voter_offsets_s
+            .lock()
+            .get(&voter)
+            .copied()
+    }
+
     fn get_host_time(&self) -> Duration {
         self.shared.options.start_time + self.shared.started_at.elapsed()
     }

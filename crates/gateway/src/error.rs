@@ -25,6 +25,9 @@ pub enum GatewayError {
     /// The coordinator cannot start.
     #[error(transparent)]
     Client(#[from] ClientError),
+    /// The exporter cannot start.
+    #[error("cannot export metrics: {0}")]
+    Metrics(std::io::Error),
     /// A credential file cannot be read or written.
     #[error("{0}: {1}")]
     File(PathBuf, io::Error),

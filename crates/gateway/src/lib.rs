@@ -56,6 +56,10 @@ impl Gateway {
                 .with_data_directory(&directory.data_directory),
         );
         let client = Client::open(&directory, Arc::new(follower.clone())).await?;
+        (client
+            .start_exporter(&directory, Arc::new(follower.clone()))
+            .await)
+            .map_err(GatewayError::Metrics)?;
         Ok(Self {
             client,
             follower,

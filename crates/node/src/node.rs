@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bitcoin::constants::ChainHash;
-use lnquorum_client::{Client, LogError};
+use lnquorum_client::{Client, HtlcRefusal, LogError};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Backing, MAX_TIP_AGE_S, Slot, Source, Ticket};
+use lnquorum_protocol::{Backing, MAX_TIP_AGE_S, Settings, Slot, Source, Ticket};
 use lnquorum_setup::NodeLimits;
 use tokio::sync::{broadcast, watch};
 
@@ -57,24 +57,24 @@ impl Node {
     }
 
     /// Tells whether new work must be refused for now.
-    pub fn find_overload(&self) -> Option<&'static str> {
+    pub fn find_overload(&self) -> Option<HtlcRefusal> {
         if !self.client.is_available() {
-            Some("fewer voters than an update quorum are reachable")
+            Some(HtlcRefusal::NoQuorum)
         } else if self.step_load.is_full() {
-            Some("the steps in flight have reached max_in_flight_step_count")
+            Some(HtlcRefusal::StepLimit)
         } else {
             None
         }
     }
 
     /// Tells whether new forwards and payments must be refused for now.
-    pub fn find_htlc_overload(&self) -> Option<&'static str> {
+    pub fn find_htlc_overload(&self) -> Option<HtlcRefusal> {
         if self.client.check_watchtowers().is_err() {
-            return Some("no watchtower has completed a recent pass");
+            return Some(HtlcRefusal::NoWatchtower);
         }
         let is_congested = self.step_load.is_congested();
         self.find_overload()
-            .or(is_congested.then_some("steps take longer than max_mean_step_ms"))
+            .or(is_congested.then_some(HtlcRefusal::SlowSteps))
     }
 
     pub fn publish_event(&self, event: Event) {
@@ -135,20 +135,23 @@ impl Node {
     }
 }
 
-/// Checks with the node's wider margins what the devices check before they sign a new HTLC.
-pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), &'static str> {
-    let settings = node.client.get_settings();
+/// Returns the ledger's height, unless the devices sign no new HTLC with any expiry.
+pub(crate) fn get_offer_height(node: &Node, settings: &Settings) -> Result<u32, HtlcRefusal> {
     if settings.suspended {
-        return Err("new HTLCs are suspended");
+        return Err(HtlcRefusal::Suspended);
     }
-    let height = node
-        .follower
-        .get_height()
-        .ok_or("the ledger view is stale")?;
+    let height = node.follower.get_height().ok_or(HtlcRefusal::StaleLedger)?;
     let tip_time_s = node.follower.get_tip_time_s().unwrap_or(0);
     if node.client.get_time_s().saturating_sub(tip_time_s) > MAX_TIP_AGE_S - TIP_AGE_MARGIN_S {
-        return Err("the ledger's tip is too old");
+        return Err(HtlcRefusal::OldTip);
     }
+    Ok(height)
+}
+
+/// Checks with the node's wider margins what the devices check before they sign a new HTLC.
+pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), HtlcRefusal> {
+    let settings = node.client.get_settings();
+    let height = get_offer_height(node, &settings)?;
     let min_distance = settings
         .limits
         .min_expiry_margin_blocks
@@ -158,7 +161,7 @@ pub(crate) fn check_offer_expiry(node: &Node, cltv_expiry: u32) -> Result<(), &'
         .max_expiry_distance_blocks
         .saturating_sub(EXTRA_EXPIRY_MARGIN_BLOCKS);
     if !(min_distance..=max_distance).contains(&cltv_expiry.saturating_sub(height)) {
-        return Err("cltv_expiry is too near or too far");
+        return Err(HtlcRefusal::InvalidExpiry);
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_client::{ClientError, StepRequest};
+use lnquorum_client::{ClientError, HtlcRefusal, StepRequest};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Act, Approval, Backing, ChargeSubject, Evidence, Operation, PAYMENT_SLOT, Route, Rule, Slot,
@@ -309,7 +309,7 @@ fn split_payment(
     failed_slots: &[Slot],
 ) -> Result<Vec<(Arc<ChannelHandle>, u64)>, ControlError> {
     if let Some(reason) = node.find_htlc_overload() {
-        return Err(ControlError::Unavailable(reason.into()));
+        return Err(ControlError::Unavailable(reason.to_string()));
     }
     let find_range = |handle: Arc<ChannelHandle>| {
         handle.build_summary().filter(|summary| summary.is_usable)?;
@@ -343,7 +343,7 @@ async fn send_part(
     backing: Backing,
     amount_msat: u64,
 ) -> Result<Outcome, ControlError> {
-    let build_error = |reason: &str| ControlError::Unavailable(reason.into());
+    let build_error = |reason: HtlcRefusal| ControlError::Unavailable(reason.to_string());
     let cltv_expiry = node.follower.get_height().unwrap_or(0) + PAYMENT_EXPIRY_BLOCKS;
     check_offer_expiry(node, cltv_expiry).map_err(build_error)?;
     let route = Route {
@@ -361,7 +361,9 @@ async fn send_part(
     };
     if let Err(error) = node.payment_history.record_offer(&offer).await {
         channel.drop_ticket(route.ticket);
-        return Err(build_error(&format!("cannot store the payment: {error}")));
+        return Err(ControlError::Unavailable(format!(
+            "cannot store the payment: {error}"
+        )));
     }
     if backing == Backing::Payment {
         let _guard = node.payments.table_lock.lock().await;

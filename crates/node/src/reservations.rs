@@ -69,7 +69,7 @@ pub(crate) async fn lease_slot(
     is_rate_limited: bool,
 ) -> Result<SlotLease<'_>, ControlError> {
     if let Some(reason) = node.find_overload() {
-        return Err(ControlError::Unavailable(reason.into()));
+        return Err(ControlError::Unavailable(reason.to_string()));
     }
     let pool = &node.reservations;
     let unused = pool.unused_slots.lock().pop();

@@ -14,9 +14,10 @@ use lnquorum_crypto::{
 use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, Certificate,
-    CertifiedState, CloseCertificate, CloseRequest, Freeze, ProposalEpoch, Refusal, RemoteSecret,
-    SignedEpoch, SignedStep, Slot, SlotStatement, Statement, StepDecision, StepHeader, StepPromise,
-    StepProposal, Subject, TermStatement, Vote, VoteRecord, VoterIndex, WatchtowerPass,
+    CertifiedState, CloseCertificate, CloseRequest, Freeze, Overview, ProposalEpoch, Refusal,
+    RemoteSecret, SignedEpoch, SignedStep, Slot, SlotStatement, Statement, StepDecision,
+    StepHeader, StepPromise, StepProposal, Subject, TermStatement, Vote, VoteRecord, VoterIndex,
+    WatchtowerPass,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -524,17 +525,4 @@ pub struct VoterStatus {
     pub time_s: Option<u64>,
     /// The last pass of each watchtower that has reported one since the voter's start.
     pub watchtower_passes: Vec<(PublicIdentity, WatchtowerPass)>,
-}
-
-/// One voter's summary of all channels.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
-pub struct Overview {
-    /// The slots that may still be reserved under `max_slot_count`.
-    pub free_slot_count: u64,
-    /// The channels whose funding output no confirmed transaction spends.
-    pub open_channel_count: u64,
-    /// The HTLCs on those channels.
-    pub pending_htlc_count: u64,
-    /// The lowest expiry height among them.
-    pub nearest_htlc_expiry: Option<u32>,
 }

@@ -49,6 +49,11 @@ impl WatchtowerPass {
         passes.into_iter().nth_back(usize::from(threshold) - 1)
     }
 
+    /// Returns the seconds from the end of the pass to the Unix time `now_s`.
+    pub fn compute_age_s(&self, now_s: u64) -> u64 {
+        now_s.saturating_sub(self.completed_at_ms / 1000)
+    }
+
     /// Tells whether the pass is fewer than [`WATCHTOWER_LAG_BLOCKS`] behind `tip_height`.
     pub fn is_current(&self, tip_height: u32) -> bool {
         tip_height.saturating_sub(self.height) < WATCHTOWER_LAG_BLOCKS

@@ -37,6 +37,8 @@ pub struct VoterConfig {
 pub struct CoordinatorConfig {
     /// Where voters that dial out connect.
     pub listen: Option<SocketAddr>,
+    /// Where Prometheus scrapes `/metrics`, without authentication.
+    pub metrics_listen: Option<SocketAddr>,
     /// The coordinator's bitcoind.
     pub ledger: RpcConfig,
     /// `host:port` of each voter that listens.

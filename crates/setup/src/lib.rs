@@ -23,6 +23,7 @@ mod directory;
 mod error;
 mod file;
 mod key_file;
+mod key_names;
 mod manifest_file;
 mod participant;
 mod passphrase;
@@ -41,6 +42,7 @@ pub use directory::{
 pub use error::SetupError;
 pub use file::{create_private_directory, read_toml, write_toml};
 pub use key_file::{KeyFile, change_passphrase, inherit_node_id};
+pub use key_names::KeyNames;
 pub use manifest_file::ManifestFile;
 pub use participant::{InitOptions, Name, Participant, initialize_participant};
 pub use passphrase::{PASSPHRASE_FILE_VARIABLE, Passphrase};

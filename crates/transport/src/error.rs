@@ -60,7 +60,9 @@ pub enum ReceiveError {
     #[error("the peer announced a frame of {0} bytes, above the limit of {MAX_FRAME_BYTES}")]
     FrameTooLarge(usize),
     /// The peer uses another frame format.
-    #[error("the peer sent frame version {0}, expected {FRAME_VERSION}")]
+    #[error(
+        "the peer sent frame version {0}, expected {FRAME_VERSION}: it runs another release of lnquorum; install the same release on all hosts, as CHANGELOG.md describes"
+    )]
     UnsupportedVersion(u8),
 }
 

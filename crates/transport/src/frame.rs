@@ -50,18 +50,18 @@ mod tests {
     fn format_is_stable() {
         let mut buffer = Vec::new();
         encode_frame(b"ab", &mut buffer);
-        assert_eq!(buffer, [3, 0, 0, 0, 2, b'a', b'b']);
+        assert_eq!(buffer, [4, 0, 0, 0, 2, b'a', b'b']);
     }
 
     #[test]
     fn bad_header_is_refused_without_its_payload() {
-        let oversized = decode_frame(&mut BytesMut::from(&[3, 1, 0, 0, 1][..]));
+        let oversized = decode_frame(&mut BytesMut::from(&[4, 1, 0, 0, 1][..]));
         assert!(matches!(
             oversized,
             Err(ReceiveError::FrameTooLarge(0x0100_0001))
         ));
-        let future = decode_frame(&mut BytesMut::from(&[4, 0, 0, 0, 1][..]));
-        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(4))));
+        let future = decode_frame(&mut BytesMut::from(&[5, 0, 0, 0, 1][..]));
+        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(5))));
     }
 
     proptest! {
@@ -83,7 +83,7 @@ mod tests {
         }
 
         #[test]
-        fn arbitrary_bytes_are_consumed_only_as_whole_frames(bytes in vec(0..4u8, 0..30)) {
+        fn arbitrary_bytes_are_consumed_only_as_whole_frames(bytes in vec(0..=FRAME_VERSION, 0..30)) {
             let mut buffer = BytesMut::from(&bytes[..]);
             let consumed_bytes = match decode_frame(&mut buffer) {
                 Ok(Some(payload)) => HEADER_BYTES + payload.len(),

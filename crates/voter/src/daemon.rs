@@ -17,10 +17,9 @@ use tokio::task::JoinSet;
 
 use crate::clock::Clock;
 use crate::committer::{run_committer, sync_writes};
-use crate::exporter::serve_metrics;
 use crate::history::{StoreReader, run_history_maintenance};
 use crate::loading::load_records;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, serve_metrics};
 use crate::network::Network;
 use crate::records::{STORE_DIRECTORY, create_voter, mark_intact};
 use crate::reply_queue::ReplyQueue;

@@ -9,7 +9,6 @@ mod clock;
 mod committer;
 mod daemon;
 mod error;
-mod exporter;
 mod fair_queue;
 mod history;
 mod interceptor;

@@ -1,12 +1,14 @@
-//! Prometheus metrics. `docs/operations.md` lists them.
+//! Prometheus metrics. `docs/monitoring.md` lists them.
+
+use std::sync::Arc;
 
 use lnquorum_protocol::{Missing, Refusal, Response, Rule};
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
 
 use crate::service::Service;
 
@@ -81,9 +83,15 @@ fn depends_on_own_view(refusal: &Refusal) -> bool {
     }
 }
 
-/// Returns every metric in the OpenMetrics text format.
-pub(crate) fn render_metrics(service: &Service) -> String {
-    let mut registry = Registry::with_prefix("lnquorum");
+/// Serves `/metrics` on `listener`, until the future is dropped.
+pub(crate) async fn serve_metrics(service: Arc<Service>, listener: TcpListener) {
+    lnquorum_metrics::serve_metrics(listener, move |registry| {
+        register_metrics(&service, registry)
+    })
+    .await;
+}
+
+fn register_metrics(service: &Service, registry: &mut Registry) {
     let metrics = &service.metrics;
     registry.register("requests", "Requests answered", metrics.requests.clone());
     registry.register("refusals", "Requests refused", metrics.refusals.clone());
@@ -122,17 +130,13 @@ pub(crate) fn render_metrics(service: &Service) -> String {
             registry.register(name, help, ConstGauge::new(value as i64));
         }
     }
-    let mut text = String::new();
-    // Writing to a `String` cannot fail.
-    let _ = encode(&mut text, &registry);
-    text
 }
 
 fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<u64>)> {
     let (voter, status) = (&service.voter, service.voter.get_status(&service.ledger));
     let quorums = voter.cluster().quorums();
     let is_ready = status.reporters.is_none() && status.freeze.is_none();
-    let overview = voter.compute_overview(&service.ledger);
+    let overview = voter.compute_overview(&service.ledger, service.read_time_s());
     let history = service.store.get_history_progress();
     vec![
         (
@@ -178,12 +182,12 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
         (
             "open_channels",
             "Channels with an unspent funding output",
-            Some(overview.open_channel_count),
+            Some(overview.channels.open_channel_count),
         ),
         (
             "pending_htlcs",
             "HTLCs on those channels",
-            Some(overview.pending_htlc_count),
+            Some(overview.channels.pending_htlc_count),
         ),
         (
             "settings_version",
@@ -203,7 +207,7 @@ fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<
         (
             "nearest_htlc_expiry_height",
             "Lowest HTLC expiry on an unspent channel",
-            overview.nearest_htlc_expiry.map(u64::from),
+            overview.channels.nearest_htlc_expiry.map(u64::from),
         ),
         (
             "history_stored_secrets",

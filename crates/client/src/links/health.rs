@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::links::latency::{Candidate, Ranking};
 use crate::links::link::LinkState;
+use crate::{Client, HtlcRefusal};
 
 /// A voter that sends heartbeats, but answers nothing for this long, does not count toward a quorum.
 /// Losing the quorum disconnects every peer, so the timeout must outlast a stalled disk.
@@ -39,6 +39,8 @@ pub struct Health {
     pub free_slot_count: u64,
     /// Why the last refill of the slot pool failed, if it did.
     pub slot_pool_error: Option<String>,
+    /// Why forwards were refused in the last minute.
+    pub recent_refusals: Vec<HtlcRefusal>,
 }
 
 /// The client's view of one voter.
@@ -56,6 +58,8 @@ pub struct VoterHealth {
     pub last_fault: Option<String>,
     /// The height of its ledger view, unless that is stale.
     pub ledger_height: Option<u32>,
+    /// How far its clock is ahead of this host's, if it is connected.
+    pub clock_offset_s: Option<i64>,
 }
 
 /// Whether and how a voter responds.
@@ -154,6 +158,7 @@ impl Client {
             .compute_slow_threshold(self.get_signer_count());
         let mut disputes = Vec::new();
         let describe_voter = |voter| {
+            let clock_offset_s = self.get_clock_offset_s(voter);
             let link = self.lock_link(voter);
             let latency = link.latency.estimate_latency(now);
             disputes.extend(link.faults.disputed_by.iter().map(|other| (voter, other)));
@@ -167,6 +172,7 @@ impl Client {
                 fault_count: link.faults.count,
                 last_fault: link.faults.last_reason.clone(),
                 ledger_height: link.status.as_ref().and_then(|status| status.ledger_height),
+                clock_offset_s: clock_offset_s.filter(|_| link.is_connected()),
             }
         };
         let voters = self.list_voters().iter().map(describe_voter).collect();
@@ -178,6 +184,7 @@ impl Client {
             disputes,
             free_slot_count,
             slot_pool_error,
+            recent_refusals: self.shared.activity.list_recent_refusals(now),
         }
     }
 

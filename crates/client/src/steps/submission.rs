@@ -6,6 +6,7 @@ use lnquorum_protocol::{
     CertifiedState, CoordinatorSignature, Effects, InvalidRequest, Missing, Operation, Phase,
     Refusal, RuleSet, Settings, Slot, SlotState, Statement, Step, Transition,
 };
+use tokio::time::Instant;
 
 use crate::client::flatten_task_result;
 use crate::error::{ClientError, Result};
@@ -90,13 +91,16 @@ impl Client {
                 limit_bytes: MAX_NOTE_BYTES,
             }));
         }
+        let submitted_at = Instant::now();
         let entry = self.require_entry(request.slot)?;
         let mut driver = StepDriver::lock_entry(self, request.slot, entry).await;
-        let task = self.spawn(async move |_| {
+        let task = self.spawn(async move |client| {
             if driver.finish_pending_steps().await? {
                 return Err(ClientError::Superseded);
             }
-            driver.run_step_with(request, peer_check).await
+            let step = driver.run_step_with(request, peer_check).await?;
+            client.record_step(step.state.slot, &step.effects, submitted_at.elapsed());
+            Ok(step)
         });
         flatten_task_result(task.await)
     }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use lnquorum_client::{
-    Action, CertifiedStep, Client, ClientError, ErrorPolicy, Origin, StepRequest,
+    Action, CertifiedStep, Client, ClientError, ErrorPolicy, HtlcRefusal, Origin, StepRequest,
 };
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Channel, Operation, Slot, SlotState};
+use lnquorum_protocol::{Backing, Channel, Operation, Refusal, Slot, SlotState, Update};
 use tokio::sync::OwnedMutexGuard;
 
 use super::Service;
@@ -126,15 +126,37 @@ impl LockedSlot<'_> {
         operations: Vec<Operation>,
         peer_nonce: Option<PublicNonce>,
     ) -> Result<CertifiedStep, ClientError> {
+        let has_forward = operations.iter().any(starts_forward);
         let submission = self.client.submit(StepRequest {
             slot: self.state.slot,
             operations,
             note: self.calls.encode(),
             peer_nonce,
         });
-        let step = self.client.run_while_available(submission).await?;
+        let result = self.client.run_while_available(submission).await;
+        if has_forward && let Err(ClientError::Rejected(refusal @ Refusal::Policy(_))) = &result {
+            let reason = HtlcRefusal::from_rejection(refusal);
+            self.client.record_refused_forward(self.state.slot, reason);
+        }
+        let step = result?;
         self.state = step.state.clone();
         self.mark_changed();
         Ok(step)
+    }
+}
+
+/// Tells whether `operation` routes or offers a forward.
+fn starts_forward(operation: &Operation) -> bool {
+    match operation {
+        Operation::SignRemote { updates, .. } => updates.iter().any(|update| {
+            matches!(
+                update,
+                Update::Add {
+                    funding: (_, Backing::Forward(_)),
+                    ..
+                }
+            )
+        }),
+        other => matches!(other, Operation::RouteHtlc { .. }),
     }
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 
 use lnquorum_channel::{Htlc, Side};
+use lnquorum_client::{ClientError, HtlcRefusal};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Backing, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Source,
@@ -51,7 +52,7 @@ impl ChannelTask {
                 },
             )),
             Err(reason) => {
-                tracing::debug!(channel_id = %self.handle.id, htlc_id = htlc.id, reason, "refusing a forward");
+                self.record_refusal(reason);
                 self.node.client.abandon_htlc(self.handle.slot, htlc.id);
                 self.resolutions
                     .insert(htlc.id, Resolution::Fail(Evidence::Certified));
@@ -60,7 +61,7 @@ impl ChannelTask {
         result.ok()
     }
 
-    fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, &'static str> {
+    fn allocate_route(&self, htlc: &Htlc, instruction: Instruction) -> Result<Route, HtlcRefusal> {
         let Instruction::Forward {
             channel_id,
             amount_msat,
@@ -68,14 +69,14 @@ impl ChannelTask {
             ..
         } = instruction
         else {
-            return Err("the routing packet is malformed");
+            return Err(HtlcRefusal::InvalidPacket);
         };
         // A step that was not accepted has left its route behind.
         if let Some(route) = self.routes.get(&htlc.id).and_then(|entry| entry.route) {
             return Ok(route);
         }
         if self.has_admission_timed_out(htlc.id) {
-            return Err("the HTLC has waited too long for admission");
+            return Err(HtlcRefusal::AdmissionTimeout);
         }
         if let Some(reason) = self.node.find_htlc_overload() {
             return Err(reason);
@@ -90,7 +91,7 @@ impl ChannelTask {
         if amount_msat > htlc.amount_msat
             || htlc.cltv_expiry.saturating_sub(cltv_expiry) < min_gap_blocks
         {
-            return Err("the incoming HTLC does not cover the amount or the expiry gap");
+            return Err(HtlcRefusal::Uncovered);
         }
         check_offer_expiry(&self.node, cltv_expiry)?;
         self.check_unclaimable_forwards(amount_msat)?;
@@ -98,14 +99,15 @@ impl ChannelTask {
             .node
             .registry
             .find_by_id(&channel_id)
-            .ok_or("the outgoing channel is unknown")?;
+            .ok_or(HtlcRefusal::UnknownChannel)?;
         (self
             .node
             .client
             .request_forward_allowance(&self.state, htlc, outgoing.slot))
-        .map_err(
-            |_| "rule fee_reserve: the reserve, or the peer's quota of it, backs no more forwards",
-        )?;
+        .map_err(|error| match error {
+            ClientError::Rejected(refusal) => HtlcRefusal::from_rejection(&refusal),
+            _ => HtlcRefusal::UnknownChannel,
+        })?;
         Ok(Route {
             slot: outgoing.slot,
             ticket: outgoing.allocate_ticket()?,
@@ -116,7 +118,7 @@ impl ChannelTask {
 
     /// Bounds this channel's forwards that are not worth claiming at the current feerate, with a new
     /// one of `amount_msat`. A close loses them like dust.
-    fn check_unclaimable_forwards(&self, amount_msat: u64) -> Result<(), &'static str> {
+    fn check_unclaimable_forwards(&self, amount_msat: u64) -> Result<(), HtlcRefusal> {
         let limits = &self.node.client.get_settings().limits;
         let estimate = self.node.follower.get_fee_estimate();
         let min_claimable_sat =
@@ -128,7 +130,7 @@ impl ChannelTask {
         if is_unclaimable(&amount_msat)
             && (amount_msat + amounts.sum::<u64>()).div_ceil(1000) > limits.max_dust_exposure_sat
         {
-            return Err("the forwards that are not worth claiming exceed max_dust_exposure_sat");
+            return Err(HtlcRefusal::DustExposure);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bitcoin::Txid;
 use lnquorum_channel::wire::{ChannelId, Message};
 use lnquorum_channel::{MAX_HTLC_COUNT, Side, compute_payment_hash};
+use lnquorum_client::HtlcRefusal;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
     Channel, ChannelSetup, Evidence, Generation, Phase, Slot, SlotState, Ticket,
@@ -234,10 +235,10 @@ impl ChannelHandle {
     }
 
     /// Returns a new ticket, unless the channel cannot take another HTLC.
-    pub fn allocate_ticket(&self) -> Result<Ticket, &'static str> {
+    pub fn allocate_ticket(&self) -> Result<Ticket, HtlcRefusal> {
         let mut shared = self.shared.lock();
         if shared.get_phase() != ChannelPhase::Ready {
-            return Err("the outgoing channel is not ready");
+            return Err(HtlcRefusal::ChannelNotReady);
         }
         let offline_since = shared
             .usable_connection
@@ -246,10 +247,10 @@ impl ChannelHandle {
                 connection.get_close_time()
             });
         if offline_since.is_some_and(|instant| instant.elapsed() > OFFER_TIMEOUT) {
-            return Err("the outgoing peer is offline");
+            return Err(HtlcRefusal::PeerOffline);
         }
         if shared.routed_tickets.len() >= MAX_ROUTED_TICKET_COUNT {
-            return Err("the outgoing channel has too many routes");
+            return Err(HtlcRefusal::TooManyRoutes);
         }
         let ticket = shared.next_ticket;
         shared.insert_ticket(ticket);

@@ -4,9 +4,9 @@ use std::mem;
 use std::sync::atomic::Ordering;
 
 use lnquorum_channel::Side;
-use lnquorum_client::{Action, CertifiedStep, ClientError, Origin, StepRequest};
+use lnquorum_client::{Action, CertifiedStep, ClientError, HtlcRefusal, Origin, StepRequest};
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Evidence, Operation, Stage};
+use lnquorum_protocol::{Backing, Evidence, Operation, Stage};
 use tokio::time::{Instant, sleep};
 
 use super::plan::{Item, Plan};
@@ -43,6 +43,11 @@ impl ChannelTask {
             result = self.submit_plan(&plan).await;
         }
         let step = result?;
+        for item in &plan.items {
+            if matches!(item, Item::Cancel(offer) if matches!(offer.backing, Backing::Forward(_))) {
+                self.record_refusal(HtlcRefusal::OfferCancelled);
+            }
+        }
 
         let has_committed_offer = self.count_committed_offers() > committed_count;
         let Some(session) = &mut self.session else {
@@ -124,6 +129,7 @@ impl ChannelTask {
                 return Err("one of the two channels is closing");
             }
             check_offer_expiry(&self.node, offer.route.cltv_expiry)
+                .map_err(HtlcRefusal::get_description)
         };
         if let Some(deadline) = planner.add_own_updates(&updates, now, check_offer) {
             self.schedule_wakeup(deadline);
@@ -141,12 +147,18 @@ impl ChannelTask {
         let htlcs = planner.list_unrouted_htlcs(&self.resolutions, &self.note.instructions);
         for (htlc, instruction) in htlcs {
             if self.is_added_after_shutdown(htlc.id) {
+                self.record_refusal(HtlcRefusal::IncomingClosing);
                 self.resolutions
                     .insert(htlc.id, Resolution::Fail(Evidence::Certified));
             } else if let Some(route) = self.select_route(&htlc, instruction) {
                 planner.add_route(htlc.id, route);
             }
         }
+    }
+
+    /// Counts and logs a forward that this channel does not pass on.
+    pub(super) fn record_refusal(&self, reason: HtlcRefusal) {
+        (self.node.client).record_refused_forward(self.handle.slot, reason);
     }
 
     /// Counts our irrevocably committed HTLCs that the peer has not begun to remove.
@@ -225,6 +237,9 @@ impl ChannelTask {
                 Ok(_) => plan.items = trial,
                 Err(ClientError::Rejected(refusal)) if items.len() == 1 => {
                     tracing::debug!(channel_id = %self.handle.id, %refusal, "leaving an update out of the step");
+                    if matches!(items[0], Item::Route { .. }) {
+                        self.record_refusal(HtlcRefusal::from_rejection(&refusal));
+                    }
                     let retry_at = Instant::now() + LONG_RETRY_DELAY;
                     let (offers, resolutions) = (&mut self.offers, &mut self.resolutions);
                     (self.rejections).reject_item(&items[0], offers, resolutions, retry_at);

@@ -15,7 +15,7 @@ use serde_json::Value;
 use super::closing::{force_close, negotiate_close};
 use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request, decode_approval};
 use crate::channel::ChannelHandle;
-use crate::node::Node;
+use crate::node::{Node, get_offer_height};
 use crate::{opening, payments, reservations};
 use lnquorum_onchain::{OnChainError, WithdrawalError};
 
@@ -90,6 +90,8 @@ fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {
             .iter()
             .filter_map(|summary| summary.nearest_htlc_expiry)
             .min(),
+        htlc_refusal: (node.find_htlc_overload())
+            .or_else(|| get_offer_height(node, &node.client.get_settings()).err()),
         health: encode_answer(node.client.get_health())?,
     })
 }

@@ -111,6 +111,8 @@ pub struct NodeInfo {
     pub usable_channel_count: usize,
     /// The lowest expiry of a pending HTLC.
     pub nearest_htlc_expiry: Option<u32>,
+    /// Why a new HTLC would be refused now, whatever its route.
+    pub htlc_refusal: Option<lnquorum_client::HtlcRefusal>,
     /// The coordinator's health snapshot.
     pub health: serde_json::Value,
 }

@@ -16,6 +16,12 @@ use crate::{Epoch, Refusal, Request, Response, SignedEpoch};
 #[derive(Debug, Default)]
 pub struct ConnectionEpoch(Mutex<Option<Epoch>>);
 
+impl ConnectionEpoch {
+    pub(super) fn is_claimed(&self) -> bool {
+        self.0.lock().is_some()
+    }
+}
+
 impl Voter {
     /// Refuses the requests of a process that a later one has replaced. A claim waits for the guard,
     /// so every report after a claim has all votes of the processes before it.

@@ -34,6 +34,7 @@ mod voting;
 mod watchtower_passes;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use lnquorum_crypto::{CryptoError, GroupKeys, IdentityKey, PublicIdentity, VoteLockKeys};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -117,6 +118,8 @@ pub struct Voter {
     term_points: Mutex<TermPointCache>,
     anchor_fees: Mutex<anchor_fees::AnchorFees>,
     watchtower_passes: Mutex<Vec<(PublicIdentity, WatchtowerPass)>>,
+    /// The Unix time of the last status poll of a node or a gateway.
+    node_polled_at_s: AtomicU64,
 }
 
 impl Voter {
@@ -171,6 +174,7 @@ impl Voter {
             term_points: Mutex::default(),
             anchor_fees: Mutex::default(),
             watchtower_passes: Mutex::default(),
+            node_polled_at_s: AtomicU64::default(),
             cluster,
             index,
             keys,
@@ -354,11 +358,16 @@ impl Voter {
             Request::RecordWatchtowerPass(pass) => {
                 self.record_watchtower_pass(pass, context.sender)?
             }
-            Request::GetStatus => Response::Status(Box::new(VoterStatus {
-                time_s: Some(context.now_s),
-                ..self.get_status(context.ledger)
-            })),
-            Request::GetOverview => Response::Overview(self.compute_overview(context.ledger)),
+            Request::GetStatus => {
+                self.record_status_poll(context);
+                Response::Status(Box::new(VoterStatus {
+                    time_s: Some(context.now_s),
+                    ..self.get_status(context.ledger)
+                }))
+            }
+            Request::GetOverview => {
+                Response::Overview(self.compute_overview(context.ledger, context.now_s))
+            }
             Request::History(_) => {
                 return Err(Refusal::Invalid(InvalidRequest::HistoryRequest));
             }

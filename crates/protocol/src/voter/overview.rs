@@ -1,33 +1,43 @@
-//! The figures that an operator watches.
+//! A voter's answer to `GetOverview`.
 
-use super::Voter;
-use crate::Overview;
+use std::sync::atomic::Ordering;
+
+use super::{Context, Voter};
 use crate::ledger::LedgerView;
+use crate::{Overview, ValidationContext};
+
+/// A node polls the status four times a second. It counts as stopped after this long without a poll.
+const NODE_POLL_TIMEOUT_S: u64 = 5;
 
 impl Voter {
     /// Summarizes all channels. Unlike [`Voter::get_status`], it visits every slot.
-    pub fn compute_overview(&self, ledger: &dyn LedgerView) -> Overview {
-        let states = self.list_certified();
+    pub fn compute_overview(&self, ledger: &dyn LedgerView, now_s: u64) -> Overview {
+        let (states, settings) = (self.list_certified(), self.get_settings());
         let used_count = states.len() + self.count_archived_states();
-        let max_slot_count = u64::from(self.get_settings().limits.max_slot_count);
-        let mut overview = Overview {
-            free_slot_count: max_slot_count.saturating_sub(used_count as u64),
-            ..Overview::default()
+        let max_slot_count = u64::from(settings.limits.max_slot_count);
+        let validation_context = ValidationContext {
+            cluster: &self.cluster,
+            settings: &settings,
+            recovery_plan: None,
+            states: self,
+            ledger,
+            now_s,
         };
-        for channel in states
-            .iter()
-            .filter_map(|certified| certified.state.channel.as_ref())
-        {
-            if ledger
-                .get_spend(&channel.parameters().funding_outpoint)
-                .is_none()
-            {
-                overview.open_channel_count += 1;
-                overview.pending_htlc_count += channel.htlcs.len() as u64;
-                let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);
-                overview.nearest_htlc_expiry = expiries.chain(overview.nearest_htlc_expiry).min();
-            }
+        let polled_at_s = self.node_polled_at_s.load(Ordering::Relaxed);
+        Overview {
+            free_slot_count: max_slot_count.saturating_sub(used_count as u64),
+            channels: validation_context
+                .compute_channel_totals(states.iter().map(|certified| &*certified.state)),
+            fee_reserve: validation_context.get_fee_reserve_usage(),
+            tip_time_s: ledger.get_tip_time_s(),
+            has_active_node: now_s.abs_diff(polled_at_s) <= NODE_POLL_TIMEOUT_S,
         }
-        overview
+    }
+
+    /// Notes a status poll. Command-line tools use the node's key too, but claim no epoch.
+    pub(super) fn record_status_poll(&self, context: &Context) {
+        if context.connection_epoch.is_claimed() {
+            (self.node_polled_at_s).store(context.now_s, Ordering::Relaxed);
+        }
     }
 }

@@ -1,7 +1,10 @@
-//! `lnquorum status`: how many more failures the cluster can take, and what needs attention.
+//! `lnquorum status`: what the cluster can do now, and what needs attention.
 
+mod diagnosis;
 mod query;
 mod report;
+#[cfg(test)]
+mod tests;
 mod text;
 
 use std::io::IsTerminal;
@@ -12,6 +15,7 @@ use lnquorum_channel::wire::NodeKey;
 use lnquorum_protocol::Cluster;
 use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name};
 
+use self::diagnosis::Diagnosis;
 use self::report::StatusReport;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,21 +35,35 @@ pub struct Args {
     watch: bool,
 }
 
+/// The output. `docs/monitoring.md` describes its JSON keys.
+#[derive(serde::Serialize)]
+struct Status {
+    #[serde(flatten)]
+    diagnosis: Diagnosis,
+    #[serde(flatten)]
+    report: StatusReport,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let directory = CoordinatorDirectory::load(&args.dir)?;
     let cluster = Cluster::new(directory.manifest.clone())?;
     let node_id = find_node_id(&args.dir, &directory);
+    let names = directory.load_key_names()?;
     super::block_on(async {
         loop {
             let (answers, node) = tokio::join!(
-                query::query_voters(&directory),
+                query::query_voters(&directory, &cluster),
                 query::query_node(&args.dir)
             );
-            let report = StatusReport::build(&cluster, answers, node, node_id.clone());
+            let report = StatusReport::build(&cluster, &names, answers, node, node_id.clone());
+            let status = Status {
+                diagnosis: Diagnosis::from_report(&report),
+                report,
+            };
             match (args.json, args.watch && std::io::stdout().is_terminal()) {
-                (true, _) => println!("{}", serde_json::to_string(&report)?),
-                (false, true) => print!("{CLEAR_SCREEN}{report}"),
-                (false, false) => print!("{report}"),
+                (true, _) => println!("{}", serde_json::to_string(&status)?),
+                (false, true) => print!("{CLEAR_SCREEN}{status}"),
+                (false, false) => print!("{status}"),
             }
             if !args.watch || !lnquorum_device::output::is_output_open() {
                 return Ok(());

@@ -4,15 +4,19 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use lnquorum_client::Health;
+use lnquorum_client::{Health, HtlcRefusal};
 use lnquorum_crypto::PublicIdentity;
 use lnquorum_node::control::ControlClient;
 use lnquorum_protocol::history::{HistoryProgress, HistoryRequest, HistoryResponse};
-use lnquorum_protocol::{Overview, Request, Response, VoterStatus};
-use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, Name, read_toml};
-use lnquorum_transport::{Connection, Endpoint};
+use lnquorum_protocol::{Act, Cluster, Overview, Request, Response, Settings, VoterStatus};
+use lnquorum_setup::{
+    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, Name, get_unix_time_s, read_toml,
+};
+use lnquorum_transport::{Connection, Endpoint, Limits, ReceiveError};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Several heartbeat intervals of any release.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// What one voter says about itself.
 pub struct VoterAnswer {
@@ -20,29 +24,53 @@ pub struct VoterAnswer {
     pub overview: Overview,
     pub history: HistoryProgress,
     pub round_trip: Duration,
+    /// Its current settings, from the manifest or a verified amendment.
+    pub settings: Settings,
+    /// How far its clock is ahead of this host's.
+    pub clock_offset_s: Option<i64>,
+}
+
+/// What the node has observed.
+pub struct NodeAnswer {
+    pub health: Health,
+    pub htlc_refusal: Option<HtlcRefusal>,
+}
+
+struct Endpoints {
+    query: Endpoint,
+    /// Its connections send no heartbeat, which a voter of another release would refuse.
+    silent: Endpoint,
 }
 
 /// Asks all voters at once. An entry is `None` for a voter that dials out, which has no address.
 pub async fn query_voters(
     directory: &CoordinatorDirectory,
+    cluster: &Cluster,
 ) -> Vec<Option<anyhow::Result<VoterAnswer>>> {
     let voters = &directory.manifest.roster.voters;
-    let endpoint = &Endpoint::new(
-        directory.identity.ed25519_seed(),
-        voters.iter().map(|voter| voter.signing_key),
-    );
+    let build_endpoint = |limits| {
+        let keys = voters.iter().map(|voter| voter.signing_key);
+        Endpoint::new(directory.identity.ed25519_seed(), keys).with_limits(limits)
+    };
+    let endpoints = &Endpoints {
+        query: build_endpoint(Limits::default()),
+        silent: build_endpoint(Limits {
+            heartbeat_interval: QUERY_TIMEOUT,
+            ..Limits::default()
+        }),
+    };
     let queries =
         voters
             .iter()
             .zip(directory.voter_addresses())
             .map(|(voter, address)| async move {
-                Some(run_with_timeout(query_voter(endpoint, voter, address?)).await)
+                Some(run_with_timeout(query_voter(cluster, endpoints, voter, address?)).await)
             });
     futures::future::join_all(queries).await
 }
 
 /// Asks the node whose directory is `directory` or its `node` subdirectory, if there is one.
-pub async fn query_node(directory: &Path) -> Option<anyhow::Result<Health>> {
+pub async fn query_node(directory: &Path) -> Option<anyhow::Result<NodeAnswer>> {
     let candidates = [directory.to_owned(), directory.join(Name::Node.to_string())];
     let (address, node_directory) = candidates.into_iter().find_map(|candidate| {
         let config: CoordinatorConfig = read_toml(&candidate.join(CONFIG_FILE)).ok()?;
@@ -53,7 +81,10 @@ pub async fn query_node(directory: &Path) -> Option<anyhow::Result<Health>> {
             .await?
             .get_info()
             .await?;
-        Ok(serde_json::from_value(info.health)?)
+        Ok(NodeAnswer {
+            health: serde_json::from_value(info.health)?,
+            htlc_refusal: info.htlc_refusal,
+        })
     };
     Some(run_with_timeout(query).await)
 }
@@ -66,17 +97,26 @@ async fn run_with_timeout<T>(query: impl Future<Output = anyhow::Result<T>>) -> 
 }
 
 async fn query_voter(
-    endpoint: &Endpoint,
+    cluster: &Cluster,
+    endpoints: &Endpoints,
     voter: &PublicIdentity,
     address: String,
 ) -> anyhow::Result<VoterAnswer> {
-    let mut connection = endpoint
-        .connect(address.as_str(), voter.signing_key)
-        .await
-        .context(address)?;
+    let connect = async |endpoint: &Endpoint| {
+        let result = endpoint.connect(address.as_str(), voter.signing_key).await;
+        result.with_context(|| address.clone())
+    };
+    let mut connection = connect(&endpoints.query).await?;
     let start = Instant::now();
-    let status = call_voter(&mut connection, Request::GetStatus).await?;
-    let round_trip = start.elapsed();
+    let status = call_voter(&mut connection, Request::GetStatus).await;
+    let (round_trip, host_time_s) = (start.elapsed(), get_unix_time_s());
+    if status
+        .as_ref()
+        .is_err_and(|error| error.is::<ReceiveError>())
+    {
+        check_frame_version(connect(&endpoints.silent).await?).await?;
+    }
+    let status = status?;
     let overview = call_voter(&mut connection, Request::GetOverview).await?;
     let history = call_voter(
         &mut connection,
@@ -89,6 +129,9 @@ async fn query_voter(
             Response::Overview(overview),
             Response::History(HistoryResponse::Progress(history)),
         ) => Ok(VoterAnswer {
+            settings: query_settings(cluster, &mut connection, status.settings_version).await?,
+            clock_offset_s: (status.time_s)
+                .map(|time_s| time_s.checked_signed_diff(host_time_s).unwrap_or(i64::MAX)),
             status: *status,
             overview,
             history,
@@ -96,6 +139,34 @@ async fn query_voter(
         }),
         _ => bail!("a response does not match its request"),
     }
+}
+
+/// Fails if the voter's heartbeats on a new `connection` have another frame version. Such a voter
+/// closes a connection at its first request, usually before it has sent any frame.
+async fn check_frame_version(mut connection: Connection) -> Result<(), ReceiveError> {
+    match tokio::time::timeout(HEARTBEAT_TIMEOUT, connection.receiver.receive()).await {
+        Ok(Err(error @ ReceiveError::UnsupportedVersion(_))) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Returns the settings with `version`, or later ones if the voter has been amended meanwhile.
+async fn query_settings(
+    cluster: &Cluster,
+    connection: &mut Connection,
+    version: u32,
+) -> anyhow::Result<Settings> {
+    let Some(after_version) = version.checked_sub(1) else {
+        return Ok(cluster.manifest().settings.clone());
+    };
+    let response = call_voter(connection, Request::GetAmendments { after_version }).await?;
+    if let Response::Amendments(amendments) = response
+        && let Some(approval) = amendments.last()
+        && let Act::Amend(settings) = approval.verify(cluster)?
+    {
+        return Ok(settings.clone());
+    }
+    bail!("the voter sent no amendment for its settings version {version}")
 }
 
 async fn call_voter(connection: &mut Connection, request: Request) -> anyhow::Result<Response> {

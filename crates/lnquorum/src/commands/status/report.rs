@@ -1,20 +1,19 @@
 //! The status of a cluster, combined from the voters' answers and the node's observations.
 
-use std::collections::BTreeMap;
-
-use lnquorum_client::{Health, VoterHealth, VoterState};
+use lnquorum_client::{HtlcRefusal, VoterHealth, VoterState};
 use lnquorum_protocol::history::HistoryProgress;
-use lnquorum_protocol::{Cluster, WatchtowerPass};
-use lnquorum_setup::Name;
+use lnquorum_protocol::{Cluster, FeeReserveUsage, Limits, WatchtowerPass};
+use lnquorum_setup::{KeyNames, Name, get_unix_time_s};
 use serde::Serialize;
 
-use super::query::VoterAnswer;
+use super::query::{NodeAnswer, VoterAnswer};
 
 /// A voter whose bitcoind answers but gets no blocks falls further behind than this.
 const MAX_LEDGER_LAG_BLOCKS: u64 = 6;
+/// Half of the least validity that a charge has when devices are asked to sign for it.
+pub const MAX_CLOCK_SKEW_S: u64 = 300;
 
-/// The output of `status --json`. `docs/operations.md` describes its keys.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct StatusReport {
     /// The Lightning node id, if `--dir` leads to the node.
     pub node_id: Option<String>,
@@ -23,7 +22,7 @@ pub struct StatusReport {
     pub witness_count: usize,
     pub update_quorum: usize,
     pub close_quorum: usize,
-    /// Voters that vote, have a current ledger view and were not caught lying.
+    /// Voters that vote, have a current ledger view and a correct clock, and were not caught lying.
     pub healthy_voter_count: usize,
     /// Further failures that updates survive; negative below the quorum.
     pub update_margin: isize,
@@ -40,9 +39,51 @@ pub struct StatusReport {
     pub disputes: Vec<(Name, Name)>,
     /// Whether a watchtower's last pass is recent enough for new HTLCs.
     pub has_current_watchtower: bool,
-    /// The last pass of each watchtower that has one, by public key.
-    pub watchtowers: BTreeMap<String, WatchtowerPass>,
+    /// Every watchtower key of the current settings.
+    pub watchtowers: Vec<WatchtowerRow>,
+    /// Whether the node answers, or K voters are polled by a node or a gateway.
+    pub has_active_node: bool,
+    /// Why the node refuses every new HTLC now.
+    pub current_refusal: Option<HtlcRefusal>,
+    /// Why the node has refused forwards in the last minute.
+    pub recent_refusals: Vec<HtlcRefusal>,
+    pub limits: Option<CurrentLimits>,
+    pub fee_reserve: Option<FeeReserveUsage>,
+    /// How far this host's clock is ahead of the voters' median.
+    pub host_clock_offset_s: i64,
     pub voters: Vec<VoterRow>,
+}
+
+#[derive(Serialize)]
+pub struct CurrentLimits {
+    pub settings_version: u32,
+    pub suspended: bool,
+    #[serde(flatten)]
+    pub limits: Limits,
+}
+
+#[derive(Serialize)]
+pub struct WatchtowerRow {
+    /// `None` for a key that an amendment has added.
+    pub name: Option<Name>,
+    pub key: String,
+    /// The name, or else the start of the key.
+    #[serde(skip)]
+    pub label: String,
+    pub is_current: bool,
+    /// The last pass that K voters confirm.
+    pub last_pass: Option<WatchtowerPass>,
+    pub pass_age_s: Option<u64>,
+}
+
+/// What each voter is compared with.
+struct Baseline {
+    step_count: Option<u64>,
+    ledger_height: Option<u64>,
+    /// How far the voters' median clock is ahead of this host's.
+    clock_offset_s: i64,
+    /// The Unix time on that clock.
+    now_s: u64,
 }
 
 #[derive(Serialize)]
@@ -57,6 +98,10 @@ pub struct VoterRow {
     pub ledger_height: Option<u32>,
     /// Whether its ledger view is stale, or far behind that of the others.
     pub is_ledger_stale: bool,
+    /// The age of the timestamp of its newest block.
+    pub ledger_tip_age_s: Option<u64>,
+    /// How far its clock is ahead of the voters' median.
+    pub clock_offset_s: Option<i64>,
     pub settings_version: Option<u32>,
     pub history: Option<HistoryProgress>,
     pub fault_count: u64,
@@ -66,14 +111,15 @@ pub struct VoterRow {
 impl StatusReport {
     pub fn build(
         cluster: &Cluster,
+        names: &KeyNames,
         results: Vec<Option<anyhow::Result<VoterAnswer>>>,
-        node: Option<anyhow::Result<Health>>,
+        node: Option<anyhow::Result<NodeAnswer>>,
         node_id: Option<String>,
     ) -> Self {
         let (threshold, quorums) = (cluster.threshold(), cluster.quorums());
         let node =
             node.unwrap_or_else(|| Err(anyhow::anyhow!("--dir is not the node's directory")));
-        let health = node.as_ref().ok();
+        let health = node.as_ref().ok().map(|node| &node.health);
         let answers: Vec<&VoterAnswer> = results.iter().flatten().flatten().collect();
         let select = |get_value: fn(&VoterAnswer) -> Option<u64>| {
             select_kth_highest(
@@ -87,41 +133,69 @@ impl StatusReport {
         let intact_answers = (answers.iter()).filter(|answer| !answer.status.has_lost_state);
         let has_k_answers = intact_answers.count() >= usize::from(threshold.k());
         let get_name = |index| Name::from_voter_index(threshold, index);
+        let get_observed = |index: u8| health?.voters.get(usize::from(index));
+        let offsets_s = (0..)
+            .zip(&results)
+            .filter_map(|(index, result)| get_clock_offset_s(result.as_ref(), get_observed(index)));
+        let clock_offset_s = select_median_offset_s(offsets_s);
+        let baseline = Baseline {
+            step_count,
+            ledger_height,
+            clock_offset_s,
+            now_s: get_unix_time_s().saturating_add_signed(clock_offset_s),
+        };
         let voters: Vec<VoterRow> = (0..)
             .zip(&results)
             .map(|(index, result)| {
-                let observed = health.and_then(|health| health.voters.get(usize::from(index)));
                 VoterRow::build(
                     get_name(index),
                     result.as_ref(),
-                    observed,
-                    step_count,
-                    ledger_height,
+                    get_observed(index),
+                    &baseline,
                 )
             })
             .collect();
         let healthy_voter_count = voters.iter().filter(|voter| voter.is_healthy()).count();
         let statuses = Vec::from_iter(answers.iter().map(|answer| &answer.status));
-        let watchtowers: BTreeMap<_, _> = (statuses
+        // An approved amendment may never have been submitted, so one voter's copy proves nothing.
+        let settings_version = select(|answer| Some(answer.settings.version.into()));
+        let settings = (answers.iter().map(|answer| &answer.settings))
+            .find(|settings| Some(settings.version.into()) == settings_version);
+        let watchtower_keys = settings
             .iter()
-            .flat_map(|status| &status.watchtower_passes))
-        .filter_map(|(key, _)| {
-            let pass =
+            .flat_map(|settings| &settings.watchtower_keys);
+        let watchtowers = Vec::from_iter(watchtower_keys.map(|key| {
+            let last_pass =
                 WatchtowerPass::select_confirmed(statuses.iter().copied(), key, threshold.k());
-            Some((key.to_string(), pass?))
-        })
-        .collect();
-        let is_current = |pass: &WatchtowerPass| {
-            ledger_height.is_some_and(|height| pass.is_current(height as u32))
-        };
+            WatchtowerRow {
+                name: names.find_name(key),
+                key: key.to_string(),
+                label: names.format_key(key),
+                is_current: (last_pass.zip(ledger_height))
+                    .is_some_and(|(pass, height)| pass.is_current(height as u32)),
+                last_pass,
+                pass_age_s: last_pass.map(|pass| pass.compute_age_s(baseline.now_s)),
+            }
+        }));
         Self {
             node_id,
             // The node also hears the voters that dial out.
             has_current_watchtower: match health.filter(|_| !has_k_answers) {
                 Some(health) => health.has_current_watchtower,
-                None => watchtowers.values().any(is_current),
+                None => watchtowers.iter().any(|row| row.is_current),
             },
             watchtowers,
+            has_active_node: health.is_some()
+                || select(|answer| Some(answer.overview.has_active_node.into())) == Some(1),
+            current_refusal: node.as_ref().ok().and_then(|node| node.htlc_refusal),
+            recent_refusals: health.map_or_else(Vec::new, |health| health.recent_refusals.clone()),
+            limits: settings.map(|settings| CurrentLimits {
+                settings_version: settings.version,
+                suspended: settings.suspended,
+                limits: settings.limits.clone(),
+            }),
+            fee_reserve: select_fee_reserve(&answers, threshold.k()),
+            host_clock_offset_s: clock_offset_s.saturating_neg(),
             threshold: threshold.k(),
             device_count: threshold.n(),
             witness_count: voters.len() - usize::from(threshold.n()),
@@ -131,14 +205,14 @@ impl StatusReport {
             update_margin: healthy_voter_count as isize - quorums.update as isize,
             close_margin: healthy_voter_count as isize - quorums.close as isize,
             ledger_height,
-            open_channel_count: select(|answer| Some(answer.overview.open_channel_count))
+            open_channel_count: select(|answer| Some(answer.overview.channels.open_channel_count))
                 .filter(|_| has_k_answers),
-            pending_htlc_count: select(|answer| Some(answer.overview.pending_htlc_count))
+            pending_htlc_count: select(|answer| Some(answer.overview.channels.pending_htlc_count))
                 .filter(|_| has_k_answers),
             // The minimum, so that no voter can hide a deadline.
             nearest_htlc_expiry: answers
                 .iter()
-                .filter_map(|answer| answer.overview.nearest_htlc_expiry)
+                .filter_map(|answer| answer.overview.channels.nearest_htlc_expiry)
                 .min(),
             free_slot_count: health.map(|health| health.free_slot_count),
             slot_pool_error: health.and_then(|health| health.slot_pool_error.clone()),
@@ -156,8 +230,7 @@ impl VoterRow {
         name: Name,
         result: Option<&anyhow::Result<VoterAnswer>>,
         observed: Option<&VoterHealth>,
-        cluster_step_count: Option<u64>,
-        cluster_height: Option<u64>,
+        baseline: &Baseline,
     ) -> Self {
         let answer = result.and_then(|result| result.as_ref().ok());
         let status = answer.map(|answer| &answer.status);
@@ -185,13 +258,18 @@ impl VoterRow {
                 .map(|error| format!("{error:#}")),
             round_trip_ms: answer.map(|answer| answer.round_trip.as_micros() as f64 / 1000.0),
             step_count,
-            lag_step_count: cluster_step_count
+            lag_step_count: baseline
+                .step_count
                 .zip(step_count)
                 .map(|(expected, actual)| expected.saturating_sub(actual)),
             ledger_height,
             is_ledger_stale: ledger_height.is_none_or(|height| {
-                Some(u64::from(height) + MAX_LEDGER_LAG_BLOCKS) < cluster_height
+                Some(u64::from(height) + MAX_LEDGER_LAG_BLOCKS) < baseline.ledger_height
             }),
+            ledger_tip_age_s: (answer.and_then(|answer| answer.overview.tip_time_s))
+                .map(|time_s| baseline.now_s.saturating_sub(time_s)),
+            clock_offset_s: get_clock_offset_s(result, observed)
+                .map(|offset_s| offset_s.saturating_sub(baseline.clock_offset_s)),
             settings_version: status.map(|status| status.settings_version),
             history: answer.map(|answer| answer.history),
             fault_count: observed.map_or(0, |observed| observed.fault_count),
@@ -203,9 +281,60 @@ impl VoterRow {
         matches!(self.state, Some(VoterState::Ready | VoterState::Slow))
     }
 
-    fn is_healthy(&self) -> bool {
-        self.is_voting() && self.fault_count == 0 && !self.is_ledger_stale
+    pub fn is_starting(&self) -> bool {
+        self.state == Some(VoterState::Starting)
     }
+
+    /// Tells whether the voter counts toward a quorum.
+    pub fn is_usable(&self) -> bool {
+        self.is_voting() && self.fault_count == 0
+    }
+
+    pub fn has_wrong_clock(&self) -> bool {
+        self.clock_offset_s.map(i64::unsigned_abs) > Some(MAX_CLOCK_SKEW_S)
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.is_usable() && !self.is_ledger_stale && !self.has_wrong_clock()
+    }
+}
+
+/// Returns how far a voter's clock is ahead of this host's, which is also the node's.
+fn get_clock_offset_s(
+    result: Option<&anyhow::Result<VoterAnswer>>,
+    observed: Option<&VoterHealth>,
+) -> Option<i64> {
+    match result {
+        Some(Ok(answer)) => answer.clock_offset_s,
+        _ => observed?.clock_offset_s,
+    }
+}
+
+/// Returns the median of `offsets_s` that is nearest to 0, so that this host's clock breaks a tie.
+fn select_median_offset_s(offsets_s: impl Iterator<Item = i64>) -> i64 {
+    let mut offsets_s = Vec::from_iter(offsets_s);
+    offsets_s.sort_unstable();
+    match offsets_s.len() {
+        0 => 0,
+        count => 0.clamp(offsets_s[(count - 1) / 2], offsets_s[count / 2]),
+    }
+}
+
+/// Returns the K-th highest of each figure, if K voters know the balance.
+fn select_fee_reserve(answers: &[&VoterAnswer], k: u8) -> Option<FeeReserveUsage> {
+    let reserves = Vec::from_iter(
+        answers
+            .iter()
+            .filter_map(|answer| answer.overview.fee_reserve),
+    );
+    let select = |get_value: fn(&FeeReserveUsage) -> u64| {
+        select_kth_highest(reserves.iter().map(get_value), k).filter(|_| reserves.len() >= k.into())
+    };
+    Some(FeeReserveUsage {
+        balance_sat: select(|reserve| reserve.balance_sat)?,
+        allowance_limit_sat: select(|reserve| reserve.allowance_limit_sat)?,
+        allowance_total_sat: select(|reserve| reserve.allowance_total_sat)?,
+    })
 }
 
 /// Returns the K-th highest value, which K-1 byzantine voters cannot raise, or the lowest of fewer than K.
@@ -218,6 +347,21 @@ fn select_kth_highest(values: impl Iterator<Item = u64>, k: u8) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn minority_of_wrong_clocks_does_not_move_the_median() {
+        for (offsets_s, expected_s) in [
+            (&[i64::MAX, 7, i64::MIN, 8, 7][..], 7),
+            (&[259_200, 1], 1),
+            (&[-259_200, -1], -1),
+            (&[], 0),
+        ] {
+            assert_eq!(
+                select_median_offset_s(offsets_s.iter().copied()),
+                expected_s
+            );
+        }
+    }
 
     #[test]
     fn byzantine_voters_cannot_make_honest_voters_look_behind() {

@@ -6,7 +6,60 @@ use lnquorum_client::VoterState;
 
 use lnquorum_protocol::WATCHTOWER_LAG_BLOCKS;
 
-use super::report::{StatusReport, VoterRow};
+use super::Status;
+use super::diagnosis::{Diagnosis, Problem, Verdict};
+use super::report::{MAX_CLOCK_SKEW_S, StatusReport, VoterRow, WatchtowerRow};
+
+impl Display for Status {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        write!(output, "{}\n{}", self.diagnosis, self.report)
+    }
+}
+
+/// The verdicts and the most severe problem, then a line for each other problem.
+impl Display for Diagnosis {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let Some((first, others)) = self.problems.split_first() else {
+            return writeln!(output, "The cluster can forward, close and punish.");
+        };
+        let [forward, close, punish] =
+            [self.can_forward, self.can_close, self.can_punish].map(|verdict| match verdict {
+                Verdict::Yes => "can",
+                Verdict::Limited => "can only PARTLY",
+                Verdict::Unknown => "MAY FAIL to",
+                Verdict::No => "CANNOT",
+            });
+        writeln!(
+            output,
+            "The cluster {forward} forward, {close} close and {punish} punish: {first}"
+        )?;
+        (others.iter()).try_for_each(|problem| writeln!(output, "Also, {problem}"))
+    }
+}
+
+impl Display for Problem {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        write!(output, "{}; {}.", self.reason, self.remedy)
+    }
+}
+
+impl Display for WatchtowerRow {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let Some((pass, age_s)) = self.last_pass.zip(self.pass_age_s) else {
+            return write!(output, "{}: NO pass", self.label);
+        };
+        let state = if self.is_current { "" } else { "LAGS, " };
+        write!(
+            output,
+            "{}: {state}last pass {age_s} s ago, at height {}",
+            self.label, pass.height
+        )?;
+        match pass.failing_channel_count {
+            0 => Ok(()),
+            count => write!(output, ", FAILING on {count} channels"),
+        }
+    }
+}
 
 impl Display for StatusReport {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
@@ -39,6 +92,16 @@ impl Display for StatusReport {
                 "Watchtowers   NONE has a pass in the last {WATCHTOWER_LAG_BLOCKS} blocks, so new HTLCs are refused; start one, or check its log"
             )?,
         }
+        for watchtower in &self.watchtowers {
+            writeln!(output, "              {watchtower}")?;
+        }
+        if let Some(reserve) = self.fee_reserve {
+            writeln!(
+                output,
+                "Fee reserve   {} sat; allowances use {} of {} sat",
+                reserve.balance_sat, reserve.allowance_total_sat, reserve.allowance_limit_sat
+            )?;
+        }
         let (channel_count, htlc_count) = (
             format_optional(self.open_channel_count),
             format_optional(self.pending_htlc_count),
@@ -65,7 +128,7 @@ impl Display for StatusReport {
         }
         writeln!(
             output,
-            "\nVOTER      STATE     ROUND TRIP  LAG (STEPS)   HEIGHT  SECRETS TO COPY"
+            "\nVOTER      STATE     ROUND TRIP  LAG (STEPS)   HEIGHT   TIP AGE      CLOCK  SECRETS TO COPY"
         )?;
         self.voters
             .iter()
@@ -125,6 +188,16 @@ impl StatusReport {
         notes.extend(stale_voters.map(|VoterRow { name, .. }| {
             format!("{name} has a STALE ledger view, and is not counted as healthy; check its bitcoind and its log")
         }));
+        let skewed_voters = self.voters.iter().filter(|voter| voter.has_wrong_clock());
+        notes.extend(skewed_voters.map(|VoterRow { name, .. }| {
+            format!("{name} has a wrong CLOCK, and is not counted as healthy; synchronize it")
+        }));
+        if self.host_clock_offset_s.unsigned_abs() > MAX_CLOCK_SKEW_S {
+            notes.push(format!(
+                "This host's CLOCK is {:+} s from the voters' median; synchronize it, or theirs",
+                self.host_clock_offset_s
+            ));
+        }
         notes.extend(self.disputes.iter().map(|(first, second)| {
             format!("{first} and {second} are in DISPUTE: they signed different points, so one is faulty")
         }));
@@ -145,12 +218,14 @@ impl StatusReport {
 fn write_row(output: &mut Formatter<'_>, voter: &VoterRow) -> fmt::Result {
     let state = match voter.state {
         _ if voter.fault_count > 0 => "FAULTY".into(),
+        _ if voter.is_voting() && voter.has_wrong_clock() => "CLOCK".into(),
+        _ if voter.is_voting() && voter.is_ledger_stale => "STALE".into(),
         Some(state) => format!("{state:?}").to_lowercase(),
         None => "unknown".into(),
     };
     writeln!(
         output,
-        "{:<10} {state:<9} {:>10} {:>12} {:>8} {:>16}",
+        "{:<10} {state:<9} {:>10} {:>12} {:>8} {:>9} {:>10} {:>16}",
         voter.name,
         format_optional(
             voter
@@ -159,6 +234,12 @@ fn write_row(output: &mut Formatter<'_>, voter: &VoterRow) -> fmt::Result {
         ),
         format_optional(voter.lag_step_count),
         format_optional(voter.ledger_height),
+        format_optional(voter.ledger_tip_age_s.map(|age_s| format!("{age_s} s"))),
+        format_optional(
+            voter
+                .clock_offset_s
+                .map(|offset_s| format!("{offset_s:+} s"))
+        ),
         format_optional(voter.history.map(|history| history.missing_count)),
     )
 }

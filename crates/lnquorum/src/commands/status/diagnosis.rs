@@ -1,0 +1,254 @@
+//! Whether the cluster can forward, close and punish now, and what prevents it.
+
+use lnquorum_client::{HtlcRefusal, RefusalScope};
+use lnquorum_protocol::MAX_TIP_AGE_S;
+use lnquorum_setup::Name;
+use serde::Serialize;
+
+use self::Verdict::{Limited, No, Unknown, Yes};
+use super::report::{StatusReport, VoterRow};
+
+/// At the default poll interval, a running watchtower completes a pass every 10 s.
+const MAX_PASS_AGE_S: u64 = 300;
+
+/// Whether the cluster can do one thing, from the best answer to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Yes,
+    /// In some cases only.
+    Limited,
+    /// The processes that know cannot be asked.
+    Unknown,
+    No,
+}
+
+/// The keys of `status --json` that the first line of the text summarizes.
+#[derive(Serialize)]
+pub struct Diagnosis {
+    pub can_forward: Verdict,
+    pub can_close: Verdict,
+    pub can_punish: Verdict,
+    /// The most severe first, and among equals a cause before its effects.
+    pub problems: Vec<Problem>,
+}
+
+#[derive(Serialize)]
+pub struct Problem {
+    pub code: &'static str,
+    pub reason: String,
+    pub remedy: &'static str,
+    /// What it leaves of forwarding, closing and punishing.
+    #[serde(skip)]
+    verdicts: [Verdict; 3],
+}
+
+impl Diagnosis {
+    pub fn from_report(report: &StatusReport) -> Self {
+        // Without a quorum, the voters' reports on everything else are incomplete.
+        let mut problems = match report.check_close_quorum() {
+            Some(problem) => vec![problem],
+            None => report.list_problems(),
+        };
+        problems.sort_by_key(|problem| std::cmp::Reverse(problem.verdicts.into_iter().max()));
+        let [can_forward, can_close, can_punish] = std::array::from_fn(|index| {
+            let verdicts = problems.iter().map(|problem| problem.verdicts[index]);
+            verdicts.max().unwrap_or(Yes)
+        });
+        Self {
+            can_forward,
+            can_close,
+            can_punish,
+            problems,
+        }
+    }
+}
+
+impl Problem {
+    fn from_refusal(refusal: HtlcRefusal, verdicts: [Verdict; 3]) -> Self {
+        Self {
+            code: refusal.name(),
+            reason: refusal.to_string(),
+            remedy: refusal.get_remedy(),
+            verdicts,
+        }
+    }
+}
+
+impl StatusReport {
+    fn list_problems(&self) -> Vec<Problem> {
+        let is_suspended = self.limits.as_ref().is_some_and(|limits| limits.suspended);
+        let checks = [
+            self.check_quorum("update", self.update_quorum, [No, Yes, Yes]),
+            self.check_node(),
+            self.check_watchtowers(),
+            is_suspended.then(|| Problem::from_refusal(HtlcRefusal::Suspended, [No, Yes, Yes])),
+            self.check_signers(),
+            self.check_fee_reserve(),
+        ];
+        let mut problems = Vec::from_iter(checks.into_iter().flatten());
+        for problem in self.list_node_refusals() {
+            if problems.iter().all(|other| other.code != problem.code) {
+                problems.push(problem);
+            }
+        }
+        problems
+    }
+
+    fn check_close_quorum(&self) -> Option<Problem> {
+        self.check_quorum("close", self.close_quorum, [No; 3])
+    }
+
+    fn check_quorum(&self, name: &str, quorum: usize, verdicts: [Verdict; 3]) -> Option<Problem> {
+        let (count, worst) = find_shortage(self.voters.iter(), quorum, VoterRow::is_usable)?;
+        Some(Problem {
+            code: HtlcRefusal::NoQuorum.name(),
+            reason: format!("{count} voters are known to vote, but the {name} quorum is {quorum}"),
+            remedy: match worst {
+                Unknown => {
+                    "run `status` with the directory of a running node, which hears the voters that dial out"
+                }
+                _ if self.voters.iter().any(VoterRow::is_starting) => {
+                    "start the missing voters, and the node or a watchtower, which relays their reports"
+                }
+                _ => HtlcRefusal::NoQuorum.get_remedy(),
+            },
+            verdicts: verdicts.map(|verdict| verdict.min(worst)),
+        })
+    }
+
+    fn check_node(&self) -> Option<Problem> {
+        (!self.has_active_node).then(|| Problem {
+            code: "no_node",
+            reason: "no node or gateway is connected to the voters".into(),
+            remedy: "start it, or check its log",
+            verdicts: [No, Yes, Yes],
+        })
+    }
+
+    fn check_watchtowers(&self) -> Option<Problem> {
+        if !self.has_current_watchtower {
+            // The node closes and punishes too, but cannot pay for the claim of an HTLC.
+            let verdict = if self.has_active_node { Limited } else { No };
+            return Some(Problem::from_refusal(
+                HtlcRefusal::NoWatchtower,
+                [No, verdict, verdict],
+            ));
+        }
+        let current = || self.watchtowers.iter().filter(|row| row.is_current);
+        let age_s = current().filter_map(|row| row.pass_age_s).min()?;
+        if age_s > MAX_PASS_AGE_S {
+            let verdict = if self.has_active_node {
+                Limited
+            } else {
+                Unknown
+            };
+            return Some(Problem {
+                code: "silent_watchtowers",
+                reason: format!("no watchtower has completed a pass for {age_s} s"),
+                remedy: HtlcRefusal::NoWatchtower.get_remedy(),
+                verdicts: [Yes, verdict, verdict],
+            });
+        }
+        let failing_count = (current().filter(|row| row.pass_age_s <= Some(MAX_PASS_AGE_S)))
+            .filter_map(|row| Some(row.last_pass?.failing_channel_count))
+            .min()?;
+        (failing_count > 0).then(|| Problem {
+            code: "failing_watchtowers",
+            reason: format!("every watchtower fails on at least {failing_count} channels"),
+            remedy: "read their logs, and check the fee reserve",
+            verdicts: [Yes, Limited, Limited],
+        })
+    }
+
+    fn check_signers(&self) -> Option<Problem> {
+        let devices = (self.voters.iter()).filter(|voter| matches!(voter.name, Name::Device(_)));
+        let can_sign =
+            |voter: &VoterRow| voter.is_healthy() && voter.ledger_tip_age_s <= Some(MAX_TIP_AGE_S);
+        let threshold = usize::from(self.threshold);
+        let (count, verdict) = find_shortage(devices.clone(), threshold, can_sign)?;
+        let has_ledger = |voter: &VoterRow| voter.is_usable() && !voter.is_ledger_stale;
+        // Devices check fees and wallet inputs against their ledger view.
+        let claim_verdict = find_shortage(devices, threshold, has_ledger).map_or(Yes, |_| Limited);
+        Some(Problem {
+            code: "too_few_signers",
+            reason: format!(
+                "{count} devices have a recent block and a correct clock, but a new HTLC needs {threshold}"
+            ),
+            remedy: "check the devices' bitcoinds and clocks",
+            verdicts: [verdict, claim_verdict, claim_verdict],
+        })
+    }
+
+    fn check_fee_reserve(&self) -> Option<Problem> {
+        const DEPOSIT: &str =
+            "deposit to the address that `lnquorum wallet address --fee-reserve` prints";
+        let Some((reserve, limits)) = self.fee_reserve.zip(self.limits.as_ref()) else {
+            return Some(Problem {
+                code: "unknown_fee_reserve",
+                reason: "fewer than K voters report the limits and the fee reserve's balance"
+                    .into(),
+                remedy: "wait for their scans of the ledger, or check their bitcoinds and links",
+                verdicts: [Unknown, Yes, Yes],
+            });
+        };
+        let (total_sat, limit_sat) = (reserve.allowance_total_sat, reserve.allowance_limit_sat);
+        let (reason, remedy, verdicts) = if reserve.balance_sat == 0 {
+            (
+                "the fee reserve is empty".into(),
+                DEPOSIT,
+                [No, Limited, Yes],
+            )
+        } else if limits.limits.fee_reserve_sat == 0 {
+            (
+                "fee_reserve_sat is 0".into(),
+                "raise it with the amendment `limits`",
+                [No, Yes, Yes],
+            )
+        } else if total_sat >= limit_sat {
+            (
+                format!(
+                    "the fee reserve backs allowances of {limit_sat} sat, and {total_sat} sat are in use"
+                ),
+                HtlcRefusal::FeeReserve.get_remedy(),
+                [No, Yes, Yes],
+            )
+        } else {
+            return None;
+        };
+        Some(Problem {
+            code: HtlcRefusal::FeeReserve.name(),
+            reason,
+            remedy,
+            verdicts,
+        })
+    }
+
+    /// Lists why the node refuses new HTLCs now, then the limits that it has reached in the last minute.
+    fn list_node_refusals(&self) -> impl Iterator<Item = Problem> {
+        let current = self.current_refusal.map(|refusal| {
+            let is_outage = refusal.get_scope() == RefusalScope::Outage;
+            Problem::from_refusal(refusal, [if is_outage { No } else { Limited }, Yes, Yes])
+        });
+        let recent = (self.recent_refusals.iter())
+            .filter(|refusal| refusal.get_scope() == RefusalScope::Limit)
+            .map(|&refusal| Problem {
+                reason: format!("forwards were refused in the last minute, because {refusal}"),
+                ..Problem::from_refusal(refusal, [Limited, Yes, Yes])
+            });
+        current.into_iter().chain(recent)
+    }
+}
+
+/// Returns how many of `voters` pass `is_counted`, if that is below `required_count`. The verdict is
+/// `Unknown` if the voters without a known state could make up the difference.
+fn find_shortage<'a>(
+    voters: impl Iterator<Item = &'a VoterRow> + Clone,
+    required_count: usize,
+    is_counted: impl Fn(&VoterRow) -> bool,
+) -> Option<(usize, Verdict)> {
+    let count = voters.clone().filter(|voter| is_counted(voter)).count();
+    let unknown_count = voters.filter(|voter| voter.state.is_none()).count();
+    let is_certain = count + unknown_count < required_count;
+    (count < required_count).then_some((count, if is_certain { No } else { Unknown }))
+}

@@ -1,0 +1,217 @@
+//! The first line of the status, for each thing that can be wrong.
+
+use lnquorum_client::{HtlcRefusal, VoterState};
+use lnquorum_protocol::{FeeReserveUsage, Limits, MAX_TIP_AGE_S, WatchtowerPass};
+use lnquorum_setup::Name;
+
+use super::diagnosis::Diagnosis;
+use super::diagnosis::Verdict::{self, Limited, No, Unknown, Yes};
+use super::report::{CurrentLimits, StatusReport, VoterRow, WatchtowerRow};
+
+/// Builds the report of a healthy cluster with five devices and two witnesses.
+fn build_report() -> StatusReport {
+    let build_voter = |name| VoterRow {
+        name,
+        state: Some(VoterState::Ready),
+        error: None,
+        round_trip_ms: None,
+        step_count: Some(0),
+        lag_step_count: Some(0),
+        ledger_height: Some(100),
+        is_ledger_stale: false,
+        ledger_tip_age_s: Some(60),
+        clock_offset_s: Some(0),
+        settings_version: Some(0),
+        history: None,
+        fault_count: 0,
+        last_fault: None,
+    };
+    let names = (0..5).map(Name::Device).chain((0..2).map(Name::Witness));
+    StatusReport {
+        threshold: 3,
+        update_quorum: 5,
+        close_quorum: 5,
+        has_active_node: true,
+        has_current_watchtower: true,
+        watchtowers: vec![WatchtowerRow {
+            name: None,
+            key: String::new(),
+            label: String::new(),
+            is_current: true,
+            last_pass: Some(WatchtowerPass {
+                height: 100,
+                completed_at_ms: 0,
+                failing_channel_count: 0,
+            }),
+            pass_age_s: Some(10),
+        }],
+        limits: Some(CurrentLimits {
+            settings_version: 0,
+            suspended: false,
+            limits: Limits::default(),
+        }),
+        fee_reserve: Some(FeeReserveUsage {
+            balance_sat: 800,
+            allowance_limit_sat: 1000,
+            allowance_total_sat: 999,
+        }),
+        voters: names.map(build_voter).collect(),
+        ..StatusReport::default()
+    }
+}
+
+#[track_caller]
+fn assert_diagnosis(
+    modify: impl FnOnce(&mut StatusReport),
+    verdicts: [Verdict; 3],
+    codes: &[&str],
+) {
+    let mut report = build_report();
+    modify(&mut report);
+    let diagnosis = Diagnosis::from_report(&report);
+    let actual_codes = Vec::from_iter(diagnosis.problems.iter().map(|problem| problem.code));
+    assert_eq!(actual_codes, codes);
+    assert_eq!(
+        [
+            diagnosis.can_forward,
+            diagnosis.can_close,
+            diagnosis.can_punish
+        ],
+        verdicts
+    );
+}
+
+fn modify_voters(count: usize, modify: fn(&mut VoterRow)) -> impl Fn(&mut StatusReport) {
+    move |report| report.voters[..count].iter_mut().for_each(modify)
+}
+
+#[test]
+fn two_bad_devices_are_tolerated_and_three_are_not() {
+    let check = |modify, verdicts, code| {
+        assert_diagnosis(modify_voters(2, modify), [Yes; 3], &[]);
+        assert_diagnosis(modify_voters(3, modify), verdicts, &[code]);
+    };
+    check(
+        |voter| voter.state = Some(VoterState::Down),
+        [No; 3],
+        "no_quorum",
+    );
+    check(|voter| voter.fault_count = 1, [No; 3], "no_quorum");
+    check(|voter| voter.state = None, [Unknown; 3], "no_quorum");
+    check(
+        |voter| voter.is_ledger_stale = true,
+        [No, Limited, Limited],
+        "too_few_signers",
+    );
+    check(
+        |voter| voter.clock_offset_s = Some(-301),
+        [No, Yes, Yes],
+        "too_few_signers",
+    );
+    check(
+        |voter| voter.ledger_tip_age_s = Some(MAX_TIP_AGE_S + 1),
+        [No, Yes, Yes],
+        "too_few_signers",
+    );
+}
+
+#[test]
+fn close_quorum_without_an_update_quorum_stops_only_forwards() {
+    let modify = |report: &mut StatusReport| {
+        report.voters.truncate(5);
+        report.close_quorum = 3;
+        report.voters[0].state = Some(VoterState::Down);
+        report.current_refusal = Some(HtlcRefusal::NoQuorum);
+    };
+    assert_diagnosis(modify, [No, Yes, Yes], &["no_quorum"]);
+}
+
+#[test]
+fn missing_coordinators_are_reported() {
+    assert_diagnosis(
+        |report| report.has_active_node = false,
+        [No, Yes, Yes],
+        &["no_node"],
+    );
+    assert_diagnosis(
+        |report| report.has_current_watchtower = false,
+        [No, Limited, Limited],
+        &["no_watchtower"],
+    );
+    assert_diagnosis(
+        |report| (report.has_active_node, report.has_current_watchtower) = (false, false),
+        [No; 3],
+        &["no_node", "no_watchtower"],
+    );
+    assert_diagnosis(
+        |report| report.watchtowers[0].pass_age_s = Some(301),
+        [Yes, Limited, Limited],
+        &["silent_watchtowers"],
+    );
+    assert_diagnosis(
+        |report| {
+            report.watchtowers[0]
+                .last_pass
+                .as_mut()
+                .unwrap()
+                .failing_channel_count = 1
+        },
+        [Yes, Limited, Limited],
+        &["failing_watchtowers"],
+    );
+}
+
+#[test]
+fn limits_that_stop_forwards_are_reported() {
+    assert_diagnosis(
+        |report| report.limits.as_mut().unwrap().suspended = true,
+        [No, Yes, Yes],
+        &["suspended"],
+    );
+    assert_diagnosis(
+        |report| report.limits.as_mut().unwrap().limits.fee_reserve_sat = 0,
+        [No, Yes, Yes],
+        &["fee_reserve"],
+    );
+    assert_diagnosis(
+        |report| report.fee_reserve.as_mut().unwrap().allowance_total_sat = 1000,
+        [No, Yes, Yes],
+        &["fee_reserve"],
+    );
+    assert_diagnosis(
+        |report| report.fee_reserve = None,
+        [Unknown, Yes, Yes],
+        &["unknown_fee_reserve"],
+    );
+    assert_diagnosis(
+        |report| report.current_refusal = Some(HtlcRefusal::StaleLedger),
+        [No, Yes, Yes],
+        &["stale_ledger"],
+    );
+    let refusals = vec![
+        HtlcRefusal::NoQuorum,
+        HtlcRefusal::StepLimit,
+        HtlcRefusal::PeerOffline,
+    ];
+    assert_diagnosis(
+        |report| report.recent_refusals = refusals,
+        [Limited, Yes, Yes],
+        &["step_limit"],
+    );
+}
+
+#[test]
+fn device_with_a_clock_three_days_off_is_not_shown_as_ready() {
+    let mut report = build_report();
+    report.voters[0].clock_offset_s = Some(259_200);
+    assert!(!report.voters[0].is_healthy());
+    let text = report.to_string();
+    let row = text
+        .lines()
+        .find(|line| line.starts_with("device0"))
+        .unwrap();
+    assert!(
+        row.contains(" CLOCK ") && row.contains("+259200 s"),
+        "{text}"
+    );
+}

@@ -1,0 +1,75 @@
+//! The figures that an operator watches. No vote or signature depends on them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::spend::Account;
+use crate::{SlotState, ValidationContext};
+
+/// One process's summary of all channels.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct ChannelTotals {
+    /// The channels whose funding output no confirmed transaction spends.
+    pub open_channel_count: u64,
+    /// The HTLCs on those channels.
+    pub pending_htlc_count: u64,
+    /// The lowest expiry height among them.
+    pub nearest_htlc_expiry: Option<u32>,
+}
+
+/// One process's view of the fee reserve.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct FeeReserveUsage {
+    /// The confirmed balance.
+    pub balance_sat: u64,
+    /// The largest total of allowances that the balance and `fee_reserve_sat` permit.
+    pub allowance_limit_sat: u64,
+    /// The total of the certified allowances.
+    pub allowance_total_sat: u64,
+}
+
+/// What one voter reports to an operator, beyond its status.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+pub struct Overview {
+    /// The slots that may still be reserved under `max_slot_count`.
+    pub free_slot_count: u64,
+    /// The open channels.
+    pub channels: ChannelTotals,
+    /// The fee reserve, if its balance is known.
+    pub fee_reserve: Option<FeeReserveUsage>,
+    /// The Unix time in the header of the ledger's tip, unless the view is stale.
+    pub tip_time_s: Option<u64>,
+    /// Whether a node or a gateway that is not fenced is polling this voter.
+    pub has_active_node: bool,
+}
+
+impl ValidationContext<'_> {
+    /// Summarizes the open channels among `states`.
+    pub fn compute_channel_totals<'a>(
+        &self,
+        states: impl IntoIterator<Item = &'a SlotState>,
+    ) -> ChannelTotals {
+        let mut totals = ChannelTotals::default();
+        for channel in states.into_iter().flat_map(|state| &state.channel) {
+            let funding_outpoint = &channel.parameters().funding_outpoint;
+            if self.ledger.get_spend(funding_outpoint).is_none() {
+                totals.open_channel_count += 1;
+                totals.pending_htlc_count += channel.htlcs.len() as u64;
+                let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);
+                totals.nearest_htlc_expiry = expiries.chain(totals.nearest_htlc_expiry).min();
+            }
+        }
+        totals
+    }
+
+    /// Returns `None` while the ledger view is stale or still searches for the reserve's outputs.
+    pub fn get_fee_reserve_usage(&self) -> Option<FeeReserveUsage> {
+        let is_known = self.ledger.get_height().is_some() && self.ledger.is_balance_known();
+        let script = self.cluster.get_script(Account::FeeReserve);
+        let total_msat = self.get_allowance_table().allowances.get_total_msat();
+        is_known.then(|| FeeReserveUsage {
+            balance_sat: self.ledger.get_balance_sat(script),
+            allowance_limit_sat: self.get_allowance_limit_msat() / 1000,
+            allowance_total_sat: total_msat / 1000,
+        })
+    }
+}

@@ -18,10 +18,9 @@ use tokio::task::JoinSet;
 use crate::clock::Clock;
 use crate::committer::{run_committer, sync_writes};
 use crate::history::{StoreReader, run_history_maintenance};
-use crate::loading::load_records;
 use crate::metrics::{Metrics, serve_metrics};
 use crate::network::Network;
-use crate::records::{STORE_DIRECTORY, create_voter, mark_intact};
+use crate::records::{RECORD_TABLE, STORE_DIRECTORY, create_voter, mark_intact};
 use crate::reply_queue::ReplyQueue;
 use crate::scheduler::Scheduler;
 use crate::service::{Job, Service};
@@ -105,7 +104,9 @@ fn load_service(
     }
     voter.set_record_reader(Box::new(StoreReader(store.clone())));
     voter.archive_states(store.list_deleted_histories());
-    load_records(&store, &voter)?;
+    store.scan(RECORD_TABLE, |_, value| {
+        voter.load_record(value).map_err(VoterError::Record)
+    })?;
     let is_device = directory.group_keys.is_some();
     let accounts: &[Account] = if is_device {
         &[Account::FeeReserve]

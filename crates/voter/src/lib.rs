@@ -12,7 +12,6 @@ mod error;
 mod fair_queue;
 mod history;
 mod interceptor;
-mod loading;
 mod metrics;
 mod network;
 mod records;

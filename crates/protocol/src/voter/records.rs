@@ -427,11 +427,7 @@ impl Records {
 impl Voter {
     /// Loads one value of [`Writes::records`] from an earlier run. Call it in key order.
     pub fn load_record(&self, value: &[u8]) -> Result<(), RecordError> {
-        self.load_decoded_record(StoredRecord::decode(value)?)
-    }
-
-    /// [`Self::load_record`] for a caller that decodes on another thread.
-    pub fn load_decoded_record(&self, stored: StoredRecord) -> Result<(), RecordError> {
+        let stored = StoredRecord::decode(value)?;
         let mut records = self.records.lock();
         records.note_stored_record();
         match stored {

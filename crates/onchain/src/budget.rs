@@ -139,7 +139,7 @@ impl FeeBudget {
         let reserve_sat = match table.height.is_some() && table.height == self.follower.get_height()
         {
             true => table.reserve_sat,
-            false => self.follower.get_balance_sat(&self.reserve_coins.script),
+            false => self.read_reserve_sat().await,
         };
         table.shares.update_shares(demands, reserve_sat);
     }
@@ -259,7 +259,14 @@ impl ExpenseTable {
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::absolute::LockTime;
+    use bitcoin::transaction::Version;
+    use bitcoin::{Amount, Script, Transaction, TxIn, TxOut, Witness};
+    use lnquorum_ledger::{FollowerConfig, RpcClient};
+    use lnquorum_testkit::ledger::{Ledger, LedgerServer, ServerOptions};
+
     use super::*;
+    use crate::shares::tests::build_demands;
 
     const RESERVE_SAT: u64 = 10_000_000;
     const FEE_SAT: u64 = 100_000;
@@ -335,5 +342,49 @@ mod tests {
             expense.height = height;
             assert_eq!(exhaust_budget(table, expense, role), expected_sat);
         }
+    }
+
+    #[tokio::test]
+    async fn new_shares_exclude_the_fees_of_unconfirmed_transactions() {
+        // The ledger's faucet has outputs with the script `OP_1`.
+        const OP_2: [u8; 1] = [0x52];
+        let (ledger, script) = (Ledger::new(), Script::from_bytes(&OP_2).to_p2wsh());
+        let build_output = |value_sat| TxOut {
+            value: Amount::from_sat(value_sat),
+            script_pubkey: script.clone(),
+        };
+        let previous_output = ledger.fund(&[build_output(10_000)]).unwrap()[0];
+        ledger.mine(1);
+        let server = LedgerServer::start(ledger, ServerOptions::default())
+            .await
+            .unwrap();
+        let config = FollowerConfig {
+            wallet_scripts: vec![script.clone()],
+            ..FollowerConfig::default()
+        };
+        let follower = Follower::start(RpcClient::new(server.get_rpc_config()).unwrap(), config);
+        let mut changes = follower.subscribe_changes();
+        while follower.get_balance_sat(&script) == 0 {
+            changes.changed().await.unwrap();
+        }
+        let spend = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: vec![TxIn {
+                previous_output,
+                witness: Witness::from_slice(&[OP_2]),
+                ..TxIn::default()
+            }],
+            output: vec![build_output(600)],
+        };
+        follower.get_rpc().send_transaction(&spend).await.unwrap();
+
+        let budget = FeeBudget::new(Coins::new(follower.clone(), script), follower);
+        let demands = ShareDemands {
+            certified: build_demands(&[1, 2]),
+            pending: Amounts::new(),
+        };
+        budget.update_shares(&demands).await;
+        assert_eq!(budget.table.lock().await.shares.get_total_sat(), 600);
     }
 }

@@ -20,9 +20,9 @@ pub(super) type Amounts = BTreeMap<(Allowance, Slot), u64>;
 /// The shares that the allowances in the voters' records need.
 #[derive(Default)]
 pub(super) struct ShareDemands {
-    certified: Amounts,
+    pub certified: Amounts,
     /// Of allowances in pending steps, which a device may not have counted.
-    pending: Amounts,
+    pub pending: Amounts,
 }
 
 impl ShareDemands {
@@ -143,10 +143,10 @@ fn allocate_shares(demands: &Amounts, previous: &Amounts, available_sat: u64) ->
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    fn build_demands(slots: &[Slot]) -> Amounts {
+    pub fn build_demands(slots: &[Slot]) -> Amounts {
         Amounts::from_iter(slots.iter().map(|&slot| {
             let allowance = Allowance {
                 slot,

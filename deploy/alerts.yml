@@ -1,5 +1,6 @@
-# Prometheus alert rules for one cluster. Scrape every voter in a job named "lnquorum".
-# docs/operations.md says what to do about each alert.
+# Prometheus alert rules for one cluster. Scrape the voters in a job named "lnquorum", the node or the
+# gateway in "lnquorum-node", and the watchtowers in "lnquorum-watchtower".
+# docs/monitoring.md says what to do about each alert.
 groups:
   - name: lnquorum
     rules:
@@ -52,7 +53,7 @@ groups:
         annotations:
           summary: "The bitcoind of {{ $labels.instance }} is unreachable or behind."
       - alert: LnquorumHtlcDeadlineNear
-        expr: min(lnquorum_nearest_htlc_expiry_height - lnquorum_ledger_height) < 6
+        expr: min((lnquorum_nearest_htlc_expiry_height - lnquorum_ledger_height) or lnquorum_coordinator_htlc_deadline_blocks) < 6
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -84,3 +85,110 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} was suspended, or its clock jumped. Never resume a device's memory snapshot twice."
+  - name: lnquorum-coordinators
+    rules:
+      - alert: LnquorumNodeDown
+        expr: absent(lnquorum_node_available)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node or gateway is running. Nothing is forwarded."
+      - alert: LnquorumNodeUnavailable
+        expr: lnquorum_node_available == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no update quorum. Nothing is forwarded."
+      - alert: LnquorumCoordinatorCannotClose
+        expr: lnquorum_coordinator_close_margin < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches too few voters for a force close."
+      - alert: LnquorumCoordinatorLedgerStale
+        expr: lnquorum_coordinator_ledger_fresh == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The bitcoind of {{ $labels.instance }} is unreachable, so it sees no breach or deadline."
+      - alert: LnquorumLedgerTipOld
+        expr: lnquorum_coordinator_ledger_tip_age_seconds > 9000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest block of {{ $labels.instance }} is over 2.5 hours old. New HTLCs stop before it is 3 hours old."
+      - alert: LnquorumNoWatchtower
+        expr: max(lnquorum_coordinator_watchtower_current) == 0 or max(lnquorum_node_has_watchtower) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No watchtower has a pass in the last 6 blocks. New HTLCs are refused, and pending ones are not claimed."
+      - alert: LnquorumWatchtowerDown
+        expr: up{job="lnquorum-watchtower"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The watchtower {{ $labels.instance }} is down."
+      - alert: LnquorumWatchtowerStalled
+        expr: max by (watchtower) (lnquorum_coordinator_watchtower_current) == 0 or min by (watchtower) (lnquorum_coordinator_watchtower_pass_age_seconds) > 300
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.watchtower }} has completed no recent pass."
+      - alert: LnquorumWatchtowerFailing
+        expr: max by (watchtower) (lnquorum_coordinator_watchtower_failing_channels) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.watchtower }} fails to resolve {{ $value }} channels."
+      - alert: LnquorumFeeReserveEmpty
+        expr: max(lnquorum_coordinator_fee_reserve_balance_sat) == 0 or max(lnquorum_coordinator_fee_reserve_target_sat) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The fee reserve is empty, or fee_reserve_sat is 0. Forwards are refused."
+      - alert: LnquorumFeeReserveLow
+        expr: max(lnquorum_coordinator_fee_reserve_balance_sat) < max(lnquorum_coordinator_fee_reserve_target_sat)
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The fee reserve is below fee_reserve_sat."
+      - alert: LnquorumFeeReserveBusy
+        expr: lnquorum_node_allowances_sat > 0.8 * lnquorum_node_allowance_limit_sat
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Allowances use over 80% of what the fee reserve backs."
+      - alert: LnquorumForwardsRefused
+        expr: sum by (reason) (increase(lnquorum_node_forwards_total{outcome="refused"}[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Forwards are refused with the reason {{ $labels.reason }}."
+      - alert: LnquorumSlowUpdates
+        expr: histogram_quantile(0.99, rate(lnquorum_node_step_duration_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of steps on {{ $labels.instance }} is above 1 s."
+      - alert: LnquorumFaultyVoter
+        expr: max by (voter) (lnquorum_coordinator_voter_faults_total) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.voter }} has sent an invalid response. It may be compromised."
+      - alert: LnquorumVoterDispute
+        expr: max(lnquorum_coordinator_disputes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Two voters have contradicted each other, so one of them is faulty."
+      - alert: LnquorumVoterClockSkew
+        expr: min by (voter) (abs(lnquorum_coordinator_voter_clock_offset_seconds)) > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.voter }} is over 5 minutes from that of every coordinator."
+      - alert: LnquorumSuspended
+        expr: max(lnquorum_coordinator_suspended) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "New HTLCs have been suspended for an hour."

@@ -77,6 +77,10 @@ pub async fn run_node(
     let client = Client::open(&directory, Arc::new(follower.clone()))
         .await
         .map_err(|error| NodeError::new("cannot start the coordinator", error))?;
+    (client
+        .start_exporter(&directory, Arc::new(follower.clone()))
+        .await)
+        .map_err(|error| NodeError::new("cannot export metrics", error))?;
     let build_read_error = |error| NodeError::new("cannot read the invoices and payments", error);
     let payment_store =
         Arc::new(PaymentStore::open(&directory.data_directory).map_err(build_read_error)?);

@@ -1,6 +1,7 @@
 //! `lnquorum watchtower`: closes, sweeps and punishes from the voters' records.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -42,6 +43,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let client = Client::connect(&directory).await?;
         let config = FollowerConfig::for_accounts(client.cluster(), &Account::ALL);
         let follower = Follower::start(rpc, config.with_data_directory(&directory.data_directory));
+        client
+            .start_exporter(&directory, Arc::new(follower.clone()))
+            .await?;
         tokio::select! {
             never = run_watchtower(client.clone(), follower, Duration::from_secs(args.poll_interval_s), Some(&directory.data_directory)) => match never {},
             () = wait_until_restricted(&client, &key) => {

@@ -12,7 +12,7 @@ use lnquorum_gateway::proto::{self, route_change, update};
 use lnquorum_gateway::{CREDENTIALS_DIRECTORY, Gateway, build_client_tls_config};
 use lnquorum_protocol::{Operation, RemoteUpdate, SignatureProof, SlotState, Update};
 use lnquorum_setup::{CoordinatorDirectory, Name};
-use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, ReservedPort};
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::script::{ChannelOptions, CommitmentSignatures, Counterparty};
 use tokio::net::TcpListener;
@@ -20,6 +20,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 
 use crate::command::EXECUTABLE;
+use crate::node::monitoring::wait_for_sample;
 
 const AMOUNT_MSAT: u64 = 5_000_000;
 const INCOMING_EXPIRY: u32 = 400;
@@ -127,7 +128,13 @@ fn get_rule(status: &Status) -> &str {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
-    let mut fixture = Fixture::start().await;
+    let (mut fixture, port) = (Fixture::start().await, ReservedPort::reserve().unwrap());
+    (fixture.cluster)
+        .edit_coordinator_config(Name::Node, |config| {
+            config.metrics_listen = Some(port.address())
+        })
+        .unwrap();
+    fixture.restart_gateway(true).await;
     fixture.open_channel().await;
     let (slot, payment_hash) = (fixture.slot, compute_payment_hash(&PREIMAGE));
     let build_add = |cltv_expiry, backing| {
@@ -198,6 +205,8 @@ async fn repeated_calls_forward_an_htlc_and_close_the_channel() {
         ),
         (0, 0, 4, 6)
     );
+    let series = r#"node_forwards_total{outcome="fulfilled",reason=""}"#;
+    wait_for_sample(&port, series, 1).await;
 
     let peer_nonce = fixture.peer.generate_nonce().unwrap();
     let request = proto::SignMutualCloseRequest {

@@ -8,6 +8,7 @@ mod fee_reserve;
 pub mod fixture;
 mod forwarding;
 mod invalid_input;
+pub mod monitoring;
 mod mutual_close;
 mod payments;
 pub mod proxy;

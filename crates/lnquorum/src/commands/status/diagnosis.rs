@@ -96,7 +96,18 @@ impl StatusReport {
     }
 
     fn check_close_quorum(&self) -> Option<Problem> {
-        self.check_quorum("close", self.close_quorum, [No; 3])
+        // K devices sign a penalty, but a watchtower reads new secrets from a close quorum.
+        let shortage = find_shortage(
+            self.iter_devices(),
+            self.threshold.into(),
+            VoterRow::is_usable,
+        );
+        let can_punish = shortage.map_or(Unknown, |(_, verdict)| verdict);
+        self.check_quorum("close", self.close_quorum, [No, No, can_punish])
+    }
+
+    fn iter_devices(&self) -> impl Iterator<Item = &VoterRow> + Clone {
+        (self.voters.iter()).filter(|voter| matches!(voter.name, Name::Device(_)))
     }
 
     fn check_quorum(&self, name: &str, quorum: usize, verdicts: [Verdict; 3]) -> Option<Problem> {
@@ -105,6 +116,9 @@ impl StatusReport {
             code: HtlcRefusal::NoQuorum.name(),
             reason: format!("{count} voters are known to vote, but the {name} quorum is {quorum}"),
             remedy: match worst {
+                _ if self.voters.iter().any(|voter| voter.has_other_release) => {
+                    "install the same release on all hosts, because their frame versions differ"
+                }
                 Unknown => {
                     "run `status` with the directory of a running node, which hears the voters that dial out"
                 }
@@ -162,7 +176,7 @@ impl StatusReport {
     }
 
     fn check_signers(&self) -> Option<Problem> {
-        let devices = (self.voters.iter()).filter(|voter| matches!(voter.name, Name::Device(_)));
+        let devices = self.iter_devices();
         let can_sign =
             |voter: &VoterRow| voter.is_healthy() && voter.ledger_tip_age_s <= Some(MAX_TIP_AGE_S);
         let threshold = usize::from(self.threshold);

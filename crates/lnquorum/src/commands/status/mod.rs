@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_protocol::Cluster;
-use lnquorum_setup::{CoordinatorDirectory, KeyFile, Name};
+use lnquorum_setup::{CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name};
 
 use self::diagnosis::Diagnosis;
 use self::report::StatusReport;
@@ -49,13 +49,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = Cluster::new(directory.manifest.clone())?;
     let node_id = find_node_id(&args.dir, &directory);
     let names = directory.load_key_names()?;
+    let manifest_file =
+        ManifestFile::load(&directory.data_directory.with_file_name(MANIFEST_FILE))?;
+    let fingerprint = manifest_file.roster.compute_fingerprint();
     super::block_on(async {
         loop {
             let (answers, node) = tokio::join!(
                 query::query_voters(&directory, &cluster),
                 query::query_node(&args.dir)
             );
-            let report = StatusReport::build(&cluster, &names, answers, node, node_id.clone());
+            let report = StatusReport::build(
+                &cluster,
+                &names,
+                answers,
+                node,
+                node_id.clone(),
+                fingerprint.to_string(),
+            );
             let status = Status {
                 diagnosis: Diagnosis::from_report(&report),
                 report,

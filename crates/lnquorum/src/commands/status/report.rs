@@ -4,6 +4,7 @@ use lnquorum_client::{HtlcRefusal, VoterHealth, VoterState};
 use lnquorum_protocol::history::HistoryProgress;
 use lnquorum_protocol::{Cluster, FeeReserveUsage, Limits, WatchtowerPass};
 use lnquorum_setup::{KeyNames, Name, get_unix_time_s};
+use lnquorum_transport::ReceiveError;
 use serde::Serialize;
 
 use super::query::{NodeAnswer, VoterAnswer};
@@ -17,6 +18,8 @@ pub const MAX_CLOCK_SKEW_S: u64 = 300;
 pub struct StatusReport {
     /// The Lightning node id, if `--dir` leads to the node.
     pub node_id: Option<String>,
+    /// The roster's fingerprint, which the consoles show.
+    pub fingerprint: String,
     pub threshold: u8,
     pub device_count: u8,
     pub witness_count: usize,
@@ -92,6 +95,8 @@ pub struct VoterRow {
     /// `None` for a voter that dials out, if the node cannot be asked.
     pub state: Option<VoterState>,
     pub error: Option<String>,
+    /// Whether its frames have another version.
+    pub has_other_release: bool,
     pub round_trip_ms: Option<f64>,
     pub step_count: Option<u64>,
     pub lag_step_count: Option<u64>,
@@ -115,6 +120,7 @@ impl StatusReport {
         results: Vec<Option<anyhow::Result<VoterAnswer>>>,
         node: Option<anyhow::Result<NodeAnswer>>,
         node_id: Option<String>,
+        fingerprint: String,
     ) -> Self {
         let (threshold, quorums) = (cluster.threshold(), cluster.quorums());
         let node =
@@ -179,6 +185,7 @@ impl StatusReport {
         }));
         Self {
             node_id,
+            fingerprint,
             // The node also hears the voters that dial out.
             has_current_watchtower: match health.filter(|_| !has_k_answers) {
                 Some(health) => health.has_current_watchtower,
@@ -233,6 +240,7 @@ impl VoterRow {
         baseline: &Baseline,
     ) -> Self {
         let answer = result.and_then(|result| result.as_ref().ok());
+        let error = result.and_then(|result| result.as_ref().err());
         let status = answer.map(|answer| &answer.status);
         // The node's links are the ones that updates use, so its view comes first.
         let state = observed
@@ -253,9 +261,11 @@ impl VoterRow {
         Self {
             name,
             state,
-            error: result
-                .and_then(|result| result.as_ref().err())
-                .map(|error| format!("{error:#}")),
+            error: error.map(|error| format!("{error:#}")),
+            has_other_release: matches!(
+                error.and_then(|error| error.downcast_ref()),
+                Some(ReceiveError::UnsupportedVersion(_))
+            ),
             round_trip_ms: answer.map(|answer| answer.round_trip.as_micros() as f64 / 1000.0),
             step_count,
             lag_step_count: baseline

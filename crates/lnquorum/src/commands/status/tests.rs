@@ -14,6 +14,7 @@ fn build_report() -> StatusReport {
         name,
         state: Some(VoterState::Ready),
         error: None,
+        has_other_release: false,
         round_trip_ms: None,
         step_count: Some(0),
         lag_step_count: Some(0),
@@ -124,6 +125,19 @@ fn close_quorum_without_an_update_quorum_stops_only_forwards() {
         report.current_refusal = Some(HtlcRefusal::NoQuorum);
     };
     assert_diagnosis(modify, [No, Yes, Yes], &["no_quorum"]);
+}
+
+#[test]
+fn first_line_names_a_frame_version_mismatch() {
+    let mut report = build_report();
+    for voter in &mut report.voters[4..] {
+        (voter.state, voter.has_other_release) = (Some(VoterState::Down), true);
+    }
+    assert_eq!(
+        Diagnosis::from_report(&report).to_string(),
+        "The cluster CANNOT forward, CANNOT close and MAY FAIL to punish: 4 voters are known to vote, \
+         but the close quorum is 5; install the same release on all hosts, because their frame versions differ.\n"
+    );
 }
 
 #[test]

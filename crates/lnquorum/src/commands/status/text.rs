@@ -120,6 +120,7 @@ impl Display for StatusReport {
                 format_optional(block_count)
             )?;
         }
+        writeln!(output, "Fingerprint   {}", self.fingerprint)?;
         if let Some(node_id) = &self.node_id {
             writeln!(output, "Node id       {node_id}")?;
         }

@@ -61,7 +61,8 @@ which has no CPU or disk costs. The busiest slot takes 30 ms although it is requ
 
 ## What remains
 
-- A slot's first step in each process takes one more round. So does every reservation.
+- A slot's first step in each process takes one more round, which the node [later](thin-node.md) moved to the background.
+  So does every reservation.
 - A lock that no quorum reported stays until the slot's next step.
 - A split vote that format 3 left has no proposal to relay, so its channel closes.
 - A decided step that the voters then refuse cannot be withdrawn, like any logged step.

@@ -4,11 +4,13 @@ use bitcoin::{Address, Script};
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Act, Cluster, Settings, Withdrawal, WithdrawalPart};
-use lnquorum_setup::{ApprovalError, Name, ProposalFile};
+use lnquorum_setup::{ApprovalError, Fingerprint, Name, ProposalFile};
 
-/// Returns every field of the verified proposal in `file`, one a line.
+/// Returns every field of the verified proposal in `file`, one a line. `fingerprint` is that of
+/// the roster of `cluster`.
 pub fn describe_proposal(
     cluster: &Cluster,
+    fingerprint: Fingerprint,
     file: &ProposalFile,
     now_s: u64,
 ) -> Result<String, ApprovalError> {
@@ -29,7 +31,7 @@ pub fn describe_proposal(
     );
     fields.extend([
         build_field("expires", format!("{expiry} (Unix time {expires_at_s})")),
-        build_field("cluster", hex::encode(cluster.id())),
+        build_field("fingerprint", fingerprint.to_string()),
         build_field("proposal", hex::encode(cluster.hash_statement(proposal))),
         build_field("approvals", approvals),
     ]);

@@ -7,6 +7,7 @@
 //! | choose the inputs of a withdrawal | [`plan_withdrawal`] |
 //! | compare a recovery plan with a device's records | [`review_plan`] |
 //! | check the devices' outputs | [`audit`] |
+//! | exchange the files of a set-up or a rotation | [`relay`] |
 
 pub mod audit;
 mod description;
@@ -14,6 +15,7 @@ mod error;
 mod link;
 mod operator;
 mod own_records;
+pub mod relay;
 mod review;
 mod wallet;
 mod withdrawal;

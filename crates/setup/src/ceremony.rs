@@ -50,32 +50,43 @@ pub fn join_cluster(
     manifest_path: &Path,
     fingerprint: Fingerprint,
 ) -> Result<ManifestFile, SetupError> {
-    let manifest = ManifestFile::load(manifest_path)?;
-    manifest.roster.check_fingerprint(fingerprint)?;
-    let mut keys = KeyFile::load(directory)?;
-    if keys.name.is_voter() {
-        let reason = format!("{} is a voter; run `setup keygen` instead", keys.name);
-        return Err(SetupError::from_invalid_file(directory, reason));
-    }
-    keys.bind_to_roster(manifest.get_first_fingerprint())?;
-    let installed = manifest.check_against_installed(directory, manifest_path)?;
-    let config_path = directory.join(CONFIG_FILE);
-    let mut config: CoordinatorConfig = read_toml(&config_path)?;
-    let configured = config.voters.clone();
-    for voter in manifest.roster.iter_voters() {
-        let mut old_voters = installed.iter().flat_map(|old| old.roster.iter_voters());
-        if configured.is_empty()
-            || old_voters.any(|old| old.name == voter.name && old.address != voter.address)
-        {
-            config.voters.remove(&voter.name);
-            (config.voters).extend(voter.address.clone().map(|address| (voter.name, address)));
+    KeyFile::load(directory)?.join_cluster(directory, manifest_path, fingerprint)
+}
+
+impl KeyFile {
+    /// Like [`join_cluster`], with the key file of `directory` already read.
+    pub fn join_cluster(
+        mut self,
+        directory: &Path,
+        manifest_path: &Path,
+        fingerprint: Fingerprint,
+    ) -> Result<ManifestFile, SetupError> {
+        let manifest = ManifestFile::load(manifest_path)?;
+        manifest.roster.check_fingerprint(fingerprint)?;
+        if self.name.is_voter() {
+            let reason = format!("{} is a voter; run `setup keygen` instead", self.name);
+            return Err(SetupError::from_invalid_file(directory, reason));
         }
+        self.bind_to_roster(manifest.get_first_fingerprint())?;
+        let installed = manifest.check_against_installed(directory, manifest_path)?;
+        let config_path = directory.join(CONFIG_FILE);
+        let mut config: CoordinatorConfig = read_toml(&config_path)?;
+        let configured = config.voters.clone();
+        for voter in manifest.roster.iter_voters() {
+            let mut old_voters = installed.iter().flat_map(|old| old.roster.iter_voters());
+            if configured.is_empty()
+                || old_voters.any(|old| old.name == voter.name && old.address != voter.address)
+            {
+                config.voters.remove(&voter.name);
+                (config.voters).extend(voter.address.clone().map(|address| (voter.name, address)));
+            }
+        }
+        if config.voters != configured {
+            write_toml(&config_path, &config)?;
+        }
+        manifest.save(&directory.join(MANIFEST_FILE))?;
+        Ok(manifest)
     }
-    if config.voters != configured {
-        write_toml(&config_path, &config)?;
-    }
-    manifest.save(&directory.join(MANIFEST_FILE))?;
-    Ok(manifest)
 }
 
 impl KeyCeremony {
@@ -86,9 +97,23 @@ impl KeyCeremony {
         exchange_directory: &Path,
         fingerprint: Fingerprint,
     ) -> Result<Self, SetupError> {
+        Self::open_with_keys(
+            directory,
+            exchange_directory,
+            fingerprint,
+            KeyFile::load(directory)?,
+        )
+    }
+
+    /// Like [`Self::open`], with the key file already read.
+    pub fn open_with_keys(
+        directory: &Path,
+        exchange_directory: &Path,
+        fingerprint: Fingerprint,
+        mut keys: KeyFile,
+    ) -> Result<Self, SetupError> {
         let roster = RosterFile::load(exchange_directory)?;
         roster.check_fingerprint(fingerprint)?;
-        let mut keys = KeyFile::load(directory)?;
         let identity = keys.identity.public_identity();
         if !roster
             .iter_voters()

@@ -125,7 +125,7 @@ pub fn initialize_participant(
         host_id: compute_host_id(),
         address,
     };
-    let public_path = exchange_directory.join(format!("{name}.{}", Participant::KIND));
+    let public_path = exchange_directory.join(Participant::format_file_name(name));
     participant.write(&public_path)?;
     // Written last, so that an interrupted run can be repeated.
     KeyFile::new(key_path, name, identity, passphrase).save()?;
@@ -144,6 +144,45 @@ impl Participant {
     /// Reads the `NAME.identity` file at `path`.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
         Self::read(path)
+    }
+
+    /// Returns `NAME.identity`.
+    pub fn format_file_name(name: Name) -> String {
+        format!("{name}.{}", Self::KIND)
+    }
+
+    /// Requires that `address` has the form `host:port`.
+    pub fn check_address(address: &str) -> Result<(), String> {
+        parse_port(address).map(drop)
+    }
+
+    /// Writes the identity file of `keys` to `exchange_directory`. If it exists, requires that it
+    /// has those keys and `address`.
+    pub fn publish(
+        keys: &KeyFile,
+        address: Option<String>,
+        exchange_directory: &Path,
+    ) -> Result<Self, SetupError> {
+        let path = exchange_directory.join(Self::format_file_name(keys.name));
+        let mut participant = Self {
+            name: keys.name,
+            identity: keys.identity.public_identity(),
+            host_id: compute_host_id(),
+            address,
+        };
+        if !path.exists() {
+            std::fs::create_dir_all(exchange_directory)
+                .map_err(SetupError::from_io(exchange_directory))?;
+            participant.write(&path)?;
+        }
+        let published = Self::read(&path)?;
+        // The host name may have changed since the first run.
+        participant.host_id = published.host_id;
+        if published != participant {
+            let reason = "it has another key or address than this participant; use the --dir and --address of the first run";
+            return Err(SetupError::from_invalid_file(&path, reason));
+        }
+        Ok(participant)
     }
 }
 

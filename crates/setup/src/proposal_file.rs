@@ -46,7 +46,7 @@ pub enum ApprovalError {
     #[error("{0} is not a device; only a device's console can approve")]
     NotADevice(Name),
     /// The file names another manifest.
-    #[error("the proposal is for another cluster, with id {}", hex::encode(.0))]
+    #[error("the proposal is for another cluster")]
     ForeignCluster(Digest),
     /// The proposal is too old.
     #[error("the proposal expired {age_s} s ago; propose it again")]

@@ -54,6 +54,9 @@ pub struct RosterFile {
 }
 
 impl RosterFile {
+    /// The roster's name in an exchange directory.
+    pub const FILE_NAME: &str = ROSTER_FILE;
+
     /// Builds the roster from the `*.identity` files in `exchange_directory`, and writes it there.
     pub fn create(exchange_directory: &Path, options: RosterOptions) -> Result<Self, SetupError> {
         let mut participants = Vec::new();
@@ -69,6 +72,16 @@ impl RosterFile {
                 participants.push(Participant::read(&path)?);
             }
         }
+        let roster = Self::from_participants(participants, options)?;
+        roster.save(exchange_directory)?;
+        Ok(roster)
+    }
+
+    /// Builds and validates the roster of a new cluster.
+    pub fn from_participants(
+        mut participants: Vec<Participant>,
+        options: RosterOptions,
+    ) -> Result<Self, SetupError> {
         participants.sort_by_key(|participant| participant.name);
         let roster = Self {
             chain_hash: options.network.chain_hash().to_bytes(),
@@ -83,8 +96,27 @@ impl RosterFile {
         roster
             .check_watchtower_hosts()
             .map_err(SetupError::InvalidRoster)?;
-        roster.write(&exchange_directory.join(ROSTER_FILE))?;
         Ok(roster)
+    }
+
+    /// Writes the roster to `exchange_directory`.
+    pub fn save(&self, exchange_directory: &Path) -> Result<(), SetupError> {
+        self.write(&exchange_directory.join(ROSTER_FILE))
+    }
+
+    /// Refuses the roster if it contradicts an identity file in `exchange_directory`, such as the host's own.
+    pub fn check_identity_files(&self, exchange_directory: &Path) -> Result<(), SetupError> {
+        for participant in &self.participants {
+            let path = exchange_directory.join(Participant::format_file_name(participant.name));
+            if path.exists() && Participant::read(&path)? != *participant {
+                return Err(SetupError::InvalidRoster(format!(
+                    "its {} differs from {}, so it may be substituted",
+                    participant.name,
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Reads and validates the roster in `exchange_directory`.
@@ -142,7 +174,8 @@ impl RosterFile {
         })
     }
 
-    pub(crate) fn check_fingerprint(&self, expected: Fingerprint) -> Result<(), SetupError> {
+    /// Requires that the roster has the fingerprint `expected`.
+    pub fn check_fingerprint(&self, expected: Fingerprint) -> Result<(), SetupError> {
         let actual = self.compute_fingerprint();
         if actual != expected {
             return Err(SetupError::FingerprintMismatch { expected, actual });

@@ -3,6 +3,8 @@
 pub mod approval;
 pub mod audit;
 pub mod completions;
+mod enroll;
+pub mod relay;
 pub mod rotation;
 pub mod setup;
 pub mod voter;

@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use lnquorum_console::relay::MAX_ROTATION_BYTES;
 use lnquorum_crypto::DeviceSet;
 use lnquorum_setup::rotation::{NextKeyCeremony, create_next_identity, create_next_roster};
 use lnquorum_setup::{Fingerprint, MANIFEST_FILE, Name, Progress};
 use lnquorum_voter::StoppedVoter;
 
+use super::relay::RelayOption;
 use super::setup::{print_manifest, print_roster};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -52,7 +54,7 @@ pub enum Step {
     Abort(Rounds),
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Directories {
     /// The participant's directory.
     #[arg(long)]
@@ -60,27 +62,38 @@ pub struct Directories {
     /// The directory of public files, which is a new one for each rotation.
     #[arg(long)]
     pub exchange: PathBuf,
+    #[command(flatten)]
+    relay: RelayOption,
 }
 
 #[derive(clap::Args)]
 pub struct Rounds {
     #[command(flatten)]
     pub directories: Directories,
-    /// Wait for missing files instead of listing them and exiting.
+    /// Wait for missing files instead of listing them and exiting. --relay implies it.
     #[arg(long)]
     pub wait: bool,
 }
 
 pub fn run(step: Step) -> anyhow::Result<()> {
+    let directories = match &step {
+        Step::Init(directories) | Step::Roster(directories) => directories,
+        Step::Keygen { rounds, .. }
+        | Step::Switch { rounds, .. }
+        | Step::Join { rounds, .. }
+        | Step::Abort(rounds) => &rounds.directories,
+    };
+    directories.clone().run_with_relay(|| run_step(step))
+}
+
+/// Runs `step` on the local exchange directory, and ignores `--relay`.
+pub fn run_step(step: Step) -> anyhow::Result<()> {
     match step {
-        Step::Init(Directories { dir, exchange }) => {
+        Step::Init(Directories { dir, exchange, .. }) => {
             let path = create_next_identity(&dir, &exchange)?;
-            println!(
-                "Copy {} to the host that builds the roster.",
-                path.display()
-            );
+            println!("Wrote {}, which `rotation roster` needs.", path.display());
         }
-        Step::Roster(Directories { dir, exchange }) => {
+        Step::Roster(Directories { dir, exchange, .. }) => {
             print_roster(&create_next_roster(&dir, &exchange)?)?;
         }
         Step::Keygen {
@@ -88,7 +101,7 @@ pub fn run(step: Step) -> anyhow::Result<()> {
             fingerprint,
             replace,
         } => {
-            let Directories { dir, exchange } = &rounds.directories;
+            let Directories { dir, exchange, .. } = &rounds.directories;
             let mut ceremony = NextKeyCeremony::open(dir, exchange, fingerprint, &replace)?;
             if rounds.run_until_blocked(|| Ok((ceremony.advance()?, false)))? {
                 println!("The next keys are ready. Go on only once EVERY voter has printed this.");
@@ -116,7 +129,7 @@ pub fn run(step: Step) -> anyhow::Result<()> {
             rounds,
             fingerprint,
         } => {
-            let Directories { dir, exchange } = &rounds.directories;
+            let Directories { dir, exchange, .. } = &rounds.directories;
             let path = exchange.join(MANIFEST_FILE);
             let list_missing = || Vec::from_iter((!path.exists()).then(|| MANIFEST_FILE.into()));
             if rounds.run_until_blocked(|| Ok((list_missing(), false)))? {
@@ -133,9 +146,19 @@ pub fn run(step: Step) -> anyhow::Result<()> {
     Ok(())
 }
 
+impl Directories {
+    /// Runs `command` while the exchange directory is synchronized with `--relay`, if that is set.
+    pub fn run_with_relay(
+        self,
+        command: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        (self.relay).run_command(&self.exchange, MAX_ROTATION_BYTES, command)
+    }
+}
+
 impl Rounds {
     fn open_voter(&self) -> anyhow::Result<StoppedVoter> {
-        let Directories { dir, exchange } = &self.directories;
+        let Directories { dir, exchange, .. } = &self.directories;
         Ok(StoppedVoter::open(dir, exchange)?)
     }
 
@@ -154,7 +177,7 @@ impl Rounds {
                 return Ok(true);
             }
             println!("Waiting for {}.", missing_files.join(", "));
-            if !self.wait {
+            if !self.wait && !self.directories.relay.is_set() {
                 println!(
                     "Copy the exchange directories between the voters, then repeat this command."
                 );

@@ -7,15 +7,20 @@ use std::time::Duration;
 use anyhow::Context;
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Network};
+use lnquorum_console::relay::{MAX_ROTATION_BYTES, MAX_SETUP_BYTES};
 use lnquorum_crypto::{Point, Threshold};
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Quorums};
 use lnquorum_setup::{
     CoordinatorDirectory, Fingerprint, InitOptions, KEY_FILE, KeyCeremony, KeyFile, MANIFEST_FILE,
-    ManifestFile, Name, Passphrase, Progress, RosterFile, RosterOptions, SetupError,
+    ManifestFile, Name, Participant, Passphrase, Progress, RosterFile, RosterOptions, SetupError,
     VoterDirectory,
 };
+
+use super::approval::require_confirmation;
+use super::enroll;
+use super::relay::{RelayOption, run_relay};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -28,17 +33,30 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Step {
-    /// Step 1, on every host: create its identity key and configuration.
+    /// Step 1, on any host that all can reach: relay the public files. It is trusted with nothing.
+    Relay {
+        /// The directory of public files, which is a new one for each set-up or rotation.
+        #[arg(long)]
+        exchange: PathBuf,
+        /// The address to bind.
+        #[arg(long, value_name = "IP:PORT")]
+        listen: SocketAddr,
+    },
+    /// Step 2, for every participant: create its keys, confirm the roster and install the manifest. Repeat it to resume.
+    Enroll(enroll::Args),
+    /// Without a network, on every host: create its identity key and configuration.
     Init(InitArgs),
-    /// Step 2, on any host: build the roster from all identity files.
+    /// Step 3, on your workstation: build the roster from all identity files.
     Roster(RosterArgs),
-    /// Step 3, on every host: show the roster and its fingerprint, to compare the consoles.
+    /// Without a network, on every host: show the roster and its fingerprint, to compare the consoles.
     Show {
         /// The directory of public files.
         #[arg(long)]
         exchange: PathBuf,
+        #[command(flatten)]
+        relay: RelayOption,
     },
-    /// Step 4, on every voter: generate keys. Repeat it as other voters' files arrive.
+    /// Without a network, on every voter: generate keys. Repeat it as other voters' files arrive.
     Keygen {
         /// The voter's directory.
         #[arg(long)]
@@ -53,7 +71,7 @@ enum Step {
         #[arg(long)]
         wait: bool,
     },
-    /// Step 5, on the node, the watchtower and the operator's host: install the manifest.
+    /// Without a network, on the node, the watchtower and the operator's host: install the manifest.
     Join {
         /// The coordinator's directory.
         #[arg(long)]
@@ -113,19 +131,21 @@ enum Step {
 }
 
 #[derive(clap::Args)]
-struct InitArgs {
+pub(super) struct InitArgs {
     /// The participant's directory, which stays on this host.
     #[arg(long)]
-    dir: PathBuf,
-    /// The directory of public files, which you copy between hosts.
+    pub dir: PathBuf,
+    /// The directory of public files, which the hosts exchange.
     #[arg(long)]
-    exchange: PathBuf,
+    pub exchange: PathBuf,
+    #[command(flatten)]
+    pub relay: RelayOption,
     /// device0, device1, ..., witness0, ..., node, watchtower or operator.
     #[arg(long)]
-    name: Name,
+    pub name: Name,
     /// Where others reach this host. A voter without it dials the coordinators that have one.
     #[arg(long, value_name = "HOST:PORT")]
-    address: Option<String>,
+    pub address: Option<String>,
     /// The address to bind [default: 0.0.0.0 with the port of --address].
     #[arg(long, value_name = "IP:PORT", requires = "address")]
     listen: Option<SocketAddr>,
@@ -145,6 +165,17 @@ struct RosterArgs {
     /// The directory with every participant's NAME.identity.
     #[arg(long)]
     exchange: PathBuf,
+    #[command(flatten)]
+    relay: RelayOption,
+    /// With --relay, the coordinators to wait for. Other identities are ignored.
+    #[arg(
+        long,
+        value_name = "NAMES",
+        value_delimiter = ',',
+        requires = "relay",
+        default_value = "node,watchtower,watchtower1,operator"
+    )]
+    coordinators: Vec<Name>,
     /// Devices needed to sign.
     #[arg(long, value_name = "K")]
     threshold: u8,
@@ -167,9 +198,15 @@ struct RosterArgs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     match args.step {
+        Step::Relay { exchange, listen } => run_relay(&exchange, listen),
+        Step::Enroll(args) => enroll::run(args),
         Step::Init(args) => initialize_participant(args),
         Step::Roster(args) => create_roster(args),
-        Step::Show { exchange } => print_roster(&RosterFile::load(&exchange)?),
+        Step::Show { exchange, relay } => {
+            relay.run_command(&exchange.clone(), MAX_ROTATION_BYTES, move || {
+                show_roster(&exchange)
+            })
+        }
         Step::Keygen {
             dir,
             exchange,
@@ -229,37 +266,59 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn initialize_participant(args: InitArgs) -> anyhow::Result<()> {
-    let cookie_file = args
-        .ledger_cookie_file
-        .map(std::path::absolute)
-        .transpose()?;
-    let options = InitOptions {
-        name: args.name,
-        address: args.address,
-        listen: args.listen,
-        ledger: RpcConfig {
-            cookie_file,
-            ..RpcConfig::new(args.ledger_url)
-        },
-        passphrase: (!args.no_passphrase)
-            .then(Passphrase::read_new)
-            .transpose()?,
-    };
-    let (participant, path) =
-        lnquorum_setup::initialize_participant(&args.dir, &args.exchange, options)?;
-    if participant.name.is_voter() {
-        lnquorum_voter::create_store(&args.dir.join(lnquorum_setup::DATA_DIRECTORY))?;
+impl InitArgs {
+    /// Creates the keys and the configuration. Returns the path of the identity file.
+    pub fn create_participant(&self) -> anyhow::Result<PathBuf> {
+        let cookie_file = self
+            .ledger_cookie_file
+            .as_ref()
+            .map(std::path::absolute)
+            .transpose()?;
+        let options = InitOptions {
+            name: self.name,
+            address: self.address.clone(),
+            listen: self.listen,
+            ledger: RpcConfig {
+                cookie_file,
+                ..RpcConfig::new(self.ledger_url.clone())
+            },
+            passphrase: (!self.no_passphrase)
+                .then(Passphrase::read_new)
+                .transpose()?,
+        };
+        let (participant, path) =
+            lnquorum_setup::initialize_participant(&self.dir, &self.exchange, options)?;
+        println!(
+            "Created {} with public key {}",
+            participant.name, participant.identity
+        );
+        Ok(path)
     }
-    println!(
-        "Created {} with public key {}",
-        participant.name, participant.identity
-    );
-    println!(
-        "Copy {} to the host that builds the roster.",
-        path.display()
-    );
-    Ok(())
+
+    pub fn create_store(&self) -> anyhow::Result<()> {
+        if self.name.is_voter() {
+            lnquorum_voter::create_store(&self.dir.join(lnquorum_setup::DATA_DIRECTORY))?;
+        }
+        Ok(())
+    }
+}
+
+fn initialize_participant(args: InitArgs) -> anyhow::Result<()> {
+    let path = args.create_participant()?;
+    args.create_store()?;
+    if !args.relay.is_set() {
+        println!(
+            "Copy {} to the host that builds the roster.",
+            path.display()
+        );
+    }
+    (args.relay).run_command(&args.exchange, MAX_ROTATION_BYTES, || Ok(()))
+}
+
+fn show_roster(exchange_directory: &Path) -> anyhow::Result<()> {
+    let roster = RosterFile::load(exchange_directory)?;
+    roster.check_identity_files(exchange_directory)?;
+    print_roster(&roster)
 }
 
 fn create_roster(args: RosterArgs) -> anyhow::Result<()> {
@@ -275,10 +334,65 @@ fn create_roster(args: RosterArgs) -> anyhow::Result<()> {
         limits: limits.unwrap_or_default(),
         is_local: args.local,
     };
-    print_roster(&RosterFile::create(&args.exchange, options)?)
+    if !args.relay.is_set() {
+        return print_roster(&RosterFile::create(&args.exchange, options)?);
+    }
+    Quorums::derive(options.threshold, args.witnesses.into())?;
+    // The operator lists the names, because a relay could add an identity of its own.
+    let names = (0..args.devices)
+        .map(Name::Device)
+        .chain((0..args.witnesses).map(Name::Witness))
+        .chain(args.coordinators)
+        .collect();
+    let exchange = args.exchange.clone();
+    (args.relay).run_command(&args.exchange, MAX_SETUP_BYTES, move || {
+        publish_roster(&exchange, names, options)
+    })
 }
 
-fn generate_keys(mut ceremony: KeyCeremony, should_wait: bool) -> anyhow::Result<()> {
+/// Asks before it writes the roster, because a relay never replaces one.
+fn publish_roster(
+    exchange_directory: &Path,
+    names: Vec<Name>,
+    options: RosterOptions,
+) -> anyhow::Result<()> {
+    let file_names = names.iter().copied().map(Participant::format_file_name);
+    wait_for_files(exchange_directory, file_names.collect());
+    let mut participants = Vec::new();
+    for name in names {
+        let path = exchange_directory.join(Participant::format_file_name(name));
+        let participant = Participant::load(&path)?;
+        anyhow::ensure!(
+            participant.name == name,
+            "{}: expected the identity of {name}, got that of {}",
+            path.display(),
+            participant.name
+        );
+        participants.push(participant);
+    }
+    let roster = RosterFile::from_participants(participants, options)?;
+    print_roster(&roster)?;
+    require_confirmation("Send this roster to all hosts?")?;
+    Ok(roster.save(exchange_directory)?)
+}
+
+/// Blocks until `exchange_directory` has all of `file_names`, and prints the missing ones as they change.
+pub(super) fn wait_for_files(exchange_directory: &Path, mut file_names: Vec<String>) {
+    let mut reported_count = 0;
+    loop {
+        file_names.retain(|file_name| !exchange_directory.join(file_name).exists());
+        if file_names.is_empty() {
+            return;
+        }
+        if file_names.len() != reported_count {
+            println!("Waiting for {}.", file_names.join(", "));
+            reported_count = file_names.len();
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+pub(super) fn generate_keys(mut ceremony: KeyCeremony, should_wait: bool) -> anyhow::Result<()> {
     let mut reported_files = Vec::new();
     loop {
         let missing_files = match ceremony.advance()? {
@@ -361,6 +475,8 @@ pub(super) fn print_roster(roster: &RosterFile) -> anyhow::Result<()> {
     println!("{k}-of-{n} devices and {witness_count} witnesses on {network}\n");
     for participant in &roster.participants {
         let address = participant.address.as_deref().unwrap_or("dials out");
+        // A control character in an untrusted address could forge the fingerprint on a terminal.
+        let address = address.escape_default();
         println!(
             "{:<11} {}  {address}",
             participant.name, participant.identity

@@ -209,7 +209,7 @@ fn propose_freeze(args: StartArgs) -> anyhow::Result<()> {
         cluster.quorums().close
     );
     args.proposal
-        .write_proposal(&cluster, Act::Freeze(freeze), Vec::new())
+        .write_proposal(&args.dir, &cluster, Act::Freeze(freeze), Vec::new())
 }
 
 async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
@@ -249,8 +249,12 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
         }
     }
     let plan = recovery.build_plan(destination).await?;
-    args.proposal
-        .write_proposal(recovery.cluster(), Act::Recover(plan), Vec::new())
+    args.proposal.write_proposal(
+        &args.dir,
+        recovery.cluster(),
+        Act::Recover(plan),
+        Vec::new(),
+    )
 }
 
 async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> anyhow::Result<()> {

@@ -44,7 +44,9 @@ pub struct DrainArgs {
 pub fn run(step: Step) -> anyhow::Result<()> {
     match step {
         Step::Voter(step) => rotation::run(step),
-        Step::Drain(args) => super::block_on(drain_node(args)),
+        Step::Drain(args) => {
+            (args.directories.clone()).run_with_relay(|| super::block_on(drain_node(args)))
+        }
     }
 }
 
@@ -60,7 +62,7 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         let index = voter_names.iter().position(|voter| *voter == name);
         replaced.insert(index.with_context(|| format!("the roster has no voter {name}"))? as u8);
     }
-    let Directories { dir, exchange } = &args.directories;
+    let Directories { dir, exchange, .. } = &args.directories;
     let timeout = Duration::from_secs(args.timeout_s);
     if let Some(expected) = args.fingerprint {
         let actual = RosterFile::load(exchange)?.compute_fingerprint();
@@ -84,7 +86,7 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         directories: args.directories,
         wait: true,
     };
-    rotation::run(rotation::Step::Join {
+    rotation::run_step(rotation::Step::Join {
         rounds,
         fingerprint,
     })

@@ -54,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Action::Propose(args) => propose::propose_act(args).await,
             Action::Show(FileArgs { dir, file }) => {
                 let cluster = load_cluster(&dir)?;
-                print_proposal(&cluster, &ProposalFile::load(&file, &cluster)?)
+                print_proposal(&dir, &cluster, &ProposalFile::load(&file, &cluster)?)
             }
             Action::Approve { target, yes } => approve_proposal(&target, yes).await,
             Action::Submit(target) => submit_proposal(&target).await,
@@ -64,15 +64,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Verifies the manifest in a participant's or a local cluster's `directory`, without its keys.
 pub fn load_cluster(directory: &Path) -> anyhow::Result<Cluster> {
+    Ok(Cluster::new(load_manifest(directory)?.to_manifest()?)?)
+}
+
+fn load_manifest(directory: &Path) -> anyhow::Result<ManifestFile> {
     let operator_directory = directory.join(OPERATOR_NAME);
     let directory = if !directory.join(MANIFEST_FILE).exists() && operator_directory.is_dir() {
         &operator_directory
     } else {
         directory
     };
-    Ok(Cluster::new(
-        ManifestFile::load(&directory.join(MANIFEST_FILE))?.to_manifest()?,
-    )?)
+    Ok(ManifestFile::load(&directory.join(MANIFEST_FILE))?)
 }
 
 /// Prints `question`, and fails unless the next line of standard input is `yes`.
@@ -90,8 +92,12 @@ pub fn require_confirmation(question: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn print_proposal(cluster: &Cluster, file: &ProposalFile) -> anyhow::Result<()> {
-    print!("{}", describe_proposal(cluster, file, get_unix_time_s())?);
+fn print_proposal(directory: &Path, cluster: &Cluster, file: &ProposalFile) -> anyhow::Result<()> {
+    let fingerprint = load_manifest(directory)?.roster.compute_fingerprint();
+    print!(
+        "{}",
+        describe_proposal(cluster, fingerprint, file, get_unix_time_s())?
+    );
     Ok(())
 }
 
@@ -99,7 +105,7 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
     let console = Console::open(&target.dir)?;
     let (cluster, directory) = (console.cluster(), console.directory());
     let mut file = ProposalFile::load(&target.file, cluster)?;
-    print_proposal(cluster, &file)?;
+    print_proposal(&target.dir, cluster, &file)?;
     let now_s = get_unix_time_s();
     if let Err(ApprovalError::ConflictingAmendment {
         version,

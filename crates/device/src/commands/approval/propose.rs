@@ -161,7 +161,8 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
             (Act::Withdraw(withdrawal), Vec::new())
         }
     };
-    args.proposal.write_proposal(cluster, act, amendments)
+    args.proposal
+        .write_proposal(&args.dir, cluster, act, amendments)
 }
 
 /// Returns the script of `address`, which must be on the manifest's network.
@@ -193,9 +194,10 @@ impl ProposalArgs {
         Ok(())
     }
 
-    /// Creates the proposal file and prints it.
+    /// Creates the proposal file and prints it. `directory` has the manifest of `cluster`.
     pub fn write_proposal(
         &self,
+        directory: &Path,
         cluster: &Cluster,
         act: Act,
         amendments: Vec<Arc<Approval>>,
@@ -207,7 +209,7 @@ impl ProposalArgs {
         };
         let file = ProposalFile::new(cluster, proposal, amendments)?;
         file.save(&self.output)?;
-        super::print_proposal(cluster, &file)?;
+        super::print_proposal(directory, cluster, &file)?;
         println!(
             "Wrote {}. Run `approval approve` on it on {} devices.",
             self.output.display(),

@@ -2,6 +2,7 @@
 
 mod interruptions;
 mod recovery;
+mod relay;
 pub mod runbook;
 
 use lnquorum_protocol::Request;

@@ -1,6 +1,8 @@
 //! `lnquorum-device` alone sets up voters, runs them, and approves and submits an amendment.
 #![allow(clippy::unwrap_used)]
 
+mod enrollment;
+
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -10,10 +12,10 @@ use tempfile::TempDir;
 
 const DEVICES: [&str; 3] = ["device0", "device1", "device2"];
 
-/// A voter process, which is killed on drop.
-struct Voter(Child);
+/// A process that is killed on drop.
+struct Process(Child);
 
-impl Drop for Voter {
+impl Drop for Process {
     fn drop(&mut self) {
         self.0.kill().ok();
         self.0.wait().ok();
@@ -61,7 +63,7 @@ fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
     drop(listeners);
     let voters = DEVICES.map(|name| {
         let mut command = build_command(root.path(), &format!("voter --dir {name}"));
-        Voter(command.stderr(Stdio::null()).spawn().unwrap())
+        Process(command.stderr(Stdio::null()).spawn().unwrap())
     });
     let deadline = Instant::now() + Duration::from_secs(120);
     let run_until_success = |arguments: &str| {
@@ -76,6 +78,7 @@ fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
     run_until_success("approval submit --dir device1 suspend");
     let resume = run("approval propose --dir device1 --output resume resume");
     assert!(resume.contains("true -> false"), "{resume}");
+    assert!(resume.contains(fingerprint), "{resume}");
 
     drop(voters);
     run("audit --dir device0");

@@ -85,7 +85,7 @@ impl Simulation {
             } else {
                 0
             },
-            ..ClientOptions::new(self.keys.cluster.clone(), identity.clone())
+            ..ClientOptions::new(self.get_roster_keys().cluster, identity.clone())
         };
         let client = Client::start(options).await;
         let client = client.map_err(|error| Property::Execution.build_violation(error))?;

@@ -44,6 +44,8 @@ pub(super) struct Plan {
     /// Voters whose disks may be rolled back or wiped. With the byzantine voters they are at most K-1.
     pub unreliable_voters: Vec<VoterIndex>,
     pub mempool_policy: MempoolPolicy,
+    /// Whether the operator of a real node attempts rotations.
+    pub has_rotations: bool,
 }
 
 impl Plan {
@@ -70,6 +72,7 @@ impl Plan {
                 true => MempoolPolicy::Core31,
                 false => MempoolPolicy::Core29,
             },
+            has_rotations: rng.random_bool(0.25),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The voters' hosts, the ledger, the randomness and the record of one run.
 
-use std::cell::{Cell, OnceCell, RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::panic::AssertUnwindSafe;
@@ -65,6 +65,7 @@ impl Machine {
 
 pub(super) struct Simulation {
     pub plan: Plan,
+    /// Those of the set-up. A rotation replaces the voters': see [`Self::get_roster_keys`].
     pub keys: ClusterKeys,
     pub ledger: Ledger,
     /// The probability that a message between the ledger and one of our processes is lost.
@@ -82,7 +83,7 @@ pub(super) struct Simulation {
     /// The funding output of the channel whose peer sends invalid signatures. That channel may be closed.
     pub misbehaving_outpoint: Cell<Option<OutPoint>>,
     /// The keys of all voters. A lying device reopens its own locked outputs with their masks.
-    pub mask_sources: OnceCell<Vec<Colluder>>,
+    pub mask_sources: RefCell<Option<Vec<Colluder>>>,
     /// The messages in flight, by arrival time.
     pub arrivals: RefCell<BTreeMap<Instant, Vec<Delivery>>>,
     machines: Vec<RefCell<Machine>>,
@@ -127,7 +128,7 @@ impl Simulation {
             is_resolver_busy: Cell::default(),
             false_funding_outpoint: Cell::default(),
             misbehaving_outpoint: Cell::default(),
-            mask_sources: OnceCell::new(),
+            mask_sources: RefCell::default(),
             arrivals: RefCell::default(),
             rpc_loss_probability: Arc::default(),
             trace: RefCell::default(),
@@ -142,6 +143,11 @@ impl Simulation {
         simulation.count_event(&format!("seeds/{:?}", simulation.plan.mode).to_lowercase());
         simulation.count_event(&format!("seeds/{k}-of-{n} with {witness_count} witnesses"));
         Ok(simulation)
+    }
+
+    /// Returns the keys of the current roster.
+    pub fn get_roster_keys(&self) -> ClusterKeys {
+        self.checker.borrow().keys.clone()
     }
 
     pub fn get_machine(&self, voter: VoterIndex) -> RefMut<'_, Machine> {

@@ -28,10 +28,12 @@ pub(super) fn forge_vote(
         vote.outputs.as_ref()?,
         simulation.keys.cluster.hash_statement(&header),
     );
-    let voters = simulation.mask_sources.get_or_init(|| {
+    let mut mask_sources = simulation.mask_sources.borrow_mut();
+    let voters = mask_sources.get_or_insert_with(|| {
+        let keys = simulation.get_roster_keys();
         let voters = simulation.plan.list_voters();
         voters
-            .flat_map(|voter| simulation.keys.create_colluder(voter))
+            .flat_map(|voter| keys.create_colluder(voter))
             .collect()
     });
     let masks = Vec::from_iter(voters.iter().map(|voter| voter.vote_on_step(header).masks));

@@ -22,7 +22,7 @@ use super::{Property, Violation};
 use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk};
 
 pub(super) struct Checker {
-    keys: ClusterKeys,
+    pub keys: ClusterKeys,
     byzantine_voters: Vec<Arc<Colluder>>,
     /// Whether the byzantine voters' votes exist for every step, without crossing the wire.
     are_byzantine_voters_colluding: bool,
@@ -75,6 +75,23 @@ impl Checker {
             fulfilled_preimages: Vec::new(),
             ballot_preimages: Vec::new(),
         })
+    }
+
+    /// Audits the old roster's outputs. Its votes then count no more, but its certified steps and
+    /// its base nonce sessions still do.
+    pub fn start_next_roster(&mut self, keys: &ClusterKeys) -> Result<(), Violation> {
+        self.audit_outputs().1?;
+        self.keys = keys.clone();
+        for voter in &mut self.byzantine_voters {
+            *voter = Arc::new(keys.create_colluder(voter.index)?);
+        }
+        (self.slots.values_mut()).for_each(|history| history.outputs.clear());
+        let certified = self.slots.values().flat_map(|history| &history.certified);
+        let digests =
+            Vec::from_iter(certified.map(|(header, _)| keys.cluster.hash_statement(header)));
+        self.ballots.retain(|digest, _| digests.contains(digest));
+        self.locks.clear();
+        Ok(())
     }
 
     pub fn list_byzantine_voters(&self) -> Vec<Arc<Colluder>> {

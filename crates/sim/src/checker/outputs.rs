@@ -176,7 +176,7 @@ impl Checker {
                     watermarks: None,
                 });
             }
-            let evidence = SlotEvidence {
+            let mut evidence = SlotEvidence {
                 slot,
                 states: history
                     .certified
@@ -186,6 +186,8 @@ impl Checker {
                 commitments: history.signed_commitments.clone(),
                 voters,
             };
+            (evidence.states.iter_mut())
+                .for_each(|state| self.keys.cluster.resolve_sharings(state));
             report = report.merge_report(auditor.audit_slot(&evidence));
         }
         let step_count = self

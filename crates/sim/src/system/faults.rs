@@ -72,6 +72,9 @@ impl System {
             simulation.sleep_between(1..=300).await;
             self.inject_fault().await?;
             self.nodes.check_done_steps()?;
+            if simulation.plan.has_rotations && simulation.draw_bool(0.4) {
+                self.attempt_rotation().await?;
+            }
         }
         faults.cancel();
         if simulation.plan.mode == Mode::Chaos {

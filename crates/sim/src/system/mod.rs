@@ -14,6 +14,7 @@ mod nodes;
 mod opening;
 mod peers;
 mod recovery;
+mod rotation;
 mod traffic;
 
 use std::cell::RefCell;

@@ -10,10 +10,10 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
-use lnquorum_crypto::Point;
+use lnquorum_crypto::{Point, VoterSet};
 use lnquorum_node::control::{ControlError, Request};
 use lnquorum_node::{Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore};
-use lnquorum_protocol::Slot;
+use lnquorum_protocol::{Epoch, Slot};
 use lnquorum_setup::NodeLimits;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
@@ -27,6 +27,7 @@ use crate::simulation::Simulation;
 
 const HOST_COUNT: usize = 2;
 const SOCKET_BUFFER_BYTES: usize = 1 << 20;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Nodes {
@@ -145,6 +146,27 @@ impl Nodes {
 
     pub fn crash_all_nodes(&self) {
         (0..HOST_COUNT).for_each(|host| self.crash_node(host, false));
+    }
+
+    /// Stops both nodes, and drains the log on `host`. Returns the drain's epoch, if it succeeds.
+    pub async fn drain_node(
+        &self,
+        host: usize,
+        replaced: VoterSet,
+    ) -> Result<Option<Epoch>, Violation> {
+        self.crash_all_nodes();
+        let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
+        let (log, ledger) = (
+            self.hosts[host].borrow().log.clone(),
+            Arc::new(simulation.ledger.clone()),
+        );
+        let client =
+            (simulation.start_client(&simulation.keys.node, Some(log), ledger, &token)).await?;
+        let _process_guard = token.drop_guard();
+        let result = client.drain(replaced, DRAIN_TIMEOUT).await;
+        Ok(result
+            .inspect_err(|error| tracing::debug!("the drain failed: {error}"))
+            .ok())
     }
 
     /// Starts the watchtower, or crashes it and starts it again.

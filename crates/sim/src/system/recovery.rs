@@ -147,7 +147,7 @@ impl System {
     fn approve_act(&self, devices: DeviceSet, act: Act, index: u64) -> Approval {
         let expires_at_s = self.simulation.get_time_s() + APPROVAL_LIFETIME_S + index;
         self.simulation
-            .keys
+            .get_roster_keys()
             .approve_act_on(devices, act, expires_at_s)
     }
 

@@ -22,6 +22,7 @@ fn quick_seeds_keep_every_promise() {
         "seeds/chaos",
         "seeds/hostile",
         "faults/lies",
+        "rotations/completed",
         "faults/messages lost",
         "faults/node crashes",
         "faults/failovers with both nodes alive",

@@ -179,6 +179,20 @@ impl VoterHost {
         self.is_down = false;
     }
 
+    /// Ends a rotation to `keys`. A replacement has no records. Call [`Self::reboot`] afterward.
+    pub fn install_keys(&mut self, keys: &ClusterKeys, is_replaced: bool) {
+        if is_replaced {
+            self.disk = Disk::default();
+        } else {
+            self.core = create_core(&self.keys, self.core.cluster(), &mut self.rng);
+            self.load_records();
+            self.core.discard_old_votes();
+            self.disk.apply_writes(self.core.take_writes());
+        }
+        self.keys = keys.get_voter_keys(self.core.index());
+        self.core = create_core(&self.keys, &keys.cluster, &mut self.rng);
+    }
+
     fn load_records(&self) {
         for value in self.disk.records.values() {
             self.core

@@ -16,6 +16,7 @@ mod disk;
 mod in_process;
 mod outputs;
 mod points;
+mod rotation;
 mod tls;
 
 use lnquorum_channel::ChannelError;

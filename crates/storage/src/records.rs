@@ -5,6 +5,7 @@
 //! writes never reach the table, where each would cost a whole page twice.
 
 use std::mem;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -41,17 +42,21 @@ impl Records {
     /// history operations, some of which may be applied already.
     pub fn open(directory: &Path, watermark: i64) -> Result<(Self, Vec<HistoryOperation>)> {
         let mut table = RecordTable::open(directory)?;
-        let [first, second] = list_segment_paths(directory).map(|path| Segment::open(&path));
+        let [first, second] =
+            map_in_parallel(list_segment_paths(directory), |path| Segment::open(&path));
         let mut segments = [first?, second?];
         let commit_count = order_segments(directory, &table, &mut segments, watermark)?;
         let mut operations = table.upgrade_journal()?;
-        for segment in &mut segments {
-            if segment.get_commit_count() > table.retired_count {
-                operations.extend(segment.load_rows()?);
-            } else {
+        let retired_count = table.retired_count;
+        let load_segment = |segment: &mut Segment| {
+            if segment.get_commit_count() <= retired_count {
                 segment.clear_rows()?;
                 segment.rows = commit_count + 1..commit_count + 1;
             }
+            segment.load_rows()
+        };
+        for loaded in map_in_parallel(segments.each_mut(), load_segment) {
+            operations.extend(loaded?);
         }
         let [sealed, active] = segments;
         let records = Self {
@@ -143,6 +148,20 @@ impl OlderRecords {
         self.sealed.rows = active.rows.end..active.rows.end;
         mem::swap(&mut self.sealed, active);
     }
+}
+
+/// After a crash, SQLite's recovery and the loading take about 250 ms for each full segment.
+fn map_in_parallel<T: Send, U: Send>(
+    [first, second]: [T; 2],
+    map: impl Fn(T) -> U + Sync,
+) -> [U; 2] {
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| map(second));
+        [
+            map(first),
+            thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+        ]
+    })
 }
 
 pub(crate) fn list_segment_paths(directory: &Path) -> [PathBuf; 2] {

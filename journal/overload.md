@@ -46,3 +46,45 @@ after it. The p99 of all arrivals is that of the refused forwards' incoming adds
   554 ms, and the separate machines completed 1,264 a second in an overload with a power loss.
 - With 100,000 channels hardly any HTLCs merge, so the backlog grows for as long as the overload lasts:
   after 20 s at 4,000 arrivals/s, refusals went on for about 35 s. It holds one commitment a channel.
+
+## An overload that lasts
+
+At twice the capacity the goodput still halved, and refusals went on for 28 s afterward. If every HTLC is answered
+at once, the goodput is twice the capacity less the offered load: zero. So 80% for 120 s requires that the excess
+waits, and that most refusals share their updates with other work.
+
+The variants ran in a scratch event model, not in the product: BOLT 2 updates with merged steps, one CPU queue, a cost
+for each HTLC in a commitment, rounds of 25 to 40 ms, 100,000 channels at Zipf 0.6, and 120 s at twice the capacity.
+
+| Rule, each with those above it unless it says otherwise | Goodput (last 30 s) | Recovery, s | Longest wait, s |
+|---|---|---|---|
+| the earlier rules | 47% (46%) | 11 | 17 |
+| new HTLCs get 7 of 8 admissions; an admitted channel's HTLCs are forwarded up to an age of 60 s | 81% (72%) | 42 | 93 |
+| the background's base duration does not rise during a backlog | 81% (71%) | 1.3 | 91 |
+| nor does the window's | 95% (91%) | 0 | 100 |
+| **half the background's queue (kept)** | 95% (91%) | 0 | 100 |
+| instead of the last: refuse the old HTLCs of a channel that is admitted for a new one | 85% (78%) | 0.6 | 94 |
+
+The price is the wait. The backlog drains for 62 s after the overload, where it took 12.
+
+- **The window followed its own queue.** In an overload even the shortest step has queued, so the window grew every two
+  seconds. That, not the order of admissions, made the recovery slow. The base duration now rises only if the slack is at
+  its minimum, or the window has been full for two seconds. A first version asked instead whether the mean step exceeded its
+  target. That also happens when one admission releases many HTLCs: at 3.5 times the capacity it gave 69%, against 90%.
+- **A forward ends the wait of its outgoing channel.** Those HTLCs are refused. Otherwise each forward would release more
+  than one further forward, without any admission.
+- **Backpressure on the sockets was not built.** With 4,000 peers, 120 s of excess are about 60 KB for each, less than a
+  socket's buffers. No peer would notice, and its other channels' preimages would wait.
+- **Disconnecting peers was not built.** It is the only free refusal, but a forward needs both of its peers. By count it gives 76%.
+- The mean step covered 32 steps, which is 4 ms at 8,000 steps a second, so one slow sync refused forwards. It now covers 500 ms.
+
+The product, with the node pinned to one core of a heavily loaded machine, on loopback: 6,000 channels, 250 arrivals/s,
+and 1,800 for 20 s. One run. The node took 1.1 ms an arrival, so its capacity is about 900 a second.
+
+| During the burst | Refused | Last refusal after it | Median latency in the seconds after it, ms | Before it |
+|---|---|---|---|---|
+| about 1,050 arrivals/s beside those of refused forwards | 1,790 | 1.3 s | 633, 386, 150, 117, 90, 82 | 25 to 45 |
+
+So the latency does **not** recover within 2 s there. With few channels, each new HTLC brings several old ones along, and keeps the node
+saturated. The product has not run for 120 s, or with 100,000 channels, under these rules. Real peers disconnect after about a
+minute without an answer, and the simulated ones do not.

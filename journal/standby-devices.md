@@ -71,3 +71,5 @@ other devices are the first suspect.
 
 Standby at every rate was not built. Any two voters may stall, and with two spare votes in flight that costs nothing.
 Each device that stands by takes one of them away.
+
+[lighter-devices.md](lighter-devices.md) later lowered the threshold to 100, and let distant devices stand by at any rate.

@@ -13,6 +13,7 @@ use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
 use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
+use lnquorum_console::relay;
 use lnquorum_crypto::{PublicIdentity, PublicNonce};
 use lnquorum_node::{Invoices, PaymentHistory, PaymentStore};
 use lnquorum_protocol::{
@@ -35,6 +36,7 @@ const TEXT: u8 = 6;
 const HANDSHAKE: u8 = 7;
 const PAYMENT_RECORD: u8 = 8;
 const LEDGER_RESPONSE: u8 = 9;
+const RELAY_MESSAGE: u8 = 10;
 
 static RECORDING: LazyLock<Recording> = LazyLock::new(record_channel);
 static RUNTIME: LazyLock<Runtime> =
@@ -51,6 +53,7 @@ fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [HANDSHAKE, bytes @ ..] => RUNTIME.block_on(answer_handshake(bytes)),
     [PAYMENT_RECORD, bytes @ ..] => load_payment_record(bytes),
     [LEDGER_RESPONSE, bytes @ ..] => RUNTIME.block_on(ledger_responses::call_methods(bytes)),
+    [RELAY_MESSAGE, bytes @ ..] => parse_relay_message(bytes),
     _ => {}
 });
 
@@ -76,6 +79,14 @@ fn parse_peer_message(bytes: &[u8]) {
     }
     if let Ok(encoded) = message.encode() {
         assert_eq!(Message::decode(&encoded).ok(), Some(message));
+    }
+}
+
+fn parse_relay_message(bytes: &[u8]) {
+    if let Ok(relay::Message::Get(name)) = borsh::from_slice(bytes) {
+        let name = name.to_string();
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-');
+        assert!(name.bytes().all(is_allowed) && !name.starts_with('.'));
     }
 }
 
@@ -173,6 +184,13 @@ fn write_seeds() {
         (ledger_responses::build_seeds())
             .map(|seed| [&[LEDGER_RESPONSE], seed.as_bytes()].concat()),
     );
+    for name in ["roster.bin", "watchtower1.identity", "device0.4-012.seal"] {
+        // `Listing` and `Get`.
+        seeds.extend([
+            borsh::to_vec(&(RELAY_MESSAGE, 1u8, vec![(name, [0u64; 3])])).unwrap(),
+            borsh::to_vec(&(RELAY_MESSAGE, 2u8, name)).unwrap(),
+        ]);
+    }
     for (request, response) in &RECORDING.exchanges {
         seeds.extend([
             borsh::to_vec(&(REQUEST, request)).unwrap(),

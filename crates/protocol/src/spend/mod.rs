@@ -137,7 +137,18 @@ impl SpendRequest {
         )?;
         Rule::ClaimFee.require_at_most("input count", self.count_jobs(), 1)?;
         let limits = &validation_context.settings.limits;
-        let terms = claims.compute_terms(&*validation_context.get_state(claims.slot)?, limits)?;
+        let state = validation_context.get_state(claims.slot)?;
+        let funding_outpoint = state.get_channel()?.parameters().funding_outpoint;
+        Rule::ClaimFee.require(
+            !claims.is_shared_anchor_spend()
+                || validation_context
+                    .ledger
+                    .get_spend(&funding_outpoint)
+                    .is_none(),
+            "the anchor of an unconfirmed commitment",
+            "a closed channel",
+        )?;
+        let terms = claims.compute_terms(&state, limits)?;
         let feerate = validation_context.ledger.get_feerate();
         let max_fee_sat = limits.compute_node_max_fee_sat(
             feerate,

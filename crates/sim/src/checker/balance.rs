@@ -116,8 +116,16 @@ impl BalanceChecker {
                 (state.channel.as_ref()).is_some_and(|channel| channel.tickets.is_unused(ticket))
             })
         });
+        // It also pays for a forward that is certified, but that no commitment has until it is signed.
+        let has_unsigned_offer = channels.iter().any(|&(slot, _)| {
+            checker.get_state(slot).is_ok_and(|state| {
+                let mut htlcs = state.channel.iter().flat_map(|channel| &channel.htlcs);
+                htlcs.any(|live| live.is_newly_offered())
+            })
+        });
         if self.confirmed.is_empty()
             && !has_unused_ticket
+            && !has_unsigned_offer
             && choices
                 .iter()
                 .flatten()

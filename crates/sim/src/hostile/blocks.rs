@@ -255,12 +255,22 @@ impl Adversary {
     }
 
     /// Requires that we paid no fee for a commitment of `slot` that gave us nothing, unless a route
-    /// into the channel could have hidden a forward.
+    /// into the channel could have hidden a forward. The node may pay for any shared anchor, within
+    /// `daily_fee_limit_sat`.
     fn check_anchor_fee(&mut self, slot: Slot) -> Result<(), Violation> {
         let Some((close, _)) = self.find_close(slot) else {
             return Ok(());
         };
-        let paid = self.simulation.funds.list_paid_transactions(&[]);
+        let mut paid = self.simulation.funds.list_paid_transactions(&[]);
+        let node_fee_sat: u64 = paid
+            .iter()
+            .filter_map(|report| self.node_fees_sat.get(&report.txid))
+            .sum();
+        Property::Balance.require(
+            node_fee_sat <= self.node.settings.limits.daily_fee_limit_sat,
+            format_args!("an excessive fee: the node paid {node_fee_sat} sat from the wallet"),
+        )?;
+        paid.retain(|report| !self.node_fees_sat.contains_key(&report.txid));
         let inputs = paid.iter().flat_map(|report| &report.transaction.input);
         let claimed_kinds = (inputs.map(|input| input.previous_output))
             .filter(|outpoint| outpoint.txid == close.commitment.txid)

@@ -84,6 +84,8 @@ struct Adversary {
     breached_slots: Vec<Slot>,
     /// The outgoing channel of each route that was ever proposed.
     routed_slots: BTreeSet<Slot>,
+    /// The fee of each transaction that the devices signed for the hostile node with wallet inputs.
+    node_fees_sat: std::collections::BTreeMap<bitcoin::Txid, u64>,
     /// The expiry of each HTLC and route that was ever proposed.
     expiries: BTreeSet<u32>,
     /// The claims of the peers.

@@ -71,7 +71,10 @@ impl Adversary {
             .vsize();
         request.fee_sat = sat_per_vb * vsize as u64;
         self.node.targets = self.shuffle_honest_voters();
+        let wallet_fee_sat = (!request.wallet_inputs.is_empty()).then_some(request.fee_sat);
         let transaction = self.node.sign_spend(request, ledger, now_s)?;
+        (self.node_fees_sat)
+            .extend(wallet_fee_sat.map(|fee_sat| (transaction.compute_txid(), fee_sat)));
         self.broadcast_transaction(transaction)?;
         simulation.count_event("closes/claims that the hostile node broadcast");
         if sat_per_vb < ledger.get_behavior().mining_sat_per_vb {

@@ -97,6 +97,7 @@ impl Adversary {
             closes: Default::default(),
             breached_slots: Default::default(),
             routed_slots: Default::default(),
+            node_fees_sat: Default::default(),
             peer_txids: Default::default(),
             expiries: Default::default(),
             follow_up: None,

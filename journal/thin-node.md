@@ -22,7 +22,7 @@ for the slowest device's term points, and for one round of a decision.
 update rarely queues behind one. A reservation still takes the extra round, and so does a gateway's first step.
 
 Promises that list a step with invalid signatures never form a quorum. A successor would retry for 10 s and hold one
-of 512 permits meanwhile, so it now fails that channel at once, if the current node key signed the step.
+of the permits for promises meanwhile, so it now fails that channel at once, if the current node key signed the step.
 
 ## Numbers
 

@@ -121,7 +121,7 @@ define_searches! {
 // The node's checks of what the devices compute for it, and of a peer's invalid signature.
 define_searches! {
     one_template: SYSTEM_SEEDS, "invalid partial signature";
-    unverified_shares: SYSTEM_SEEDS, "failed a channel: invalid";
+    unverified_shares: SYSTEM_SEEDS, "commitment_signed: invalid";
     one_term_sum: SYSTEM_SEEDS, "violation of P";
     peer_signature: SYSTEM_SEEDS, "the channel with an invalid signature stays open";
     no_release_of_queued_forwards: SYSTEM_SEEDS, "is not failed back";

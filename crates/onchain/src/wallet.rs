@@ -147,7 +147,11 @@ impl Wallet {
         let rpc = self.follower.get_rpc();
         let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
         let mut outputs = coins.list_outputs();
-        outputs.retain(|(_, value)| value.to_sat() > compute_fee_sat(feerate, WALLET_INPUT_WEIGHT));
+        let limits = self.backend.get_limits();
+        let is_within_cap =
+            |value_sat, fee_sat| fee_sat <= limits.compute_max_claim_fee_sat(value_sat);
+        let input_fee_sat = compute_fee_sat(feerate, WALLET_INPUT_WEIGHT);
+        outputs.retain(|(_, value)| is_within_cap(value.to_sat(), input_fee_sat));
         let mut txids = Vec::new();
         for chunk in outputs.chunks(MAX_SPEND_INPUT_COUNT) {
             let spenders = rpc
@@ -163,7 +167,8 @@ impl Wallet {
             }));
             let fee_sat =
                 compute_fee_sat(feerate, compute_wallet_spend_weight(lease.inputs.len(), 1));
-            if lease.sum_values_sat() >= fee_sat + DUST_LIMIT_SAT {
+            let value_sat = lease.sum_values_sat();
+            if value_sat >= fee_sat + DUST_LIMIT_SAT && is_within_cap(value_sat, fee_sat) {
                 let request = SpendRequest {
                     purpose: Purpose::Drain,
                     wallet_inputs: lease.inputs.clone(),

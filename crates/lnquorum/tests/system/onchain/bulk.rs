@@ -16,16 +16,18 @@ use lnquorum_testkit::peers::{ChannelEvent, Command};
 use super::ledger_account::sum_gross_balance_sat;
 use super::scenario::CONTEST_DELAY_BLOCKS;
 use crate::admin::{approve_file, build_external_address, run_command};
-use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
 
 const SPIKE_SAT_PER_VB: u64 = 20;
-const RESERVE_SAT: u64 = 10_000_000;
-const MAX_IDLE_POLL_COUNT: u32 = 12;
+/// Less than the fee of one close.
+const RESERVE_PER_CHANNEL_SAT: u64 = 5_000;
+/// While the mempool is empty, a contest delay passes at doubling intervals, so that the sweep catches up.
+const IDLE_POLL_COUNTS: std::ops::Range<u32> = 16..300;
 const OPENING_BATCH_SIZE: usize = 20;
 /// An upper bound on the commitment, anchor spend, sweep and share of the drain of one channel.
 const MAX_CLOSE_VSIZE: u64 = 650;
 
-async fn open_channels(count: usize) -> (Fixture, Vec<ChannelId>, Vec<OutPoint>) {
+async fn open_channels(count: usize, reserve_sat: u64) -> (Fixture, Vec<ChannelId>, Vec<OutPoint>) {
     let fixture = Fixture::resume(
         |options| {
             options.limits = Limits::default();
@@ -64,7 +66,7 @@ async fn open_channels(count: usize) -> (Fixture, Vec<ChannelId>, Vec<OutPoint>)
             .await;
     }
     let deposit = TxOut {
-        value: Amount::from_sat(RESERVE_SAT),
+        value: Amount::from_sat(reserve_sat),
         script_pubkey: get_script(&fixture, Account::FeeReserve),
     };
     fixture.ledger.fund(&[deposit]).await.unwrap();
@@ -99,7 +101,7 @@ async fn count_closed_channels(fixture: &Fixture, outpoints: &[OutPoint]) -> usi
 /// Without a split, one channel would close in each block.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_watchtower_splits_the_reserve_for_the_closes_that_wait() {
-    let (fixture, ids, outpoints) = open_channels(40).await;
+    let (fixture, ids, outpoints) = open_channels(40, 10_000_000).await;
     for id in ids {
         // The request stays pending until the watchtower pays.
         let _ = fixture.control.close_channel(id, true).await;
@@ -111,8 +113,10 @@ async fn the_watchtower_splits_the_reserve_for_the_closes_that_wait() {
     assert_eq!(count_closed_channels(&fixture, &outpoints).await, 40);
 }
 
+/// The reserve pays for only some of the closes. Their sweeps pay for the others.
 async fn recover_channels(count: usize) {
-    let (mut fixture, _, outpoints) = open_channels(count).await;
+    let reserve_sat = count as u64 * RESERVE_PER_CHANNEL_SAT;
+    let (mut fixture, _, outpoints) = open_channels(count, reserve_sat).await;
     let lost = (3..7)
         .map(Process::Voter)
         .chain([Process::Node, Process::Watchtower]);
@@ -144,30 +148,25 @@ async fn recover_channels(count: usize) {
     fixture.cluster.spawn("sweep", arguments).unwrap();
 
     let (ledger, mut previous_size, mut closed_count) = (fixture.ledger.clone(), 0, 0);
-    let mut idle_count = 0;
-    let start_height = ledger.mine(0).await.unwrap();
-    // Each block with a transaction starts a new timeout.
+    let (mut idle_count, start_height) = (0u32, ledger.mine(0).await.unwrap());
     let status = loop {
-        let poll_progress = async || {
-            tokio::time::sleep(Duration::from_millis(300 + count as u64)).await;
-            let size = ledger.get_mempool_size().await.unwrap();
-            idle_count = if size == 0 { idle_count + 1 } else { 0 };
-            if std::mem::replace(&mut previous_size, size) == size && size > 0 {
-                ledger.mine(1).await.unwrap();
-            } else if idle_count == MAX_IDLE_POLL_COUNT {
-                idle_count = 0;
-                ledger.mine(CONTEST_DELAY_BLOCKS).await.unwrap();
-            }
-            let sweep = fixture.cluster.get_child(Process::Other("sweep")).unwrap();
-            let status = sweep.poll_exit().unwrap();
-            (size > 0 || status.is_some()).then_some(status)
-        };
-        if let Some(status) = wait_until("progress of the sweep", poll_progress).await {
+        tokio::time::sleep(Duration::from_millis(300 + count as u64 / 2)).await;
+        let sweep = fixture.cluster.get_child(Process::Other("sweep")).unwrap();
+        if let Some(status) = sweep.poll_exit().unwrap() {
             break status;
+        }
+        let size = ledger.get_mempool_size().await.unwrap();
+        idle_count = if size == 0 { idle_count + 1 } else { 0 };
+        assert!(idle_count < IDLE_POLL_COUNTS.end, "the sweep has stalled");
+        if std::mem::replace(&mut previous_size, size) == size && size > 0 {
+            ledger.mine(1).await.unwrap();
+        } else if IDLE_POLL_COUNTS.contains(&idle_count) && idle_count.is_power_of_two() {
+            ledger.mine(CONTEST_DELAY_BLOCKS).await.unwrap();
+        } else {
+            continue;
         }
         let new_count = count_closed_channels(&fixture, &outpoints).await;
         let block_count = ledger.mine(0).await.unwrap() - start_height;
-        assert!(block_count < 20_000, "the sweep does not end");
         if std::mem::replace(&mut closed_count, new_count) != new_count {
             println!("{new_count} channels closed after {block_count} blocks");
         }
@@ -175,12 +174,17 @@ async fn recover_channels(count: usize) {
     assert!(status.success());
     let (destination, total_sat) = (
         address.script_pubkey(),
-        RESERVE_SAT + count as u64 * PUSH_SAT,
+        reserve_sat + count as u64 * PUSH_SAT,
     );
     let fee_sat = total_sat - ledger.get_balance(&destination).await.unwrap().to_sat();
-    println!("{fee_sat} sat of fees");
+    println!("{fee_sat} sat of fees, and of change that is not worth its fee");
     assert_eq!(
-        sum_gross_balance_sat(&ledger, &[destination], FUNDING_SAT).await,
+        sum_gross_balance_sat(
+            &ledger,
+            &[destination, get_script(&fixture, Account::FeeReserve)],
+            FUNDING_SAT
+        )
+        .await,
         total_sat
     );
     assert!(fee_sat <= count as u64 * MAX_CLOSE_VSIZE * SPIKE_SAT_PER_VB);
@@ -191,7 +195,6 @@ async fn a_recovery_closes_20_channels() {
     recover_channels(20).await;
 }
 
-/// The reserve pays for only some of the closes. Their sweeps pay for the others.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn a_recovery_closes_2000_channels() {

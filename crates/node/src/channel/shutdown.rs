@@ -11,6 +11,7 @@ use lnquorum_channel::{
 use lnquorum_client::peer_rules::{build_closing_proposal, check_shutdown};
 use lnquorum_client::{ClosingNonce, ClosingSignature};
 use lnquorum_crypto::{PartialSignature, PublicNonce};
+use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Closing, Operation, Phase};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -233,7 +234,7 @@ impl ChannelTask {
         let feerate_per_kw = match rpc.estimate_feerate(CLOSING_TARGET_BLOCKS).await {
             Ok(feerate) => feerate.to_sat_per_kwu(),
             Err(_) if accepted.is_some() => return None,
-            Err(_) => self.get_channel().feerate_per_kw.into(),
+            Err(_) => self.node.follower.get_feerate().to_sat_per_kwu(),
         };
         let script_lengths = [self.get_wallet_script().len(), closee_script.len()];
         let input = InputWeightPrediction::P2TR_KEY_DEFAULT_SIGHASH;

@@ -200,7 +200,11 @@ impl Approval {
 
     /// Returns the act if K devices approved it. Expiry is a separate check, [`check_expiry`].
     pub fn verify(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
-        cluster.verify_quorum(&cluster.hash_statement(&self.proposal), &self.votes, 0)?;
+        cluster.verify_quorum_of_any_roster(
+            &cluster.hash_statement(&self.proposal),
+            &self.votes,
+            0,
+        )?;
         let device_count = cluster.count_device_votes(&self.votes);
         let signer_count = usize::from(cluster.threshold().k());
         Rule::ConsoleApproval.require_at_least("device approvals", device_count, signer_count)?;

@@ -248,7 +248,7 @@ impl BallotLock {
     /// Checks that an update quorum prepared the version.
     pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
         let digest = cluster.hash_statement(&self.build_prepare());
-        cluster.verify_quorum(&digest, &self.votes, cluster.quorums().update)
+        cluster.verify_quorum_of_any_roster(&digest, &self.votes, cluster.quorums().update)
     }
 }
 

@@ -54,9 +54,11 @@ impl CloseCertificate {
         let id = self.commitment.compute_id();
         let cluster = validation_context.cluster;
         match &self.authority {
-            CloseAuthority::Votes(votes) => {
-                cluster.verify_quorum(&cluster.hash_statement(&id), votes, cluster.quorums().close)
-            }
+            CloseAuthority::Votes(votes) => cluster.verify_quorum_of_any_roster(
+                &cluster.hash_statement(&id),
+                votes,
+                cluster.quorums().close,
+            ),
             CloseAuthority::Recovery => {
                 let commitments = validation_context
                     .recovery_plan
@@ -74,7 +76,7 @@ impl CloseCertificate {
                     ballot,
                     commitment: id,
                 };
-                cluster.verify_quorum(
+                cluster.verify_quorum_of_any_roster(
                     &cluster.hash_statement(&commit),
                     votes,
                     cluster.quorums().update,

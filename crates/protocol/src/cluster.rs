@@ -195,10 +195,36 @@ impl Cluster {
         self.verify_vote(&self.hash_statement(&attested.statement), &attested.vote)
     }
 
-    /// Checks that `votes` are signatures on `digest` of at least `quorum` voters, in index order.
-    /// All are of one roster, which may be an earlier one: its honest voters have erased their keys.
+    /// Checks that `votes` are signatures on `digest` of at least `quorum` current voters, in index order.
     pub fn verify_quorum(
         &self,
+        digest: &Digest,
+        votes: &[Vote],
+        quorum: usize,
+    ) -> Result<(), Refusal> {
+        self.verify_quorum_of(self.voters(), digest, votes, quorum)
+    }
+
+    /// Like [`Self::verify_quorum`], but all `votes` may be of one earlier roster. Use it only for a
+    /// statement that stays true after a rotation has dropped the pending steps and the promises.
+    pub fn verify_quorum_of_any_roster(
+        &self,
+        digest: &Digest,
+        votes: &[Vote],
+        quorum: usize,
+    ) -> Result<(), Refusal> {
+        (self.verify_quorum(digest, votes, quorum)).or_else(|refusal| {
+            let rosters =
+                (self.manifest.lineage.iter()).flat_map(|lineage| &lineage.earlier_voters);
+            let is_valid = (rosters.rev())
+                .any(|voters| self.verify_quorum_of(voters, digest, votes, quorum).is_ok());
+            is_valid.then_some(()).ok_or(refusal)
+        })
+    }
+
+    fn verify_quorum_of(
+        &self,
+        voters: &[PublicIdentity],
         digest: &Digest,
         votes: &[Vote],
         quorum: usize,
@@ -209,15 +235,7 @@ impl Cluster {
                 vote_count: votes.len(),
             }));
         }
-        let verify_votes = |voters: &[PublicIdentity]| {
-            (votes.iter()).try_for_each(|vote| self.verify_vote_of(voters, digest, vote))
-        };
-        verify_votes(self.voters()).or_else(|refusal| {
-            let rosters =
-                (self.manifest.lineage.iter()).flat_map(|lineage| &lineage.earlier_voters);
-            let is_valid = rosters.rev().any(|voters| verify_votes(voters).is_ok());
-            is_valid.then_some(()).ok_or(refusal)
-        })
+        (votes.iter()).try_for_each(|vote| self.verify_vote_of(voters, digest, vote))
     }
 }
 

@@ -127,7 +127,8 @@ impl StepProposal {
 }
 
 impl StepDecision {
-    /// Checks that an update quorum has accepted `header`.
+    /// Checks that an update quorum has accepted `header`. A decision of an earlier roster is invalid,
+    /// because no current voter is bound by its promises.
     pub fn verify(&self, cluster: &Cluster, header: StepHeader) -> Result<(), Refusal> {
         let epoch = self.epoch;
         let digest = cluster.hash_statement(&StepAcceptance { epoch, header });

@@ -44,7 +44,7 @@ impl SlotState {
 impl OfferStatement {
     /// Checks that `votes` are signatures of K devices, in index order. One of those is honest.
     pub fn verify(&self, cluster: &Cluster, votes: &[Vote]) -> Result<(), Refusal> {
-        cluster.verify_quorum(&cluster.hash_statement(self), votes, 0)?;
+        cluster.verify_quorum_of_any_roster(&cluster.hash_statement(self), votes, 0)?;
         Ok(Rule::SignatureProof.require_at_least(
             "device statements on the new HTLCs",
             cluster.count_device_votes(votes),

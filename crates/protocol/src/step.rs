@@ -104,7 +104,7 @@ pub struct Certificate {
 impl Certificate {
     /// Checks that an update quorum voted for the header.
     pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
-        cluster.verify_quorum(
+        cluster.verify_quorum_of_any_roster(
             &cluster.hash_statement(&self.header),
             &self.votes,
             cluster.quorums().update,

@@ -136,7 +136,7 @@ impl ProposalFile {
             return Err(ApprovalError::ForeignCluster(self.cluster_id));
         }
         let Approval { proposal, votes } = &self.approval;
-        cluster.verify_quorum(&cluster.hash_statement(proposal), votes, 0)?;
+        cluster.verify_quorum_of_any_roster(&cluster.hash_statement(proposal), votes, 0)?;
         let base = Settings::from_amendments(cluster, &self.amendments)?;
         let required_devices = self.get_required_devices(cluster);
         let is_eligible = |voter| cluster.is_device(voter) && required_devices.contains(voter);

@@ -70,7 +70,7 @@ impl Coordinator {
         number: u64,
         mut terms: Vec<(VoterIndex, Terms)>,
     ) -> Option<[u8; 32]> {
-        let point = state.get_point(number)?;
+        let point = (self.cluster).resolve_point(state.slot, state.get_point(number)?);
         let colluder_keys = self
             .colluders
             .iter()
@@ -395,7 +395,7 @@ impl Coordinator {
             }
             if shares.len() >= signer_count {
                 let signature = session.combine_shares(
-                    &state.keys,
+                    &self.cluster.resolve_slot_keys(&state),
                     &shares,
                     &local.signatures.partial_signature,
                 )?;

@@ -13,7 +13,7 @@ use crate::decisions::ONE_CERTIFICATE;
 /// The two rosters share the base nonces.
 pub const ONE_VERSION: &str = "at most one version of a commitment has a close certificate";
 /// An abort and a completion exclude each other.
-pub const ONE_ROSTER: &str = "the new roster starts only if no sealed voter resumes the old one";
+pub const ONE_ROSTER: &str = "no voter erases its old keys if a sealed voter erases its new ones";
 /// A recovery with K honest devices of either roster broadcasts no revoked commitment.
 pub const SAFE_RECOVERY: &str = "any K honest devices of a roster know of a revocation";
 
@@ -53,10 +53,10 @@ pub enum Mutation {
     UncheckedBallots,
     /// The check assumes that a replaced voter has cast no vote.
     IgnoredReplacedVoters,
-    /// One promise less releases a sealed voter.
+    /// One abort less releases a sealed voter.
     SmallAbortQuorum,
-    /// A voter uses its new keys although it has promised to abort.
-    SwitchAfterAbort,
+    /// One commit less decides the rotation.
+    SmallCommitQuorum,
     /// A replacement signs a commitment that the carried points show as revoked.
     UncheckedCarriedPoints,
 }
@@ -100,7 +100,7 @@ pub enum Action {
     Switch,
     /// Completes a start under the new keys, with the reports of the voters in this bitmask.
     Start(u16),
-    /// Promises never to use its new keys.
+    /// Votes to abort, and so never to commit.
     Abort,
     /// Votes under its old keys again.
     Resume,
@@ -196,6 +196,10 @@ impl State {
         self.0.iter().filter(|voter| predicate(voter)).count()
     }
 
+    fn has_switched_voter(&self) -> bool {
+        self.0.iter().any(|voter| voter.phase >= Phase::Lost)
+    }
+
     fn count_seals(&self, predicate: impl Fn(Record) -> bool) -> usize {
         self.count_voters(|voter| voter.seal.is_some_and(&predicate))
     }
@@ -261,6 +265,15 @@ impl Config {
                 .all(|(mutation, has_passed)| *has_passed || self.is_mutated(*mutation))
     }
 
+    /// Returns by how many the voters that can have committed exceed a quorum. Commits are implicit:
+    /// once a voter has switched, a quorum must remain that has not aborted.
+    fn count_spare_commits(&self, state: &State) -> Option<usize> {
+        let quorum =
+            self.get_close_quorum() - usize::from(self.is_mutated(Mutation::SmallCommitQuorum));
+        (state.count_voters(|voter| !voter.has_aborted || voter.is_byzantine(NEW)))
+            .checked_sub(quorum)
+    }
+
     fn apply_action(&self, state: &State, voter: &mut Voter, action: Action) -> Option<()> {
         let require = |condition: bool| condition.then_some(());
         let is_running = voter.phase == Phase::New || !voter.is_replaced();
@@ -293,7 +306,7 @@ impl Config {
                 (voter.phase, voter.seal) = (Phase::Sealed, Some(voter.record));
             }
             Action::Switch => {
-                require(!voter.has_aborted || self.is_mutated(Mutation::SwitchAfterAbort))?;
+                self.count_spare_commits(state)?;
                 let phases = match voter.is_replaced() {
                     true => (Phase::Old, Phase::Lost),
                     false => (Phase::Sealed, Phase::New),
@@ -321,6 +334,7 @@ impl Config {
             }
             Action::Abort => {
                 require(voter.phase <= Phase::Sealed)?;
+                require(!state.has_switched_voter() || self.count_spare_commits(state)? > 0)?;
                 voter.has_aborted = true;
             }
             Action::Resume => {
@@ -417,11 +431,9 @@ impl stateright::Model for Config {
             Property::always(ONE_VERSION, |config: &Self, state| {
                 !(0..2).all(|version| config.is_certified(state, Vote::Version(version)))
             }),
-            Property::always(ONE_ROSTER, |config: &Self, state: &State| {
+            Property::always(ONE_ROSTER, |_, state: &State| {
                 state.count_voters(|voter| voter.seal.is_some() && voter.phase == Phase::Old) == 0
-                    || state
-                        .count_voters(|voter| voter.phase >= Phase::Lost || voter.is_byzantine(NEW))
-                        < config.get_close_quorum()
+                    || !state.has_switched_voter()
             }),
             Property::always(SAFE_RECOVERY, |config: &Self, state| {
                 !config.is_certified(state, Vote::Step(REVOKING_STEP))

@@ -10,6 +10,7 @@ use lnquorum_protocol::{Cluster, Manifest};
 
 use crate::file::Record;
 use crate::rotation::format::{Rotation, read_with_rotation, write_with_rotation};
+use crate::rotation::votes::verify_commits;
 use crate::{RosterFile, SetupError};
 
 /// The manifest with the voters' signatures. It holds no secret.
@@ -27,7 +28,7 @@ pub struct ManifestFile {
 }
 
 impl ManifestFile {
-    /// Reads the file at `path`, and verifies the roster and every voter's signature.
+    /// Reads the file at `path`, and verifies the roster, every voter's signature and a rotation's commits.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
         let (file, rotation) = read_with_rotation(path)?;
         let file = Self { rotation, ..file };
@@ -73,7 +74,15 @@ impl ManifestFile {
             &self.wallet_key,
         );
         match &self.rotation {
-            Some(rotation) => hash_tagged("lnquorum/manifest-file/v2", &(content, rotation)),
+            Some(Rotation {
+                earlier_fingerprints,
+                seals_digest,
+                lineage,
+                commits: _,
+            }) => hash_tagged(
+                "lnquorum/manifest-file/v2",
+                &(content, earlier_fingerprints, seals_digest, lineage),
+            ),
             None => hash_tagged("lnquorum/manifest-file/v1", &content),
         }
     }
@@ -82,9 +91,16 @@ impl ManifestFile {
     pub(crate) fn verify(&self, path: &Path) -> Result<(), SetupError> {
         self.roster.validate()?;
         let digest = self.compute_digest();
+        self.verify_signatures(&digest, path)?;
+        (self.rotation.iter())
+            .try_for_each(|rotation| verify_commits(&self.roster, &digest, &rotation.commits, path))
+    }
+
+    /// Checks every voter's signature on `digest`, which is from [`Self::compute_digest`].
+    pub(crate) fn verify_signatures(&self, digest: &Digest, path: &Path) -> Result<(), SetupError> {
         for (index, voter) in self.roster.iter_voters().enumerate() {
             let signature = self.signatures.get(index);
-            if !signature.is_some_and(|signature| voter.identity.verify(&digest, signature)) {
+            if !signature.is_some_and(|signature| voter.identity.verify(digest, signature)) {
                 let reason = format!("{} did not sign this manifest", voter.name);
                 return Err(SetupError::from_invalid_file(path, reason));
             }

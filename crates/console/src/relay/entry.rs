@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_protocol::Epoch;
-use lnquorum_setup::Name;
+use lnquorum_setup::{MANIFEST_FILE, Name};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
 const MAX_NAME_BYTES: usize = 64;
@@ -42,7 +42,7 @@ impl FileName {
                 [
                     author,
                     attempt,
-                    "seal" | "points" | "corrections" | "signature",
+                    "seal" | "points" | "corrections" | "signature" | "commit",
                 ] => is_name(author) && is_attempt(attempt),
                 _ => false,
             };
@@ -101,7 +101,11 @@ impl Entry {
         !(listing.iter()).any(|other| other.name == self.name && other.revision >= self.revision)
     }
 
+    /// Two valid manifests of a rotation can have the commits of different quorums.
     pub(super) fn conflicts_with(&self, other: &Self) -> bool {
-        self.name == other.name && self.revision == other.revision && self != other
+        self.name.0 != MANIFEST_FILE
+            && self.name == other.name
+            && self.revision == other.revision
+            && self != other
     }
 }

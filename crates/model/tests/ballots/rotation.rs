@@ -70,6 +70,6 @@ define_mutation_tests! {
     unchecked_ballots: STOLEN, UncheckedBallots, ONE_VERSION;
     ignored_replaced_voters: RETIRED, IgnoredReplacedVoters, NO_SECRET_WITH_SIGNATURE;
     small_abort_quorum: STOLEN, SmallAbortQuorum, ONE_ROSTER;
-    switch_after_abort: STOLEN, SwitchAfterAbort, ONE_ROSTER;
+    small_commit_quorum: STOLEN, SmallCommitQuorum, ONE_ROSTER;
     unchecked_carried_points: NO_WITNESS, UncheckedCarriedPoints, NO_SECRET_WITH_SIGNATURE;
 }

@@ -4,26 +4,20 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_crypto::{Signature, hash_tagged};
+use lnquorum_crypto::hash_tagged;
 
 use super::plan::Plan;
-use super::{ABORT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path, is_present};
+use super::votes::{Abort, Vote};
+use super::{
+    ABORT_FILE, COMMIT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path, is_present,
+};
 use crate::file::Record;
 use crate::{KEY_FILE, MANIFEST_FILE, ManifestFile, SetupError};
 
 /// The name of the rotation's subdirectory while it is being deleted.
 const DISCARDED_DIRECTORY: &str = "rotation.discarded";
 
-/// A new voter's promise never to use its keys.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Abort(Signature);
-
-impl Record for Abort {
-    const KIND: &str = "abort";
-}
-
-/// Returns the manifest that all voters have signed, until [`install_rotation`] has finished.
+/// Returns the manifest that a quorum has committed, until [`install_rotation`] has finished.
 pub fn find_decided_manifest(directory: &Path) -> Result<Option<ManifestFile>, SetupError> {
     let path = get_rotation_path(directory, MANIFEST_FILE);
     (is_present(&path)?.then(|| ManifestFile::load(&path))).transpose()
@@ -46,18 +40,15 @@ pub fn install_rotation(directory: &Path, manifest: &ManifestFile) -> Result<(),
 }
 
 /// Ends the rotation of the voter of `directory`, whose store the caller has locked, and erases its
-/// new keys. A sealed voter waits until an update quorum has promised the same, which leaves the new
-/// roster too few voters to start. Returns the missing files, which are none once it is done.
+/// new keys. A voter that has signed the manifest waits until an update quorum has voted to abort.
+/// Returns the missing files, which are none once it is done.
 pub fn abort_rotation(
     directory: &Path,
     exchange_directory: &Path,
 ) -> Result<Vec<String>, SetupError> {
     if let Some(plan) = Plan::find(directory)? {
         let missing_files = exchange_aborts(&plan, directory, exchange_directory)?;
-        let count = plan.list_voters().len() - missing_files.len();
-        if count < plan.manifest.roster.derive_quorums()?.update
-            && is_present(&get_rotation_path(directory, SEAL_FILE))?
-        {
+        if !missing_files.is_empty() && is_present(&get_rotation_path(directory, SEAL_FILE))? {
             return Ok(missing_files);
         }
         if plan.is_replacement() {
@@ -70,40 +61,48 @@ pub fn abort_rotation(
     Ok(Vec::new())
 }
 
-/// Records and publishes this voter's promise. Returns the missing files of the other voters.
+/// Records and publishes this voter's abort, unless it has voted to commit. Returns the missing
+/// files, which are none once an update quorum has aborted.
 fn exchange_aborts(
     plan: &Plan,
     directory: &Path,
     exchange_directory: &Path,
 ) -> Result<Vec<String>, SetupError> {
-    let own_path = get_rotation_path(directory, ABORT_FILE);
-    let fingerprint = plan.manifest.roster.compute_fingerprint();
-    let digest = hash_tagged("lnquorum/rotation-abort/v1", &fingerprint);
-    if !is_present(&own_path)? {
-        if find_decided_manifest(directory)?.is_some()
-            || plan.find_published_manifest(exchange_directory)?.is_some()
-        {
-            let reason = "every voter has signed it, so finish `rotation switch`";
-            return Err(SetupError::Rotation(reason.into()));
-        }
-        Abort(plan.load_new_keys(directory)?.identity.sign(&digest)).write(&own_path)?;
+    if find_decided_manifest(directory)?.is_some()
+        || plan.find_published_manifest(exchange_directory)?.is_some()
+    {
+        let reason = "a quorum has committed it, so finish `rotation switch`";
+        return Err(SetupError::Rotation(reason.into()));
     }
+    let (roster, own_path) = (
+        &plan.manifest.roster,
+        get_rotation_path(directory, ABORT_FILE),
+    );
+    let digest = hash_tagged("lnquorum/rotation-abort/v1", &roster.compute_fingerprint());
     let format_file_name = |voter| format!("{}.{}", plan.get_participant(voter).name, Abort::KIND);
-    Abort::read(&own_path)?.write(&exchange_directory.join(format_file_name(plan.voter)))?;
-    let mut missing_files = Vec::new();
-    for voter in plan.list_voters().iter() {
-        let (author, path) = (
-            plan.get_participant(voter),
-            exchange_directory.join(format_file_name(voter)),
-        );
-        if !is_present(&path)? {
-            missing_files.push(format_file_name(voter));
-        } else if !author.identity.verify(&digest, &Abort::read(&path)?.0) {
-            let reason = format!("{} did not sign this file for this rotation", author.name);
-            return Err(SetupError::from_invalid_file(&path, reason));
+    let has_committed = is_present(&get_rotation_path(directory, COMMIT_FILE))?;
+    if !has_committed {
+        if !is_present(&own_path)? {
+            let abort: Abort = Vote(plan.load_new_keys(directory)?.identity.sign(&digest));
+            abort.write(&own_path)?;
         }
+        Abort::read(&own_path)?.write(&exchange_directory.join(format_file_name(plan.voter)))?;
     }
-    Ok(missing_files)
+    let quorum = roster.derive_quorums()?.update;
+    match Abort::collect_quorum(
+        roster,
+        exchange_directory,
+        &digest,
+        quorum,
+        format_file_name,
+    )? {
+        Ok(_) => Ok(Vec::new()),
+        Err(_) if has_committed => Err(SetupError::Rotation(format!(
+            "this voter has voted to commit it, and aborts only after {quorum} others; \
+             copy its exchange directory to all voters, and repeat `rotation switch`"
+        ))),
+        Err(missing_files) => Ok(missing_files),
+    }
 }
 
 /// The rename removes all files in one step. Keys that are still among them are then erased.

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::Digest;
 use lnquorum_protocol::Lineage;
 
+use super::votes::Votes;
 use crate::file::Record;
 use crate::{Fingerprint, MANIFEST_FILE, ManifestFile, RosterFile, SetupError};
 
@@ -23,6 +24,8 @@ pub(crate) struct Rotation {
     /// The digest of the seals that every voter has checked.
     pub seals_digest: Digest,
     pub lineage: Arc<Lineage>,
+    /// The votes that decide the rotation. The manifest's digest omits them, and hosts can have different ones.
+    pub commits: Votes,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

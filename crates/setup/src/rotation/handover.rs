@@ -4,7 +4,8 @@
 //! 2. If the seals agree, each device publishes its share points, and K devices their summands of
 //!    the corrections.
 //! 3. Each voter checks every corrected sharing against its public key, durably stops voting, and
-//!    publishes its signature on the manifest. All signatures decide the rotation.
+//!    publishes its signature on the manifest.
+//! 4. With all signatures, each voter votes to commit. A close quorum of commits decides the rotation.
 //!
 //! The files of one attempt have the epoch of the node's drain in their names, and never change.
 
@@ -21,7 +22,8 @@ use rayon::prelude::*;
 
 use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::plan::Plan;
-use super::{ABORT_FILE, SEAL_FILE, get_rotation_path, is_present};
+use super::votes::{Commit, Vote, Votes, hash_commit};
+use super::{ABORT_FILE, COMMIT_FILE, SEAL_FILE, get_rotation_path, is_present};
 use crate::file::Record;
 use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError, VoterDirectory};
 
@@ -47,8 +49,8 @@ struct Attempt {
     epoch: Epoch,
     seals_digest: Digest,
     targets: Vec<CarryTarget>,
-    /// What this voter has signed.
-    manifest: Option<ManifestFile>,
+    /// What this voter has signed, and its digest.
+    manifest: Option<(ManifestFile, Digest)>,
 }
 
 /// A seal and a public mask key, with the signature of the old identity.
@@ -79,14 +81,8 @@ pub fn publish_drain(exchange_directory: &Path, epoch: Epoch) -> Result<PathBuf,
 }
 
 fn load_active_plan(directory: &Path) -> Result<Plan, SetupError> {
-    let reason = match Plan::find(directory)? {
-        None => "none is in progress on this voter; `rotation keygen` comes first",
-        Some(_) if is_present(&get_rotation_path(directory, ABORT_FILE))? => {
-            "this voter has aborted it; repeat `rotation abort`"
-        }
-        Some(plan) => return Ok(plan),
-    };
-    Err(SetupError::Rotation(reason.into()))
+    let reason = "none is in progress on this voter; `rotation keygen` comes first";
+    Plan::find(directory)?.ok_or_else(|| SetupError::Rotation(reason.into()))
 }
 
 impl Handover {
@@ -135,10 +131,10 @@ impl Handover {
             .check_fingerprint(self.plan.manifest.roster.compute_fingerprint())?;
         if let (Some(old_keys), None) = (&self.old_keys, &self.own_seal) {
             let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
-            self.own_seal = Some(match is_present(&seal_path)? {
-                true => OldSeal::read(&seal_path)?,
-                false => self.sign_seal(old_keys, build_seal(old_keys)?),
-            });
+            self.own_seal = match is_present(&seal_path)? {
+                true => Record::read(&seal_path)?,
+                false => Some(self.sign_seal(old_keys, build_seal(old_keys)?)),
+            };
         }
         let published = (self.plan).find_published_manifest(&self.exchange_directory)?;
         let manifest = match published.map_or_else(|| self.run_rounds(), Ok) {
@@ -162,6 +158,10 @@ impl Handover {
     }
 
     fn run_rounds(&mut self) -> Result<ManifestFile, Interruption> {
+        if is_present(&get_rotation_path(&self.directory, ABORT_FILE))? {
+            let reason = "this voter has aborted it; repeat `rotation abort`";
+            return Err(SetupError::Rotation(reason.into()).into());
+        }
         let epoch = self.read_drain_epoch()?;
         let mut attempt = match self.attempt.take() {
             Some(attempt) if attempt.epoch == epoch => attempt,
@@ -193,26 +193,44 @@ impl Handover {
             Some(manifest) => manifest,
             None => self.sign_manifest(attempt)?,
         };
-        let manifest = attempt.manifest.insert(manifest);
+        let (manifest, digest) = attempt.manifest.insert(manifest);
         manifest.signatures = self.collect_messages(attempt.epoch, self.plan.list_voters())?;
-        manifest.verify(&self.exchange_directory)?;
+        manifest.verify_signatures(digest, &self.exchange_directory)?;
+        if let Some(rotation) = &mut manifest.rotation {
+            rotation.commits = self.exchange_commits(attempt.epoch, &hash_commit(digest))?;
+        }
         manifest.save(&self.exchange_directory.join(MANIFEST_FILE))?;
         Ok(manifest.clone())
     }
 
-    fn sign_manifest(&self, attempt: &Attempt) -> Result<ManifestFile, Interruption> {
+    fn sign_manifest(&self, attempt: &Attempt) -> Result<(ManifestFile, Digest), Interruption> {
         let carried = self.combine_shares(attempt.epoch, &attempt.targets)?;
         let manifest = self.build_manifest(attempt.seals_digest, carried)?;
         let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
-        if let Some(seal) = &self.own_seal
-            && !is_present(&seal_path)?
-        {
-            seal.write(&seal_path)?;
+        if !is_present(&seal_path)? {
+            self.own_seal.write(&seal_path)?;
         }
-        self.publish_message(attempt.epoch, || {
-            Ok(self.new_keys.identity.sign(&manifest.compute_digest()))
-        })?;
-        Ok(manifest)
+        let digest = manifest.compute_digest();
+        self.publish_message(attempt.epoch, || Ok(self.new_keys.identity.sign(&digest)))?;
+        Ok((manifest, digest))
+    }
+
+    /// Records and publishes this voter's commit on `digest`, and returns those of a close quorum.
+    fn exchange_commits(&self, epoch: Epoch, digest: &Digest) -> Result<Votes, Interruption> {
+        let format_file_name = |voter| self.format_file_name::<Commit>(epoch, voter);
+        let (roster, exchange_directory) = (&self.plan.manifest.roster, &self.exchange_directory);
+        let commit: Commit = Vote(self.new_keys.identity.sign(digest));
+        for path in [
+            get_rotation_path(&self.directory, COMMIT_FILE),
+            exchange_directory.join(format_file_name(self.plan.voter)),
+        ] {
+            if !is_present(&path)? {
+                commit.write(&path)?;
+            }
+        }
+        let quorum = roster.derive_quorums()?.close;
+        Commit::collect_quorum(roster, exchange_directory, digest, quorum, format_file_name)?
+            .map_err(Interruption::MissingFiles)
     }
 
     /// A node that ran after the drain may have logged a step with a point of the old keys.
@@ -327,6 +345,7 @@ impl Handover {
             rotation: Some(Rotation {
                 earlier_fingerprints: parent.fingerprints.clone(),
                 seals_digest,
+                commits: Votes::new(),
                 lineage: Arc::new(Lineage {
                     cluster_id: parent.cluster_id,
                     earlier_voters: parent.voters.clone(),
@@ -440,6 +459,11 @@ impl Record for Epoch {
 
 impl Record for OldSeal {
     const KIND: &str = "seal";
+    const MAX_BYTES: u64 = MAX_ROTATION_FILE_BYTES;
+}
+
+impl Record for Option<OldSeal> {
+    const KIND: &str = "own-seal";
     const MAX_BYTES: u64 = MAX_ROTATION_FILE_BYTES;
 }
 

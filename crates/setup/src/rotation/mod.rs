@@ -6,7 +6,7 @@
 //! | roster | any participant | [`create_next_roster`] |
 //! | key generation | every voter | [`NextKeyCeremony`] |
 //! | last steps | the node | [`publish_drain`] |
-//! | seals, corrections and signatures | every voter, paused | [`Handover`] |
+//! | seals, corrections, signatures and commits | every voter, paused | [`Handover`] |
 //! | erasure of the old keys | every voter | [`install_rotation`], or else [`abort_rotation`] |
 //!
 //! Until the last step, a voter keeps its progress in the subdirectory `rotation`.
@@ -16,6 +16,7 @@ pub(crate) mod format;
 mod handover;
 mod pause;
 mod plan;
+pub(crate) mod votes;
 
 use std::path::{Path, PathBuf};
 
@@ -29,9 +30,12 @@ use crate::{SetupError, VoterDirectory};
 const ROTATION_DIRECTORY: &str = "rotation";
 /// What the operator has approved on this console.
 const PLAN_FILE: &str = "plan.bin";
-/// The seal that the voter has committed to. While it exists, the old keys cast no vote.
+/// It precedes the voter's signature on the manifest, and has its seal unless it is a replacement.
+/// While it exists, the old keys cast no vote, and only a quorum's abort erases the new ones.
 const SEAL_FILE: &str = "seal.bin";
-/// The voter's promise never to use the new keys.
+/// The voter's vote to commit.
+const COMMIT_FILE: &str = "commit.bin";
+/// The voter's vote to abort.
 const ABORT_FILE: &str = "abort.bin";
 
 impl VoterDirectory {

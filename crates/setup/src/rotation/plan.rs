@@ -257,7 +257,7 @@ impl Plan {
         Ok(keys)
     }
 
-    /// Returns this rotation's manifest, if a voter has published it with all signatures.
+    /// Returns this rotation's manifest, if a voter has published it as decided.
     pub fn find_published_manifest(
         &self,
         exchange_directory: &Path,

@@ -3,6 +3,7 @@
 use std::fs;
 
 use lnquorum_protocol::{Refusal, Request, Response};
+use lnquorum_setup::ManifestFile;
 use lnquorum_testkit::cluster::{LocalRotation, Process, copy_directory};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior};
 
@@ -19,6 +20,15 @@ fn seal_all_but_last(rotation: &LocalRotation) {
         .into_iter()
         .chain(others.iter().cycle().take(3 * others.len()))
     {
+        assert!(rotation.run_step("switch", name).contains("Waiting for"));
+    }
+}
+
+/// Runs `switch` until all voters have signed, and only devices 0 and 1 have read every signature.
+fn commit_on_devices_0_and_1(rotation: &LocalRotation) {
+    // Two passes publish the seals and the shares. Device 0 signs last.
+    let names = &rotation.voter_names;
+    for name in [names, names, &names[1..], &names[..2]].concat() {
         assert!(rotation.run_step("switch", name).contains("Waiting for"));
     }
 }
@@ -117,6 +127,71 @@ async fn abort_releases_sealed_voters_only_with_a_quorum() {
     fixture.check_forwarding().await;
 }
 
+/// The relay shows the last signature only to devices 0 and 1, and the operator aborts on the others.
+#[tokio::test]
+async fn withheld_signature_cannot_split_the_devices_between_the_rosters() {
+    let mut fixture = start_fixture().await;
+    let root = fixture.cluster.directory().to_owned();
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
+    let read_keys =
+        |device: usize| fs::read(root.join(format!("device{device}/keys.bin"))).unwrap();
+    let old_keys = [0, 1, 2, 3].map(read_keys);
+    rotation.drain_and_stop(&mut fixture.cluster);
+    commit_on_devices_0_and_1(&rotation);
+    let names = &rotation.voter_names;
+    assert!(!rotation.exchange_directory.join("manifest.bin").exists());
+    rotation.assert_step_fails("abort", "device0", "has voted to commit");
+    let mut others = names[2..].to_vec();
+    for _ in 0..2 {
+        others.retain(|name| rotation.run_step("abort", name).contains("Waiting for"));
+    }
+    assert_eq!(others, []);
+    let old_devices = (0..4).filter(|device| read_keys(*device) == old_keys[*device]);
+    assert_eq!(Vec::from_iter(old_devices), [0, 1, 2, 3]);
+
+    for name in &names[..2] {
+        assert!(rotation.run_step("abort", name).contains("no rotation"));
+    }
+    for voter in [0, 1, 2, 3, 5, 6] {
+        fixture.cluster.start(Process::Voter(voter)).unwrap();
+    }
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    fixture.start_node().await;
+    fixture.wait_for_peer_count(2).await;
+    fixture.check_forwarding().await;
+}
+
+#[tokio::test]
+async fn voters_that_have_aborted_follow_a_quorum_of_commits() {
+    let mut fixture = start_fixture().await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    commit_on_devices_0_and_1(&rotation);
+    for name in ["device3", "device4"] {
+        assert!(rotation.run_step("abort", name).contains("Waiting for"));
+    }
+    for name in ["device2", "witness0"] {
+        assert!(rotation.run_step("switch", name).contains(".commit"));
+    }
+    for name in rotation.voter_names.iter().rev() {
+        assert!(rotation.run_step("switch", name).contains(COMPLETE_TEXT));
+    }
+
+    // The last bytes before the checksum are the fifth commit.
+    let mut bytes = fs::read(rotation.exchange_directory.join("manifest.bin")).unwrap();
+    let (content, checksum) = bytes.split_last_chunk_mut::<8>().unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    checksum.copy_from_slice(&blake3::hash(content).as_bytes()[..8]);
+    let path = rotation.exchange_directory.join("undecided.bin");
+    fs::write(&path, bytes).unwrap();
+    let error = ManifestFile::load(&path).unwrap_err().to_string();
+    assert!(error.contains("expected 5 votes to commit"), "{error}");
+
+    rotation.join_coordinators().unwrap();
+    restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+}
+
 /// Each voter is left as a crash after another write of the installation would leave it.
 #[tokio::test]
 async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
@@ -126,15 +201,18 @@ async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
     let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
     rotation.drain_and_stop(&mut fixture.cluster);
     seal_all_but_last(&rotation);
-    assert!(
-        rotation
-            .run_step("switch", "witness1")
-            .contains(COMPLETE_TEXT)
-    );
-    rotation.assert_step_fails("abort", "witness0", "every voter has signed");
+    for name in ["witness1", "device0", "device1", "device2"] {
+        assert!(rotation.run_step("switch", name).contains(".commit"));
+    }
     assert!(
         rotation
             .run_step("switch", "witness0")
+            .contains(COMPLETE_TEXT)
+    );
+    rotation.assert_step_fails("abort", "witness1", "a quorum has committed");
+    assert!(
+        rotation
+            .run_step("switch", "witness1")
             .contains(COMPLETE_TEXT)
     );
 

@@ -86,5 +86,11 @@ and 1,800 for 20 s. One run. The node took 1.1 ms an arrival, so its capacity is
 | about 1,050 arrivals/s beside those of refused forwards | 1,790 | 1.3 s | 633, 386, 150, 117, 90, 82 | 25 to 45 |
 
 So the latency does **not** recover within 2 s there. With few channels, each new HTLC brings several old ones along, and keeps the node
-saturated. The product has not run for 120 s, or with 100,000 channels, under these rules. Real peers disconnect after about a
+saturated.
+
+After 8 s at 3,600 a second, `recovery_ms` was 700 with two cores, and 1,400 and 400 with four. A run with twice the queue delay
+met a peak of other load, and says nothing about that delay. It showed that while all steps stay far slower than before the backlog,
+only every eighth admission drains it.
+
+The product has not run for 120 s, or with 100,000 channels, under these rules. Real peers disconnect after about a
 minute without an answer, and the simulated ones do not.

@@ -1,0 +1,56 @@
+# The node's serial bottlenecks
+
+Apart from its curve work, the node was limited by tasks through which every step passes, and by its start.
+All figures are single runs of 6 to 12 s on a 32-core machine with a load average of 60 to 350, so only CPU time and bytes are reliable.
+
+## CPU and bytes on `peak.toml`
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| mimalloc | 4.35 to 3.82 ms an arrival; a voter run from the same binary grows from 99 to 159 MiB | yes, but not in `lnquorum-device` |
+| Links and log writer on their own runtime | 3.82 to 3.72 ms, and 3.74 with one thread. A prototype's p99 near saturation fell from 493 to 322 ms. | yes |
+| Commits 2 ms apart from the standby rate, not from 1,100 steps/s | 11.8 to 10.3 KB; the same median latency | yes |
+| No outdated statements in a step's record | not measured alone; 7.8 to 8.4 KB with the row above and other work | yes |
+| A step wakes at its third and fifth vote only | **no gain visible**: the kernel's share stayed at 36% | yes: it also replaces a channel for each exchange |
+| An index of outpoints and expiries for the resolver | not measured; the two scans took 135 ms a block with 100,000 channels | yes |
+| The event stream is written without yielding | not measured again | yes |
+
+A commit writes about 7 KB besides its data, so the bytes follow the number of commits. With 6,000 channels at Zipf 0.6 the node still
+writes 14 to 15 KB, because most forwards there cause two checkpoints.
+
+What remains is flat. At 400 arrivals/s the kernel has a third, for 25 context switches an arrival. At 3,000/s copies have 5%, the allocator 8%,
+and no function of the client more than about 1%. The guess that large futures cause the copies was wrong: they have 7 KB.
+
+**Rejected: sending a step without logging it.** Half of a forward's steps add no HTLC, route or statement, and a restart without them is the
+path of a failover. It would save their syncs. But "durable before it is sent" is a safety rule, so it was not built.
+
+## Cores
+
+6,000 channels on loopback, offered more than the capacity. Arrivals a second, without those of refused forwards:
+
+| Node's cores | 1 | 2 | 4 |
+|---|---|---|---|
+| Goodput | 1,050 | 2,050 | 2,600 and 2,150 |
+
+With four cores the node used at most 2.7 of them, on a machine that the devices and other work had filled.
+
+## A restart
+
+`reconnect_storm.toml` took 878 and 882 ms at `058acfe`, and 926 with the promises. It now takes 666 and 683: 0.76 times, so the target
+of 0.65 is **missed**. Milliseconds from the launch, from profiles:
+
+| Until | Before | Now | Change |
+|---|---|---|---|
+| the log is loaded | 390 | 255 | the journal is read once, not three times; the generator table, which had added 45 ms, takes four threads |
+| the channels are rebuilt | 540 | 390 | the voters are dialed during the loading |
+| most channels are reestablished | 800 | 500 | the peers' handshakes overlap the recovery; 2,048 promises at a time, not 512 |
+| the last one is usable | 926 | 683 | a missed secret is fetched while the claim is checked |
+
+The last channels are probably those with a pending step, which need up to seven rounds of 35 ms. SQLite's recovery and the loading
+read the journal in pages of 1 KiB, for 200 ms. A smaller segment would shorten that, and write more. Both segments now load in parallel,
+which this short run does not exercise.
+
+## Large commitments
+
+The busiest channel of `full_channel.toml` had a median of 279 ms, against 422 at `058acfe` in the run before it, and 392 in another
+run. That of `full_channel_isolated.toml` had 122.

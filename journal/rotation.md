@@ -39,10 +39,28 @@ Three further simplifications followed:
 The first end-to-end test of a second rotation failed: the carriers used their old keys without the earlier corrections.
 The check of each corrected sharing against its public key stopped it before any key was erased.
 
+## The pause
+
+One run of `stolen_phone.toml`, with about five runnable threads for each core:
+
+| Phase | Seconds |
+|---|---|
+| key generation, beside the updates | 0.5 |
+| the node's shutdown, and the drain's own takeover | 3.4 |
+| closing and loading the stores, and the seals | 3.0 |
+| share points and summands | 1.3 |
+| checking the corrections, and the signatures | 1.4 |
+| installation, and the node's takeover | 2.9 |
+
+No phase dominates, so tuning cannot reach a pause that peers do not notice. That needs a client that changes its roster in place and replaces
+the old points in steps that its callers have prepared, and voters that carry a slot's nine constant secrets before the drain. Neither is built.
+
 ## The model
 
 `crates/model/src/rotation.rs` has one channel and one sequence number, with a role for each voter: stolen, retired, Byzantine in both
 rosters, with a leaked backup, or compromised after its erasure. A seal and the signature are one transition, because a voter signs only if its
 records still equal its seal. A ballot is one commit vote on one of two versions, and a stored proposal counts as a pending step. Recovery
 is a property: no K honest holders of one roster's keys are unaware of a revocation. It has no second rotation and no resolved channel.
+The largest instance of 2-of-3 has 8.7 million states. 3-of-5 passes with steps and no witnesses (45,182), and with ballots and two witnesses
+(141,632). With steps and two witnesses it did not end in four minutes.
 Each of nine mutations violates a property.

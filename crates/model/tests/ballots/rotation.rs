@@ -24,12 +24,19 @@ fn build_config(threshold: usize, roles: &'static [Role], has_ballots: bool) -> 
 
 #[test]
 fn two_of_three() {
-    for roles in [STOLEN, RETIRED, LEAKED, REFRESH, NO_WITNESS] {
+    for roles in [STOLEN, RETIRED, LEAKED, NO_WITNESS] {
         for has_ballots in [false, true] {
             let config = build_config(2, roles, has_ballots);
             check_exhaustively(config, config);
         }
     }
+}
+
+#[test]
+#[ignore = "large state space"]
+fn two_of_three_without_a_replacement() {
+    let config = build_config(2, REFRESH, false);
+    check_exhaustively(config, config);
 }
 
 #[test]
@@ -44,7 +51,7 @@ fn three_of_five() {
         Honest,
         Honest,
     ];
-    for (roles, has_ballots) in [(&ROLES[..5], false), (ROLES, true), (ROLES, false)] {
+    for (roles, has_ballots) in [(&ROLES[..5], false), (ROLES, true)] {
         let config = build_config(3, roles, has_ballots);
         check_exhaustively(config, config);
     }

@@ -66,14 +66,16 @@ pub(crate) fn write_with_rotation<T: Record>(
 impl ManifestFile {
     /// Returns the fingerprint of the roster at the start of the file at `path`, which is not verified.
     pub fn read_fingerprint(path: &Path) -> Result<Fingerprint, SetupError> {
+        Ok(Self::read_roster(path)?.compute_fingerprint())
+    }
+
+    pub(super) fn read_roster(path: &Path) -> Result<RosterFile, SetupError> {
         let read_roster = || {
             let mut reader = BufReader::new(File::open(path)?);
             reader.skip_until(b'\n')?;
             RosterFile::deserialize_reader(&mut reader)
         };
-        Ok(read_roster()
-            .map_err(SetupError::from_io(path))?
-            .compute_fingerprint())
+        read_roster().map_err(SetupError::from_io(path))
     }
 
     /// Lists the fingerprints of the rosters before this one, oldest first.

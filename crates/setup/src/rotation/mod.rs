@@ -25,7 +25,7 @@ pub use handover::{DRAIN_FILE, Handover, publish_drain};
 pub use pause::PauseRequest;
 pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};
 
-use crate::{SetupError, VoterDirectory};
+use crate::{MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory};
 
 const ROTATION_DIRECTORY: &str = "rotation";
 /// What the operator has approved on this console.
@@ -39,16 +39,20 @@ const COMMIT_FILE: &str = "commit.bin";
 const ABORT_FILE: &str = "abort.bin";
 
 impl VoterDirectory {
-    /// Tells whether the voter has signed the next manifest. Call it while its store is locked.
+    /// Tells whether the voter has signed or installed a later manifest than `self.manifest`. Call it
+    /// while its store is locked, because a rotation can complete until then.
     pub fn is_sealed(&self) -> Result<bool, SetupError> {
         let directory = self.data_directory.with_file_name(ROTATION_DIRECTORY);
-        is_present(&directory.join(SEAL_FILE))
+        let path = self.data_directory.with_file_name(MANIFEST_FILE);
+        Ok(is_present(&directory.join(SEAL_FILE))?
+            || is_present(&path)?
+                && ManifestFile::read_roster(&path)?.to_roster() != self.manifest.roster)
     }
 }
 
 /// Refuses a `directory` whose keys and manifest a crash may have left of different rosters.
 pub fn refuse_unfinished_switch(directory: &Path) -> Result<(), SetupError> {
-    if !get_rotation_path(directory, crate::MANIFEST_FILE).exists() {
+    if !get_rotation_path(directory, MANIFEST_FILE).exists() {
         return Ok(());
     }
     let reason = "a rotation is decided but not installed; repeat `rotation switch`";

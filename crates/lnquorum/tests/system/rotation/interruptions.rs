@@ -3,7 +3,7 @@
 use std::fs;
 
 use lnquorum_protocol::{Refusal, Request, Response};
-use lnquorum_setup::ManifestFile;
+use lnquorum_setup::{ManifestFile, VoterDirectory};
 use lnquorum_testkit::cluster::{LocalRotation, Process, copy_directory};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior};
 
@@ -173,9 +173,12 @@ async fn voters_that_have_aborted_follow_a_quorum_of_commits() {
     for name in ["device2", "witness0"] {
         assert!(rotation.run_step("switch", name).contains(".commit"));
     }
+    // A starting voter can load its old keys now, and lock its store only after the installation.
+    let old_directory = VoterDirectory::load(&fixture.cluster.get_directory(Process::Voter(0)));
     for name in rotation.voter_names.iter().rev() {
         assert!(rotation.run_step("switch", name).contains(COMPLETE_TEXT));
     }
+    assert!(old_directory.unwrap().is_sealed().unwrap());
 
     // The last bytes before the checksum are the fifth commit.
     let mut bytes = fs::read(rotation.exchange_directory.join("manifest.bin")).unwrap();

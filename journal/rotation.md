@@ -22,7 +22,7 @@ command's death frees it too.
 Three further simplifications followed:
 
 - **Old certificates stay valid.** A quorum of old keys includes K devices, which would have every carried secret anyway. So no checkpoint lists
-  the states, and `verify_quorum` falls back to the earlier rosters. Single statements count only from the current one.
+  the states, and `verify_quorum_of_any_roster` falls back to the earlier rosters. Single statements and [decisions](rotation-review.md) count only from the current one.
 - **The corrections are in the manifest.** They are public, so backups, recovery from keys alone and coordinators get them with no new record.
 - **The mask key derives from both identity seeds.** A stored ephemeral key would need its own erasure, and one in memory would not survive
   a repeated command. Whoever has both seeds of a device is in both compromised sets, and the secrecy test gives them those masks.

@@ -273,3 +273,22 @@ fn only_a_recovery_sweeps_a_balance_without_its_record() {
         );
     }
 }
+
+#[test]
+fn node_pays_for_no_anchor_once_a_commitment_has_confirmed() {
+    let cluster = start_cluster(Limits::default());
+    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
+    ledger.set_behavior(Behavior {
+        mining_sat_per_vb: 10,
+        ..Behavior::default()
+    });
+    open_channel(&cluster, node, 1, build_options()).unwrap();
+    let (commitment, _) = node.force_close(1).unwrap();
+    let request = build_anchor_spend(1, &commitment, 6_000, Vec::new());
+    node.sign_spend(request.clone(), ledger, 0).unwrap();
+    ledger.mine_transactions(&[commitment]).unwrap();
+    assert_eq!(
+        find_broken_rule(node.sign_spend(request, ledger, 0)),
+        Some(Rule::ClaimFee)
+    );
+}

@@ -61,6 +61,6 @@ the old points in steps that its callers have prepared, and voters that carry a 
 rosters, with a leaked backup, or compromised after its erasure. A seal and the signature are one transition, because a voter signs only if its
 records still equal its seal. A ballot is one commit vote on one of two versions, and a stored proposal counts as a pending step. Recovery
 is a property: no K honest holders of one roster's keys are unaware of a revocation. It has no second rotation and no resolved channel.
-The largest instance of 2-of-3 has 8.7 million states. 3-of-5 passes with steps and no witnesses (45,182), and with ballots and two witnesses
-(141,632). With steps and two witnesses it did not end in four minutes.
+The largest instance of 2-of-3 has 8.9 million states. 3-of-5 passes with steps and no witnesses (152,976), and with ballots and two witnesses
+(222,838). With steps and two witnesses it did not end in four minutes.
 Each of nine mutations violates a property.

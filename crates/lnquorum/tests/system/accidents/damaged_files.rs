@@ -72,6 +72,9 @@ impl Damage {
             CONFIG_FILE => matches!(self, Self::FlippedBit(_) | Self::Truncated | Self::Old),
             // A restored device has no such log, and a console works offline.
             "approvals.bin" => matches!(self, Self::Missing | Self::Old),
+            // A watchtower then counts fewer fees toward its daily limit.
+            "fee-budget.db" => matches!(self, Self::Empty | Self::Missing | Self::Old),
+            "fee-budget.db-wal" => true,
             _ => false,
         }
     }

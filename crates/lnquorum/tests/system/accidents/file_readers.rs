@@ -49,6 +49,7 @@ pub fn select_reader(cluster_root: &Path, directory: &Path, file: &Path) -> File
             Box::new(move |copy| repeat_key_generation(copy, &root))
         }
         name if name.starts_with("data/ledger-index.db") => Box::new(read_ledger_index),
+        name if name.starts_with("data/fee-budget.db") => Box::new(read_fee_budget),
         name if name.starts_with(CREDENTIALS_DIRECTORY) => Box::new(call_gateway),
         name => panic!("no reader is listed for the stored file {name}"),
     };
@@ -164,6 +165,19 @@ fn read_control_token(directory: &Path) -> Result<String> {
         let control = ControlClient::connect(address, directory).await?;
         Ok(control.list_channels().await?.len().to_string())
     })
+}
+
+fn read_fee_budget(directory: &Path) -> Result<String> {
+    struct Encoding(Vec<u8>);
+    impl borsh::BorshDeserialize for Encoding {
+        fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+            let mut bytes = Vec::new();
+            reader.read_to_end(&mut bytes).map(|_| Self(bytes))
+        }
+    }
+    let path = directory.join(DATA_DIRECTORY).join("fee-budget.db");
+    let encoding: Option<Encoding> = lnquorum_storage::read_snapshot(&path, 1)?;
+    Ok(format!("{:?}", encoding.map(|encoding| encoding.0)))
 }
 
 fn read_ledger_index(directory: &Path) -> Result<String> {

@@ -39,7 +39,11 @@ impl KeyRecovery {
         let mut fixture = Fixture::start_with(configure, |_| {}).await;
         let summaries = fixture.wait_until_both_idle(0).await;
         let watchtower = fixture.connect_watchtower().await;
-        let old_records = watchtower.list_records().await.unwrap();
+        let old_records = wait_until("the reservation of slot 0", async || {
+            let records = watchtower.list_records().await.unwrap();
+            (records[0].slot == 0 && records[0].certified.is_some()).then_some(records)
+        })
+        .await;
         watchtower.shut_down().await;
         fixture.check_forwarding().await;
         let manifest = fixture

@@ -94,5 +94,9 @@ fn check_close_with_stale_record(terms: ChannelOptions) {
         OnChain::start(Arc::new(client), follower, OnChainConfig::for_node()).0
     });
     onchain.update_state(state);
+    let commitment = testbed.get_spend(funding_outpoint).unwrap();
+    let balance = find_output(&commitment, terms.push_msat / 1000);
+    testbed.mine(144);
+    wait_until("the sweep", || testbed.get_spend(balance).is_some());
     testbed.check_gross_balance(terms.funding_sat, testbed.operator_sat);
 }

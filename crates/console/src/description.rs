@@ -73,7 +73,7 @@ fn build_field(name: impl ToString, value: impl ToString) -> Field {
 
 fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str, Vec<Field>) {
     match act {
-        Act::Amend(settings) => ("Amend the settings", list_changes(base, settings)),
+        Act::Amend(settings) => ("Amend the settings", list_changes(cluster, base, settings)),
         Act::Pay(payment) => (
             "Pay over Lightning",
             vec![
@@ -169,7 +169,7 @@ fn describe_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> (&'static 
     (title, fields)
 }
 
-fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {
+fn list_changes(cluster: &Cluster, old: &Settings, new: &Settings) -> Vec<Field> {
     // Destructured, so that a new field cannot be signed without being shown.
     let Settings {
         version,
@@ -178,6 +178,7 @@ fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {
         operator_keys,
         suspended,
         limits,
+        withdrawal_scripts,
     } = new;
     let mut fields = Vec::new();
     let mut add_change = |name: &str, old: String, new: String| {
@@ -204,6 +205,19 @@ fn list_changes(old: &Settings, new: &Settings) -> Vec<Field> {
         fields.extend(removed.map(|key| build_field(format_args!("remove {role}"), key)));
         let added = new_keys.iter().filter(|key| !old_keys.contains(key));
         fields.extend(added.map(|key| build_field(format_args!("add {role}"), key)));
+    }
+    if *withdrawal_scripts != old.withdrawal_scripts {
+        for (name, scripts) in [
+            ("old withdrawal address", &old.withdrawal_scripts),
+            ("new withdrawal address", withdrawal_scripts),
+        ] {
+            fields.extend(scripts.is_empty().then(|| build_field(name, "ANY")));
+            fields.extend(
+                scripts
+                    .iter()
+                    .map(|script| build_field(name, format_address(cluster, script))),
+            );
+        }
     }
     fields
 }

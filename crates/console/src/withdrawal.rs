@@ -72,23 +72,14 @@ pub async fn plan_withdrawal(
     follower: &Follower,
     order: &WithdrawalOrder,
 ) -> Result<Withdrawal, AdminError> {
-    let (rpc, mut unspent) = (follower.get_rpc(), Vec::new());
-    for &account in &order.accounts {
-        let outputs = follower.list_wallet_outputs(cluster.get_script(account));
-        for chunk in outputs.chunks(MAX_SPEND_INPUT_COUNT) {
-            let outpoints = Vec::from_iter(chunk.iter().map(|(outpoint, _)| *outpoint));
-            let spenders = rpc.get_mempool_spenders(&outpoints).await?;
-            for (&(outpoint, value), spender) in chunk.iter().zip(spenders) {
-                let value_sat = value.to_sat();
-                let input = WalletInput {
-                    outpoint,
-                    value_sat,
-                };
-                unspent.extend(spender.is_none().then_some((account, input)));
-            }
-        }
-    }
-    let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
+    let outputs = follower
+        .list_account_outputs(cluster, &order.accounts)
+        .await?;
+    let unspent = (outputs.into_iter())
+        .filter(|output| output.spending_txid.is_none())
+        .map(|output| (output.account, output.input))
+        .collect();
+    let feerate = follower.get_rpc().estimate_feerate(TARGET_BLOCKS).await?;
     Ok(order.build_withdrawal(unspent, feerate)?)
 }
 

@@ -4,6 +4,7 @@
 //! implements [`LedgerView`] for the outpoints that it is told to watch. A failed call delays only
 //! the part of the view that depends on it.
 
+mod account_outputs;
 mod broadcast;
 mod error;
 mod fees;
@@ -22,6 +23,7 @@ mod state;
 mod synchronizer;
 mod wallet_scan;
 
+pub use account_outputs::AccountOutput;
 pub use error::SyncError;
 pub use fees::FeeEstimate;
 pub use final_view::FinalView;

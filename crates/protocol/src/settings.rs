@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 
+use bitcoin::{Script, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::PublicIdentity;
 use serde::{Deserialize, Serialize};
@@ -23,9 +24,20 @@ pub struct Settings {
     pub suspended: bool,
     /// The limits of the policy rules.
     pub limits: Limits,
+    /// The only scripts that a withdrawal may pay. An empty list allows any.
+    pub withdrawal_scripts: Vec<ScriptBuf>,
 }
 
 impl Settings {
+    /// The most entries of `withdrawal_scripts`.
+    pub const MAX_WITHDRAWAL_SCRIPT_COUNT: usize = 64;
+
+    /// Tells whether a withdrawal may pay `script`.
+    pub fn allows_withdrawal_to(&self, script: &Script) -> bool {
+        let scripts = &self.withdrawal_scripts;
+        scripts.is_empty() || scripts.iter().any(|allowed| allowed == script)
+    }
+
     /// Tells whether `key` is the node's or a watchtower's.
     pub fn has_coordinator(&self, key: &PublicIdentity) -> bool {
         self.node_key == *key || self.watchtower_keys.contains(key)
@@ -36,9 +48,27 @@ impl Settings {
 /// encoding without them, because the cluster id and approvals sign its bytes.
 const OPERATOR_KEYS_MARKER: u32 = u32::MAX;
 
+/// Precedes the version of an encoding of [`Settings`]. In encoding 2 it would announce 2^32 - 1 keys.
+const SETTINGS_TAG: [u8; 16] = *b"\xff\xff\xff\xff\xff\xff\xff\xffsettings";
+/// The encoding of settings that have `withdrawal_scripts`.
+const SETTINGS_ENCODING: u8 = 3;
+
 impl BorshSerialize for Settings {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if !self.operator_keys.is_empty() || self.version == OPERATOR_KEYS_MARKER {
+        if !self.withdrawal_scripts.is_empty() {
+            let scripts = Vec::from_iter(
+                self.withdrawal_scripts
+                    .iter()
+                    .map(|script| script.as_bytes()),
+            );
+            let prefix = (
+                SETTINGS_TAG,
+                SETTINGS_ENCODING,
+                scripts,
+                &self.operator_keys,
+            );
+            BorshSerialize::serialize(&prefix, writer)?;
+        } else if !self.operator_keys.is_empty() || self.version == OPERATOR_KEYS_MARKER {
             BorshSerialize::serialize(&(OPERATOR_KEYS_MARKER, &self.operator_keys), writer)?;
         }
         let fields = (
@@ -54,15 +84,32 @@ impl BorshSerialize for Settings {
 
 impl BorshDeserialize for Settings {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (operator_keys, version) = match u32::deserialize_reader(reader)? {
-            OPERATOR_KEYS_MARKER => match <(Vec<_>, u32)>::deserialize_reader(reader)? {
-                (keys, version) if keys.is_empty() && version != OPERATOR_KEYS_MARKER => {
-                    let reason = "settings without operator keys must have no marker";
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-                }
-                fields => fields,
-            },
-            version => (Vec::new(), version),
+        let fail = |message| Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        let header = <[u8; SETTINGS_TAG.len()]>::deserialize_reader(reader)?;
+        let reader = &mut (header.strip_prefix(&SETTINGS_TAG).unwrap_or(&header)).chain(reader);
+        let (scripts, operator_keys, version) = if header == SETTINGS_TAG {
+            let encoding = u8::deserialize_reader(reader)?;
+            if encoding != SETTINGS_ENCODING {
+                return fail(format!("unknown encoding {encoding} of settings"));
+            }
+            let fields = <(Vec<Vec<u8>>, Vec<_>, u32)>::deserialize_reader(reader)?;
+            let (count, max_count) = (fields.0.len(), Self::MAX_WITHDRAWAL_SCRIPT_COUNT);
+            if !(1..=max_count).contains(&count) {
+                return fail(format!(
+                    "expected 1 to {max_count} withdrawal_scripts, got {count}"
+                ));
+            }
+            fields
+        } else {
+            match u32::deserialize_reader(reader)? {
+                OPERATOR_KEYS_MARKER => match <(Vec<_>, u32)>::deserialize_reader(reader)? {
+                    (keys, version) if keys.is_empty() && version != OPERATOR_KEYS_MARKER => {
+                        return fail("settings without operator keys must have no marker".into());
+                    }
+                    (keys, version) => (Vec::new(), keys, version),
+                },
+                version => (Vec::new(), Vec::new(), version),
+            }
         };
         let (node_key, watchtower_keys, suspended, limits) =
             BorshDeserialize::deserialize_reader(reader)?;
@@ -73,6 +120,7 @@ impl BorshDeserialize for Settings {
             operator_keys,
             suspended,
             limits,
+            withdrawal_scripts: scripts.into_iter().map(ScriptBuf::from).collect(),
         })
     }
 }
@@ -321,6 +369,7 @@ mod tests {
                 operator_keys,
                 suspended: true,
                 limits: Limits::default(),
+                withdrawal_scripts: Vec::new(),
             };
             let bytes = borsh::to_vec(&settings).unwrap();
             assert_eq!(borsh::from_slice::<Settings>(&bytes).unwrap(), settings);
@@ -333,6 +382,30 @@ mod tests {
         assert!(second.ends_with(&first));
         let marked = [&[0xff; 4][..], &[0; 4], &first].concat();
         assert!(borsh::from_slice::<Settings>(&marked).is_err());
+    }
+
+    #[test]
+    fn settings_with_withdrawal_scripts_have_one_versioned_encoding() {
+        let key = lnquorum_crypto::IdentityKey::from_seed(&[1; 32]).public_identity();
+        let encode_settings = |encoding: u8, script_count| {
+            let prefix = (
+                SETTINGS_TAG,
+                encoding,
+                vec![vec![0x51u8]; script_count],
+                vec![key],
+            );
+            borsh::to_vec(&(prefix, 2u32, key, vec![key], true, Limits::default())).unwrap()
+        };
+        let settings: Settings = borsh::from_slice(&encode_settings(3, 1)).unwrap();
+        assert_eq!(borsh::to_vec(&settings).unwrap(), encode_settings(3, 1));
+        assert_eq!((settings.version, &settings.operator_keys), (2, &vec![key]));
+        assert!(settings.allows_withdrawal_to(Script::from_bytes(&[0x51])));
+        assert!(!settings.allows_withdrawal_to(Script::from_bytes(&[0x52])));
+        for (encoding, script_count) in [(4, 1), (3, 0), (3, 65)] {
+            assert!(
+                borsh::from_slice::<Settings>(&encode_settings(encoding, script_count)).is_err()
+            );
+        }
     }
 
     #[test]

@@ -169,6 +169,7 @@ impl RosterFile {
             node_key: node.identity,
             watchtower_keys: list_keys(watchtowers),
             operator_keys: list_keys(operators),
+            withdrawal_scripts: Vec::new(),
             suspended: false,
             limits: self.limits.clone(),
         })

@@ -46,6 +46,7 @@ pub fn build_cluster() -> Cluster {
             node_key: build_identity(100).public_identity(),
             watchtower_keys: Vec::new(),
             operator_keys: Vec::new(),
+            withdrawal_scripts: Vec::new(),
             suspended: false,
             limits: Limits::default(),
         },

@@ -151,6 +151,7 @@ impl TestCluster {
                 node_key: node_key.public_identity(),
                 watchtower_keys: vec![watchtower_key.public_identity()],
                 operator_keys: Vec::new(),
+                withdrawal_scripts: Vec::new(),
                 suspended: false,
                 limits: Limits {
                     daily_spending_limit_sat: 10_000_000,

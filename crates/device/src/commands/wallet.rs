@@ -1,17 +1,26 @@
-//! `wallet address` and `wallet balance`.
+//! `wallet address`, `wallet balance` and `wallet outputs`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use lnquorum_console::{Operator, follow_wallet, format_address};
 use lnquorum_protocol::spend::Account;
 
-/// A question about one account.
+/// A query on the accounts.
 #[derive(clap::Subcommand)]
 pub enum Query {
     /// Print the deposit address, from the signed manifest that this participant's keys confirm.
     Address(AccountArgs),
     /// Print the confirmed balance in sat, from this participant's own ledger connection.
     Balance(AccountArgs),
+    /// List the confirmed outputs of the wallet and the fee reserve.
+    Outputs {
+        /// Any participant's directory.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Print JSON instead of a table.
+        #[arg(long)]
+        json: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -24,26 +33,69 @@ pub struct AccountArgs {
     fee_reserve: bool,
 }
 
-impl Query {
-    pub async fn print_answer(self) -> anyhow::Result<()> {
-        let (Self::Address(args) | Self::Balance(args)) = &self;
-        let operator = Operator::load(&args.dir)?;
-        let cluster = operator.cluster();
-        let script = cluster.get_script(match args.fee_reserve {
+impl AccountArgs {
+    fn get_account(&self) -> Account {
+        match self.fee_reserve {
             true => Account::FeeReserve,
             false => Account::Wallet,
-        });
+        }
+    }
+}
+
+impl Query {
+    pub async fn print_answer(self) -> anyhow::Result<()> {
         match self {
-            Self::Address(_) => println!("{}", format_address(cluster, script)),
-            Self::Balance(_) => {
-                let follower = follow_wallet(cluster, operator.ledger()).await?;
+            Self::Address(args) => {
+                let operator = Operator::load(&args.dir)?;
+                let script = operator.cluster().get_script(args.get_account());
+                println!("{}", format_address(operator.cluster(), script));
+            }
+            Self::Balance(args) => {
+                let operator = Operator::load(&args.dir)?;
+                let follower = follow_wallet(operator.cluster(), operator.ledger()).await?;
+                let script = operator.cluster().get_script(args.get_account());
                 let outputs = follower.list_wallet_outputs(script);
                 println!(
                     "{}",
                     outputs.iter().map(|(_, value)| value.to_sat()).sum::<u64>()
                 );
             }
+            Self::Outputs { dir, json } => print_outputs(&dir, json).await?,
         }
         Ok(())
     }
+}
+
+async fn print_outputs(directory: &Path, is_json: bool) -> anyhow::Result<()> {
+    let operator = Operator::load(directory)?;
+    let follower = follow_wallet(operator.cluster(), operator.ledger()).await?;
+    let outputs = follower
+        .list_account_outputs(operator.cluster(), &Account::ALL)
+        .await?;
+    let get_name = |account| match account {
+        Account::Wallet => "wallet",
+        Account::FeeReserve => "fee_reserve",
+    };
+    if is_json {
+        let rows = outputs.iter().map(|output| {
+            serde_json::json!({
+                "account": get_name(output.account),
+                "value_sat": output.input.value_sat,
+                "outpoint": output.input.outpoint.to_string(),
+                "spending_txid": output.spending_txid.map(|txid| txid.to_string()),
+            })
+        });
+        println!("{:#}", serde_json::Value::from_iter(rows));
+        return Ok(());
+    }
+    println!("{:11}  {:>16}  {:8}  OUTPOINT", "ACCOUNT", "SAT", "STATE");
+    for output in outputs {
+        let (name, input) = (get_name(output.account), output.input);
+        let state = output.spending_txid.map_or("unspent", |_| "spending");
+        println!(
+            "{name:11}  {:>16}  {state:8}  {}",
+            input.value_sat, input.outpoint
+        );
+    }
+    Ok(())
 }

@@ -150,6 +150,11 @@ pub(super) fn draft_withdrawal(
             .into());
     };
     check_expiry(approval.proposal.expires_at_s, validation_context.now_s)?;
+    Rule::Withdrawal.require(
+        (validation_context.settings).allows_withdrawal_to(&withdrawal.script_pubkey),
+        "an address on the allowlist",
+        format_args!("script {:x}", withdrawal.script_pubkey),
+    )?;
     let index = (withdrawal.parts.iter())
         .position(|part| part.account == request.account && part.inputs == request.wallet_inputs);
     Rule::Withdrawal.require(

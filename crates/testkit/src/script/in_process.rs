@@ -83,6 +83,7 @@ impl ClusterKeys {
                 node_key: node.public_identity(),
                 watchtower_keys: vec![watchtower.public_identity()],
                 operator_keys: Vec::new(),
+                withdrawal_scripts: Vec::new(),
                 suspended: false,
                 limits,
             },

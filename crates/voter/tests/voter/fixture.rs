@@ -68,6 +68,7 @@ impl Fixture {
                 node_key: node.public_identity(),
                 watchtower_keys: vec![watchtower.public_identity()],
                 operator_keys: Vec::new(),
+                withdrawal_scripts: Vec::new(),
                 suspended: false,
                 limits: Default::default(),
             },

@@ -103,6 +103,15 @@ enum Amendment {
     Watchtowers(KeyChanges),
     /// Add or remove keys that may only read and submit approved acts.
     Operators(KeyChanges),
+    /// Replace the allowlist of addresses that a withdrawal may pay.
+    WithdrawalAddresses {
+        /// The complete new list.
+        #[arg(required_unless_present = "any", conflicts_with = "any")]
+        addresses: Vec<Address<NetworkUnchecked>>,
+        /// Remove the allowlist.
+        #[arg(long)]
+        any: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -121,7 +130,7 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
     let (act, amendments) = match args.act {
         ActArgs::Amend(amendment) => {
             let edit = |settings: &mut Settings| {
-                edit_settings(settings, amendment)
+                edit_settings(cluster, settings, amendment)
                     .map_err(|error| AdminError::Refused(format!("{error:#}")))
             };
             operator.build_amendment(edit).await?
@@ -219,10 +228,24 @@ impl ProposalArgs {
     }
 }
 
-fn edit_settings(settings: &mut Settings, amendment: Amendment) -> anyhow::Result<()> {
+fn edit_settings(
+    cluster: &Cluster,
+    settings: &mut Settings,
+    amendment: Amendment,
+) -> anyhow::Result<()> {
     match amendment {
         Amendment::Limits { assignments } => {
             settings.limits = edit_limits(&settings.limits, &assignments)?
+        }
+        Amendment::WithdrawalAddresses { addresses, any: _ } => {
+            let (count, max_count) = (addresses.len(), Settings::MAX_WITHDRAWAL_SCRIPT_COUNT);
+            ensure!(
+                count <= max_count,
+                "expected at most {max_count} addresses, got {count}"
+            );
+            settings.withdrawal_scripts = (addresses.into_iter())
+                .map(|address| parse_address(cluster, address))
+                .collect::<anyhow::Result<_>>()?;
         }
         Amendment::Suspend => settings.suspended = true,
         Amendment::Resume => settings.suspended = false,

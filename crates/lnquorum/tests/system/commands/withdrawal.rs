@@ -8,7 +8,7 @@ use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
-use crate::admin::approve_act;
+use crate::admin::{amend_settings, approve_act};
 use crate::node::fixture::Fixture;
 
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
@@ -181,4 +181,47 @@ async fn withdrawal_needs_the_key_of_the_node_but_not_its_process() {
     let fee_sat = wallet.confirm_transactions(outcome).await;
     let expected = [3 * OUTPUT_SAT - fee_sat, 0, 0];
     assert_eq!(wallet.read_balances_sat().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist() {
+    let wallet = Wallet::start().await;
+    let directory = wallet.fixture.cluster.directory();
+    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
+    wallet.approve_withdrawal("amount", "--amount-sat 1000");
+    let allowed = Address::p2wsh(&ScriptBuf::new(), bitcoin::Network::Regtest);
+    amend_settings(
+        directory,
+        "allowlist",
+        &format!("withdrawal-addresses {allowed}"),
+    );
+    (run_command(directory, "approval show --dir device0 allowlist")
+        .await
+        .stdout
+        .find(&allowed.to_string()))
+    .expect("the description has the address");
+    (wallet.run_withdrawal("amount").await).assert_status(1, "an address on the allowlist");
+    amend_settings(directory, "removal", "withdrawal-addresses --any");
+    let outcome = wallet.run_withdrawal("amount").await;
+    wallet.confirm_transactions(outcome).await;
+    assert_eq!(wallet.read_balances_sat().await[0], 1000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outputs_of_both_accounts_are_listed_with_their_spends_in_the_mempool() {
+    let wallet = Wallet::start().await;
+    let directory = wallet.fixture.cluster.directory();
+    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
+    (wallet.deposit_outputs(Account::FeeReserve, 1, 60_000)).await;
+    wallet.approve_withdrawal("amount", "--amount-sat 1000");
+    let txid = wallet.run_withdrawal("amount").await.stdout;
+    let json = run_command(directory, "wallet outputs --dir device0 --json").await;
+    let rows: [serde_json::Value; 2] = serde_json::from_str(&json.stdout).unwrap();
+    assert_eq!(rows[0]["spending_txid"], txid.trim());
+    let table = run_command(directory, "wallet outputs --dir device0").await;
+    let [first, second] = rows.each_ref().map(|row| row["outpoint"].as_str().unwrap());
+    assert_eq!(
+        Vec::from_iter(table.stdout.split_whitespace().skip(4)).join(" "),
+        format!("wallet 50000 spending {first} fee_reserve 60000 unspent {second}")
+    );
 }

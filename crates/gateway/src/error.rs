@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use lnquorum_client::{Action, ClientError, Origin};
 use lnquorum_ledger::RpcError;
+use lnquorum_onchain::{OnChainError, WithdrawalError};
 use lnquorum_protocol::{ManifestError, Missing, Refusal, Ticket, Violation};
 use lnquorum_setup::SetupError;
 use tonic::metadata::MetadataValue;
@@ -99,6 +100,27 @@ impl CallError {
 impl From<ClientError> for CallError {
     fn from(error: ClientError) -> Self {
         Self::from_action(&error, error.get_action_for(Origin::Request))
+    }
+}
+
+impl From<OnChainError> for CallError {
+    fn from(error: OnChainError) -> Self {
+        Self(match error.is_unavailable() {
+            true => Status::unavailable(error.to_string()),
+            false => Status::failed_precondition(error.to_string()),
+        })
+    }
+}
+
+impl From<WithdrawalError> for CallError {
+    fn from(error: WithdrawalError) -> Self {
+        let code = match error {
+            WithdrawalError::Failed(error) => return error.into(),
+            WithdrawalError::WrongAct => Code::InvalidArgument,
+            WithdrawalError::Incomplete { .. } | WithdrawalError::Reserved => Code::Unavailable,
+            WithdrawalError::Spent | WithdrawalError::Conflict(_) => Code::FailedPrecondition,
+        };
+        Self(Status::new(code, error.to_string()))
     }
 }
 

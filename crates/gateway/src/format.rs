@@ -171,7 +171,7 @@ fn format_stage(stage: Stage) -> i32 {
     })
 }
 
-fn format_backing((ticket, backing): (Ticket, Backing)) -> proto::Backing {
+pub fn format_backing((ticket, backing): (Ticket, Backing)) -> proto::Backing {
     let (kind, source) = match backing {
         Backing::Forward(source) => (backing::Kind::Forward, Some(source)),
         Backing::Payment => (backing::Kind::Payment, None),
@@ -218,7 +218,7 @@ pub fn format_route(route: Route) -> proto::Route {
     }
 }
 
-fn format_outpoint(outpoint: OutPoint) -> proto::OutPoint {
+pub fn format_outpoint(outpoint: OutPoint) -> proto::OutPoint {
     proto::OutPoint {
         txid: outpoint.txid.to_byte_array().into(),
         index: outpoint.vout,

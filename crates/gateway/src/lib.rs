@@ -52,7 +52,7 @@ impl Gateway {
         let cluster = Cluster::new(directory.manifest.clone())?;
         let follower = Follower::start(
             RpcClient::new(&directory.config.ledger)?,
-            FollowerConfig::for_accounts(&cluster, &[Account::FeeReserve])
+            FollowerConfig::for_accounts(&cluster, &Account::ALL)
                 .with_data_directory(&directory.data_directory),
         );
         let client = Client::open(&directory, Arc::new(follower.clone())).await?;
@@ -74,7 +74,7 @@ impl Gateway {
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), GatewayError> {
         let serve = async {
-            let service = Service::start(self.client.clone(), self.follower).await;
+            let (service, _resolver) = Service::start(self.client.clone(), self.follower).await;
             let incoming = listener::accept_callers(listener, self.acceptor);
             let mut server = Server::builder()
                 .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))

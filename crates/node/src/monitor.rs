@@ -140,6 +140,7 @@ pub(crate) async fn relay_onchain_events(
             } => {
                 node.report_outcome(slot, ticket, backing, Outcome::Released(evidence));
             }
+            OnChainEvent::OutputSpent { .. } => {}
             OnChainEvent::Confirmed { slot, evidence } => {
                 if let Some(handle) = node.registry.find_by_slot(slot) {
                     handle.send_input(Input::CloseConfirmed(Box::new(evidence)));

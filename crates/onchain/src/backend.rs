@@ -44,6 +44,16 @@ pub enum OnChainError {
     Refused(String),
 }
 
+impl OnChainError {
+    /// Tells whether the voters or the ledger did not answer, so that a repetition can succeed.
+    pub fn is_unavailable(&self) -> bool {
+        matches!(
+            self,
+            Self::Unavailable(_) | Self::Ledger(RpcError::Unreachable(_))
+        )
+    }
+}
+
 impl From<Refusal> for OnChainError {
     fn from(refusal: Refusal) -> Self {
         match refusal {

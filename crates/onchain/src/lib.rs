@@ -28,6 +28,7 @@ mod routes;
 mod scheduler;
 mod shares;
 mod slot_index;
+mod spend_events;
 mod stake;
 mod wallet;
 pub mod watchtower;
@@ -36,6 +37,7 @@ mod withdrawal;
 use std::sync::Arc;
 
 use bitcoin::Txid;
+use lnquorum_client::Client;
 use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::backend::{Backend, OnChainError};
 pub use self::record::ChannelRecord;
 use self::scheduler::Scheduler;
+pub use self::spend_events::{OutputSpend, SpendType};
 pub use self::wallet::{FundingPlan, Wallet};
 pub use self::withdrawal::WithdrawalError;
 
@@ -74,6 +77,8 @@ pub struct OnChainConfig {
     pub has_current_states: bool,
     /// The kind of process.
     pub role: Role,
+    /// Whether to send [`OnChainEvent::OutputSpent`].
+    pub reports_spends: bool,
 }
 
 impl OnChainConfig {
@@ -84,6 +89,7 @@ impl OnChainConfig {
             fulfill_margin_percent: 50,
             has_current_states: true,
             role: Role::Node,
+            reports_spends: false,
         }
     }
 
@@ -94,6 +100,7 @@ impl OnChainConfig {
             fulfill_margin_percent: 40,
             has_current_states: false,
             role: Role::Watchtower,
+            reports_spends: false,
         }
     }
 
@@ -115,6 +122,14 @@ pub enum OnChainEvent {
         slot: Slot,
         /// Why.
         reason: CloseReason,
+    },
+    /// A block spends the funding output, or an output of the close that was or could become ours.
+    /// It is sent again if a reorganization confirms another spend.
+    OutputSpent {
+        /// The channel.
+        slot: Slot,
+        /// The output and its spend.
+        spend: OutputSpend,
     },
     /// The closing transaction is at depth, and all its outputs are identified.
     Confirmed {
@@ -203,7 +218,7 @@ pub struct ResolutionStatus {
 #[derive(Clone)]
 pub struct OnChain {
     scheduler: Arc<Scheduler>,
-    _task: Arc<AbortOnDropHandle<()>>,
+    task: Arc<AbortOnDropHandle<()>>,
 }
 
 impl OnChain {
@@ -220,10 +235,15 @@ impl OnChain {
         (
             Self {
                 scheduler,
-                _task: Arc::new(task),
+                task: Arc::new(task),
             },
             receiver,
         )
+    }
+
+    /// Stops the resolver for all clones of this handle.
+    pub fn stop_resolver(&self) {
+        self.task.abort();
     }
 
     /// Returns the wallet.
@@ -263,6 +283,28 @@ impl OnChain {
         reply
             .await
             .unwrap_or_else(|_| Err(OnChainError::Unavailable("the resolver has stopped".into())))
+    }
+
+    /// Has the resolver finish a force close of the channel in `state`, which the caller has begun.
+    pub fn continue_close(&self, state: Arc<SlotState>) {
+        self.scheduler.update_record(ChannelRecord {
+            is_close_requested: true,
+            ..ChannelRecord::new(state)
+        });
+    }
+
+    /// Passes the preimages that a close quorum has recorded to the resolver.
+    pub async fn load_preimages(&self, client: &Client) -> Result<(), OnChainError> {
+        let voter_count = client.cluster().quorums().close;
+        for (slot, preimages) in client.list_preimages_from(voter_count).await? {
+            for item in preimages {
+                self.add_preimage(slot, item.htlc_id, item.preimage);
+            }
+        }
+        if self.scheduler.config.has_current_states {
+            self.scheduler.check_deadlines();
+        }
+        Ok(())
     }
 
     /// Returns what a close of `slot` would rescue, if the last attempt found it not worth its fee.

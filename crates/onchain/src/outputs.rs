@@ -13,6 +13,7 @@ use crate::OnChainError;
 use crate::closing::{Closing, ClosingKind};
 use crate::preimages::IncomingPreimages;
 use crate::record::{OfferedHtlc, get_protected_msat};
+use crate::spend_events::{SpendType, SurveyedSpend};
 
 /// Claims of one class can share a transaction, and the peer can conflict with only some classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +61,7 @@ impl Claimable {
 #[derive(Debug, Default)]
 pub(super) struct Outputs {
     pub claimable: Vec<Claimable>,
+    pub spends: Vec<SurveyedSpend>,
     /// The total of the outputs that wait for a timelock or a preimage.
     pub waiting_sat: u64,
     /// The part of `waiting_sat` that waits for a preimage.
@@ -190,6 +192,17 @@ impl Survey<'_> {
     ) -> Option<ConfirmedSpend> {
         if let Some(spend) = self.ledger.get_spend(&outpoint) {
             outputs.min_spend_depth = outputs.min_spend_depth.min(spend.depth);
+            let is_revoked = matches!(self.closing.kind, ClosingKind::Revoked { .. })
+                && !action.is_some_and(|action| matches!(action.claim, Claim::ToRemote));
+            outputs.spends.push(SurveyedSpend {
+                outpoint,
+                value_sat,
+                transaction: spend.transaction.clone(),
+                expected_type: match is_revoked {
+                    true => SpendType::Penalty,
+                    false => SpendType::Sweep,
+                },
+            });
             return Some(spend);
         }
         if action.is_none() {

@@ -20,6 +20,7 @@ use crate::deadlines::compute_commitment_deadline;
 use crate::mempool::{PreimageScan, find_spender, find_transaction};
 use crate::outputs::{ClaimClass, Claimable, Outputs, Survey};
 use crate::scheduler::Scheduler;
+use crate::spend_events::{ReportedSpends, SpendType, SurveyedSpend};
 use crate::stake::{ClaimableHtlcs, ReserveDemand};
 use crate::{
     ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus, Role,
@@ -37,6 +38,7 @@ pub(super) struct Memo {
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
+    reported_spends: ReportedSpends,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -369,6 +371,9 @@ impl<'a> Pass<'a> {
             (outputs.revealed_preimages)
                 .extend(preimages.map(|preimage| (compute_payment_hash(&preimage), preimage)));
         }
+        let channel = record.state.get_channel()?;
+        self.report_spends(channel, &closing, ClosingType::Breach, Vec::new())
+            .await;
         self.report_offered_htlcs(record, &outputs, None).await;
         tracing::info!(slot = self.slot, txid = %closing.txid, "an earlier breach is settled");
         self.memo.status = Some(ResolutionStatus {
@@ -469,6 +474,15 @@ impl<'a> Pass<'a> {
             preimages: &preimages,
         }
         .survey_outputs()?;
+        let closing_type = match closing.kind {
+            ClosingKind::Mutual => ClosingType::Mutual,
+            ClosingKind::Local(_) => ClosingType::Local,
+            ClosingKind::Remote { .. } => ClosingType::Remote,
+            ClosingKind::Revoked { .. } => ClosingType::Breach,
+        };
+        let spends = std::mem::take(&mut outputs.spends);
+        self.report_spends(channel, closing, closing_type, spends)
+            .await;
         // The peer can keep its claim unconfirmed until the incoming HTLC has expired.
         let scan = &mut self.memo.preimage_scan;
         let awaits_preimage = scan
@@ -514,12 +528,7 @@ impl<'a> Pass<'a> {
         let is_resolved = awaits_only_preimages && pending_sat == 0;
         self.memo.status = Some(ResolutionStatus {
             closing_txid: closing.txid,
-            closing_type: match closing.kind {
-                ClosingKind::Mutual => ClosingType::Mutual,
-                ClosingKind::Local(_) => ClosingType::Local,
-                ClosingKind::Remote { .. } => ClosingType::Remote,
-                ClosingKind::Revoked { .. } => ClosingType::Breach,
-            },
+            closing_type,
             pending_sat,
             abandoned_sat,
             unknown_output_count: closing
@@ -552,6 +561,33 @@ impl<'a> Pass<'a> {
             has_unconfirmed_transactions: claimable_sat > abandoned_sat || awaits_preimage,
             is_final: is_resolved && abandoned_sat == 0 && outputs.min_spend_depth >= final_depth,
         })
+    }
+
+    /// Reports `closing` as the spend of the funding output, and then `spends`.
+    async fn report_spends(
+        &mut self,
+        channel: &Channel,
+        closing: &Closing,
+        closing_type: ClosingType,
+        spends: Vec<SurveyedSpend>,
+    ) {
+        if !self.scheduler.config.reports_spends {
+            return;
+        }
+        let close = SurveyedSpend {
+            outpoint: channel.parameters().funding_outpoint,
+            value_sat: channel.parameters().funding_sat,
+            transaction: closing.transaction.clone(),
+            expected_type: SpendType::Close(closing_type),
+        };
+        let (slot, cluster) = (self.slot, self.scheduler.backend.get_cluster());
+        for spend in [close].into_iter().chain(spends) {
+            if let Some(spend) = self.memo.reported_spends.record_spend(cluster, spend) {
+                let event = OnChainEvent::OutputSpent { slot, spend };
+                // The receiver is dropped at shutdown.
+                let _ = self.scheduler.events.send(event).await;
+            }
+        }
     }
 
     /// Passes on the preimages of offered HTLCs, and with `evidence` their failures.

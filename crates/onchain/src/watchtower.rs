@@ -126,11 +126,6 @@ async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnCha
         .collect();
     let channel_count = records.len();
     onchain.update_records(records);
-    let voter_count = client.cluster().quorums().close;
-    for (slot, preimages) in client.list_preimages_from(voter_count).await? {
-        for item in preimages {
-            onchain.add_preimage(slot, item.htlc_id, item.preimage);
-        }
-    }
+    onchain.load_preimages(client).await?;
     Ok(channel_count)
 }

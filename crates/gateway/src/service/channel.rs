@@ -76,7 +76,7 @@ impl Service {
             "the preimage of an incoming HTLC",
             "another value",
         )?;
-        match self.client.record_preimages(request.slot, &preimages).await {
+        match self.store_preimages(request.slot, &preimages).await {
             Ok(()) => Ok(proto::RecordPreimageResponse {}),
             Err(error @ ClientError::Rejected(_)) => Err(error.into()),
             // Some voters may have recorded it.
@@ -91,7 +91,7 @@ impl Service {
     }
 
     /// Returns whether the view is current for the funding `outpoint`.
-    async fn look_up_outpoint(&self, outpoint: OutPoint) -> bool {
+    pub(super) async fn look_up_outpoint(&self, outpoint: OutPoint) -> bool {
         let follower = &self.follower;
         follower.watch_outpoint(outpoint);
         let is_known = || {

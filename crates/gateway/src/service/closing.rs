@@ -120,6 +120,8 @@ impl Service {
         )?;
         // From here on, some voters may have recorded the request.
         let close = self.client.force_close(request.slot).await;
+        self.onchain
+            .continue_close(self.require_state(request.slot)?);
         let close = close.map_err(|error| CallError::from_action(&error, Action::Retry))?;
         Ok(proto::SignedTransaction {
             transaction: consensus::serialize(&close.transaction),

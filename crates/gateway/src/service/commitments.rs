@@ -156,6 +156,7 @@ impl Service {
         &self,
         request: proto::ValidateCounterpartyRevocationRequest,
     ) -> CallResult<proto::Channel> {
+        self.keep_remote_secret(request.slot, &request);
         let parts = UpdateParts {
             peer_revocation: Some(PeerRevocation::parse(&request)?),
             ..UpdateParts::default()
@@ -266,7 +267,7 @@ impl Service {
             return Ok(());
         }
         let preimages = Vec::from_iter(preimages);
-        let error = match self.client.record_preimages(slot, &preimages).await {
+        let error = match self.store_preimages(slot, &preimages).await {
             Ok(()) => ClientError::Unavailable(
                 "the peer owes a revocation; the preimages are recorded".into(),
             ),

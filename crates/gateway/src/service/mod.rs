@@ -4,23 +4,30 @@
 mod channel;
 mod closing;
 mod commitments;
+mod events;
+mod limits;
 mod opening;
 mod peer_rules;
 mod replay;
+mod resolver;
 mod routes;
 mod slot;
 mod update;
+mod wallet;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use lnquorum_client::Client;
 use lnquorum_ledger::Follower;
+use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status};
 
+use self::events::{EventLog, EventStream};
 pub(crate) use self::replay::list_local_updates;
 use self::slot::SlotMemory;
 use crate::error::{CallError, CallResult};
@@ -29,6 +36,8 @@ use crate::proto::{self, signer_server::Signer};
 pub(crate) struct Service {
     client: Client,
     follower: Follower,
+    onchain: OnChain,
+    event_log: EventLog,
     /// One lock for each slot.
     slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<SlotMemory>>>>,
     /// The slots without a channel, by the `request_id` that reserved them.
@@ -36,21 +45,24 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub async fn start(client: Client, follower: Follower) -> Self {
+    /// Also returns the task that owns the resolver, which stops when the handle is dropped.
+    pub async fn start(client: Client, follower: Follower) -> (Self, AbortOnDropHandle<()>) {
         client.wait_until_recovered().await;
-        for channel in client
-            .list_states()
-            .iter()
-            .filter_map(|state| state.channel.as_ref())
-        {
-            follower.watch_outpoint(channel.parameters().funding_outpoint);
-        }
-        Self {
+        let config = OnChainConfig {
+            reports_spends: true,
+            ..OnChainConfig::for_node()
+        };
+        let (onchain, events) = OnChain::start(Arc::new(client.clone()), follower.clone(), config);
+        let service = Self {
+            event_log: EventLog::new(&client),
             client,
             follower,
+            onchain,
             slots: Mutex::default(),
             reservations: Mutex::default(),
-        }
+        };
+        let task = service.supervise_resolver(events);
+        (service, task)
     }
 
     /// Every call can be repeated, so it ends with `UNAVAILABLE` instead of waiting out a partition.
@@ -113,6 +125,12 @@ macro_rules! implement_signer {
                 self.respond(Service::$call(self, request.into_inner())).await
             })*
 
+            type FollowEventsStream = EventStream;
+
+            async fn follow_events(&self, request: Request<proto::FollowEventsRequest>) -> Result<Response<EventStream>, Status> {
+                build_response(Service::follow_events(self, request.into_inner()))
+            }
+
             // With a stored close certificate it needs only K devices, so it is never cut short.
             async fn force_close(&self, request: Request<proto::ChannelRequest>) -> Result<Response<proto::SignedTransaction>, Status> {
                 build_response(self.run_call(Service::force_close(self, request.into_inner())).await)
@@ -142,4 +160,8 @@ implement_signer! {
     sign_mutual_close(SignMutualCloseRequest) -> ClosingSignature,
     record_preimage(RecordPreimageRequest) -> RecordPreimageResponse,
     request_allowance(RequestAllowanceRequest) -> RequestAllowanceResponse,
+    get_policy(GetPolicyRequest) -> Policy,
+    list_outputs(ListOutputsRequest) -> ListOutputsResponse,
+    withdraw(WithdrawRequest) -> WithdrawResponse,
+    broadcast_funding(SignFundingRequest) -> BroadcastFundingResponse,
 }

@@ -6,6 +6,7 @@ use lnquorum_client::{
     Action, CertifiedStep, Client, ClientError, ErrorPolicy, HtlcRefusal, Origin, StepRequest,
 };
 use lnquorum_crypto::PublicNonce;
+use lnquorum_onchain::OnChain;
 use lnquorum_protocol::{Backing, Channel, Operation, Refusal, Slot, SlotState, Update};
 use tokio::sync::OwnedMutexGuard;
 
@@ -26,6 +27,7 @@ pub(super) struct SlotMemory {
 /// A slot with no step pending.
 pub(super) struct LockedSlot<'a> {
     client: &'a Client,
+    onchain: &'a OnChain,
     pub state: Arc<SlotState>,
     pub memory: OwnedMutexGuard<SlotMemory>,
     calls: CallLog,
@@ -46,11 +48,13 @@ impl Service {
             memory: lock.lock_owned().await,
             state: self.require_state(slot)?,
             client: &self.client,
+            onchain: &self.onchain,
             calls: CallLog::default(),
             has_changed: false,
         };
         let resumed = (self.client).run_while_available(self.client.finish_steps(slot));
         let resumed = locked.check_result(resumed.await, Origin::OwnUpdate)?;
+        self.onchain.update_state(resumed.state.clone());
         locked.state = resumed.state;
         locked.calls = CallLog::from_note(resumed.note);
         Ok(locked)
@@ -140,6 +144,7 @@ impl LockedSlot<'_> {
         }
         let step = result?;
         self.state = step.state.clone();
+        self.onchain.update_state(step.state.clone());
         self.mark_changed();
         Ok(step)
     }

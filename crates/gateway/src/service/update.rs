@@ -56,6 +56,9 @@ impl Service {
         request: proto::UpdateChannelRequest,
     ) -> CallResult<proto::UpdateChannelResponse> {
         let slot = request.slot;
+        if let Some(revocation) = &request.counterparty_revocation {
+            self.keep_remote_secret(slot, revocation);
+        }
         let parts = parse_parts(request)?;
         self.charge_write_offs(slot, &parts.route_changes).await?;
         let mut slot = self.lock_slot(slot).await?;

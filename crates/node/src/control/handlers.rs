@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bitcoin::{Address, Network};
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_client::ClientError;
-use lnquorum_ledger::RpcError;
 use lnquorum_protocol::Violation;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
@@ -132,7 +131,7 @@ impl From<OnChainError> for ControlError {
     fn from(error: OnChainError) -> Self {
         match error {
             OnChainError::Unavailable(reason) => Self::Unavailable(reason),
-            OnChainError::Ledger(RpcError::Unreachable(_)) => Self::Unavailable(error.to_string()),
+            other if other.is_unavailable() => Self::Unavailable(other.to_string()),
             other => Self::Refused(other.to_string()),
         }
     }

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use lnquorum_channel::Side;
+use lnquorum_protocol::Opening;
 use lnquorum_setup::DATA_DIRECTORY;
 use lnquorum_testkit::cluster::copy_directory;
 use tokio::sync::oneshot;
@@ -132,6 +134,21 @@ impl Fixture {
     }
 
     pub async fn open_channel(&mut self) {
+        let fund = async |fixture: &Self, _: &Opening, output| {
+            let outpoint = fixture.ledger.fund(&[output]).await.unwrap()[0];
+            fixture.ledger.mine(3).await.unwrap();
+            outpoint
+        };
+        self.open_channel_with(ChannelOptions::default(), fund)
+            .await;
+    }
+
+    /// Opens the channel on the outpoint that `fund` returns for the funding output.
+    pub async fn open_channel_with(
+        &mut self,
+        terms: ChannelOptions,
+        fund: impl AsyncFnOnce(&Self, &Opening, bitcoin::TxOut) -> bitcoin::OutPoint,
+    ) {
         self.slot = call_twice!(
             self,
             new_channel,
@@ -143,16 +160,15 @@ impl Fixture {
         .slot;
         let state = self.read_state().await;
         let mut funding_output = None;
-        let fund = |output| {
+        let capture_output = |output| {
             funding_output = Some(output);
             bitcoin::OutPoint::null()
         };
         let opening = self
             .peer
-            .build_opening(&state, ChannelOptions::default(), fund)
+            .build_opening(&state, terms, capture_output)
             .unwrap();
-        let outpoint = self.ledger.fund(&[funding_output.unwrap()]).await.unwrap()[0];
-        self.ledger.mine(3).await.unwrap();
+        let outpoint = fund(self, &opening, funding_output.unwrap()).await;
         let (config, keys) = (opening.remote_config, opening.remote_keys);
         let config = Some(proto::PartyConfig {
             dust_limit_sat: config.dust_limit_sat,
@@ -169,6 +185,7 @@ impl Fixture {
                 txid: outpoint.txid.to_byte_array().into(),
                 index: outpoint.vout,
             }),
+            is_funder: opening.funder == Side::Local,
             funding_sat: opening.funding_sat,
             push_msat: opening.push_msat,
             feerate_per_kw: opening.feerate_per_kw,

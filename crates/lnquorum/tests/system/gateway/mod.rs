@@ -54,11 +54,13 @@ macro_rules! call_twice {
 // Declared after the macro, which they use.
 mod connections;
 mod contract;
+mod events;
 mod fixture;
 mod one_call;
 mod partitions;
 mod replays;
 mod resuming;
+mod wallet;
 
 use fixture::Fixture;
 

@@ -1,0 +1,126 @@
+//! Gives the resolver its states, preimages and secrets, and logs its events.
+
+use std::time::Duration;
+
+use lnquorum_client::{Client, ClientError};
+use lnquorum_ledger::Follower;
+use lnquorum_onchain::{OnChain, OnChainEvent};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Backing, HtlcPreimage, Slot};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Service;
+use super::events::EventLog;
+use crate::proto;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Stops the resolver when it is dropped, although open connections still have handles to it.
+struct Supervisor {
+    client: Client,
+    follower: Follower,
+    onchain: OnChain,
+    event_log: EventLog,
+}
+
+impl Service {
+    /// Runs the resolver until another gateway replaces this one, whose states are then stale.
+    pub(super) fn supervise_resolver(
+        &self,
+        events: mpsc::Receiver<OnChainEvent>,
+    ) -> AbortOnDropHandle<()> {
+        let supervisor = Supervisor {
+            client: self.client.clone(),
+            follower: self.follower.clone(),
+            onchain: self.onchain.clone(),
+            event_log: self.event_log.clone(),
+        };
+        supervisor.load_states();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let run = async {
+                tokio::join!(
+                    supervisor.load_preimages(),
+                    supervisor.follow_blocks(),
+                    supervisor.relay_events(events)
+                )
+            };
+            tokio::select! {
+                _ = run => {}
+                () = supervisor.client.wait_until_fenced() => {}
+            }
+        }))
+    }
+
+    /// Gives `preimages` to the resolver, and records them on the voters.
+    pub(super) async fn store_preimages(
+        &self,
+        slot: Slot,
+        preimages: &[HtlcPreimage],
+    ) -> Result<(), ClientError> {
+        for item in preimages {
+            self.onchain.add_preimage(slot, item.htlc_id, item.preimage);
+        }
+        self.client.record_preimages(slot, preimages).await
+    }
+
+    /// Gives the resolver the secret of `revocation`, which a close can keep from being certified.
+    pub(super) fn keep_remote_secret(
+        &self,
+        slot: Slot,
+        revocation: &proto::ValidateCounterpartyRevocationRequest,
+    ) {
+        if let Ok(secret) = revocation.per_commitment_secret[..].try_into() {
+            self.onchain.add_remote_secret(slot, secret);
+        }
+    }
+}
+
+impl Supervisor {
+    fn load_states(&self) {
+        for state in self.client.list_states() {
+            self.onchain.update_state(state);
+        }
+    }
+
+    async fn load_preimages(&self) {
+        while self.onchain.load_preimages(&self.client).await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Loads the states at each new height, because a step continues after its call is cancelled.
+    async fn follow_blocks(&self) {
+        let (mut changes, mut loaded_height) = (self.follower.subscribe_changes(), None);
+        while changes.changed().await.is_ok() {
+            let height = self.follower.get_height();
+            if std::mem::replace(&mut loaded_height, height) != height {
+                self.load_states();
+            }
+        }
+    }
+
+    async fn relay_events(&self, mut events: mpsc::Receiver<OnChainEvent>) {
+        while let Some(event) = events.recv().await {
+            if let OnChainEvent::HtlcFulfilled {
+                backing: Backing::Forward(source),
+                preimage,
+                ..
+            } = event
+            {
+                // The resolver may have found the preimage before it had the incoming channel.
+                self.onchain
+                    .add_preimage(source.slot, Some(source.htlc_id), preimage);
+                self.client.record_preimage_if_unsettled(source, preimage);
+            }
+            self.event_log.append_event(event);
+        }
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.onchain.stop_resolver();
+        self.event_log.end_streams();
+    }
+}

@@ -1,0 +1,91 @@
+//! The calls on the wallet and the fee reserve.
+
+use bitcoin::Txid;
+use bitcoin::hashes::Hash;
+use lnquorum_onchain::{FundingPlan, OnChainError};
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Missing, Refusal};
+
+use super::Service;
+use super::slot::require_channel;
+use crate::error::CallResult;
+use crate::format::format_outpoint;
+use crate::parse::{parse_approval, parse_wallet_inputs};
+use crate::proto;
+
+impl Service {
+    pub(super) async fn list_outputs(
+        &self,
+        _: proto::ListOutputsRequest,
+    ) -> CallResult<proto::ListOutputsResponse> {
+        self.require_wallet_view().await?;
+        let outputs = self
+            .follower
+            .list_account_outputs(self.client.cluster(), &Account::ALL);
+        let mut response = proto::ListOutputsResponse::default();
+        for output in outputs.await.map_err(OnChainError::from)? {
+            let list = match output.account {
+                Account::Wallet => &mut response.wallet,
+                Account::FeeReserve => &mut response.fee_reserve,
+            };
+            list.push(proto::AccountOutput {
+                input: Some(proto::WalletInput {
+                    outpoint: Some(format_outpoint(output.input.outpoint)),
+                    value_sat: output.input.value_sat,
+                }),
+                spending_txid: format_optional_txid(output.spending_txid),
+            });
+        }
+        Ok(response)
+    }
+
+    pub(super) async fn withdraw(
+        &self,
+        request: proto::WithdrawRequest,
+    ) -> CallResult<proto::WithdrawResponse> {
+        let approval = parse_approval("approval", &request.approval)?;
+        self.require_wallet_view().await?;
+        let txids = self.onchain.get_wallet().withdraw(approval).await?;
+        Ok(proto::WithdrawResponse {
+            txids: txids.into_iter().map(format_optional_txid).collect(),
+        })
+    }
+
+    /// Takes no lock, because the funding must also confirm after a force close.
+    pub(super) async fn broadcast_funding(
+        &self,
+        request: proto::SignFundingRequest,
+    ) -> CallResult<proto::BroadcastFundingResponse> {
+        let state = self.require_state(request.slot)?;
+        let outpoint = require_channel(&state)?.parameters().funding_outpoint;
+        let plan = FundingPlan {
+            txid: outpoint.txid,
+            inputs: parse_wallet_inputs(&request.inputs)?,
+            fee_sat: request.fee_sat,
+        };
+        if !self.look_up_outpoint(outpoint).await {
+            return Err(Refusal::NotYet(Missing::Ledger).into());
+        }
+        let is_confirmed = self.follower.get_unspent_output(&outpoint).is_some()
+            || self.follower.get_spend(&outpoint).is_some();
+        if !is_confirmed {
+            let wallet = self.onchain.get_wallet();
+            let result = wallet.broadcast_funding(&plan, request.slot).await;
+            // The caller selects the inputs, so a refused plan must not keep them reserved.
+            result.inspect_err(|_| wallet.cancel_funding(&plan))?;
+        }
+        Ok(proto::BroadcastFundingResponse { is_confirmed })
+    }
+
+    async fn require_wallet_view(&self) -> CallResult<()> {
+        match self.wait_for_ledger().await && self.follower.is_balance_known() {
+            true => Ok(()),
+            false => Err(Refusal::NotYet(Missing::Ledger).into()),
+        }
+    }
+}
+
+fn format_optional_txid(txid: Option<Txid>) -> Vec<u8> {
+    txid.map_or_else(Vec::new, |txid| txid.to_byte_array().into())
+}

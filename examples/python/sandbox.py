@@ -59,5 +59,5 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
         arguments = ["--node", node_address, "--node-id", bolt.NODE_ID.hex(), "--ledger-url", ledger_url]
         host, port = next(start_process("sim-peers", *arguments)).split(":")
         # The peers run while a controller is connected.
-        stack.enter_context(socket.create_connection((host, int(port)))).sendall(b"lnqpeer\x01")
+        stack.enter_context(socket.create_connection((host, int(port)))).sendall(b"lnqpeer\x02")
         yield Sandbox(gateway_address, node_directory / "gateway", ledger_url, listener)

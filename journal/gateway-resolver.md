@@ -1,0 +1,25 @@
+# The resolver behind the gateway
+
+## Problem
+
+The gateway only signed. Its caller had to parse closing transactions to learn a preimage or a failure, and nothing on
+the node's host closed, swept or punished.
+
+## Decisions
+
+The gateway runs `OnChain` in the node's role, so it makes the same claims with the same code.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a stream resumes after a restart | The log is in memory, and a cursor names its process. The resolver derives every event again, so another process's cursor starts at index 0. The cost is that all closes are repeated. | A durable log is one more format, and a failover or a lost disk needs the repetition anyway. A block height as the cursor skips events that a slow history query finds late. |
+| When the resolver gets a state | After each step, as in the node: one more lock in a call. Also at each block, because a step outlives a cancelled call. | Only at each block: a close could then be judged from a state that is minutes old. |
+| A replaced gateway | It stops its resolver and ends its streams. | Continuing would close channels for HTLCs that the successor has settled. |
+| What counts as a sweep or a penalty | A confirmed spend that pays only the cluster's accounts. | Reporting our own broadcasts misses those of the watchtowers, and is lost at a restart. |
+| A funding fee bump | `BroadcastFunding`, which is the node's function and follows the estimate. | A fee from the caller would need a second copy of the replacement rules. |
+| Whether the withdrawal allowlist restricts a recovery | No. | An amendment needs a close quorum, so a lost address would then block a recovery for good. |
+
+## Limits
+
+- A breach that was settled 100 blocks before a restart has no history, so its penalties and `resolved` are not repeated.
+- No event retracts a spend that a reorganization has removed; the next spend of that output replaces it.
+- `propose withdrawal` asks no voter, so only the devices' refusal reports an address outside the allowlist.

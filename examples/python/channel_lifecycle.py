@@ -67,16 +67,10 @@ class Node:
 
     def open_channel(self) -> None:
         info = self.call("GetInfo")
-        [deposit] = self.sandbox.call_ledger(
-            "simfund", [{"value": DEPOSIT_SAT, "script_pubkey": info.wallet_script.hex()}]
-        )
+        self.sandbox.call_ledger("simfund", [{"value": DEPOSIT_SAT, "script_pubkey": info.wallet_script.hex()}])
         self.sandbox.call_ledger("simmine", 1)
-        txid, index = deposit.split(":")
-        outpoint = api.OutPoint(txid=bytes.fromhex(txid)[::-1], index=int(index))
-        spend: dict[str, Any] = {
-            "inputs": [api.WalletInput(outpoint=outpoint, value_sat=DEPOSIT_SAT)],
-            "fee_sat": FUNDING_FEE_SAT,
-        }
+        inputs = [output.input for output in self.call("ListOutputs").wallet if not output.spending_txid]
+        spend: dict[str, Any] = {"inputs": inputs, "fee_sat": FUNDING_FEE_SAT}
 
         temporary_id = os.urandom(32)
         ours = self.call("NewChannel", request_id=temporary_id)
@@ -128,9 +122,7 @@ class Node:
         self.channel_id = signed.read_bytes(96)[:32]
         self.call("ValidateHolderCommitment", slot=self.slot, commitment_number=0, signatures=read_signatures(signed))
 
-        self.sandbox.call_ledger(
-            "sendrawtransaction", self.call("SignFunding", slot=self.slot, **spend).transaction.hex()
-        )
+        self.call("BroadcastFunding", "SignFundingRequest", slot=self.slot, **spend)
         self.sandbox.call_ledger("simmine", info.confirmation_depth)
         second = ours.second
         self.peer.send_message(
@@ -216,7 +208,7 @@ class Node:
         )
 
     def force_close(self) -> str:
-        """Returns the commitment's txid, once the watchtower has broadcast it with a child that pays its fee."""
+        """Returns the commitment's txid, once the mempool has it with a child that pays its fee."""
         outpoint = self.call("GetChannel", "ChannelRequest", slot=self.slot).funding_outpoint
         self.call("ForceClose", "ChannelRequest", slot=self.slot)
         deadline = time.monotonic() + TIMEOUT_S

@@ -2,6 +2,7 @@
 
 import json
 import socket
+import struct
 import subprocess
 import tempfile
 import tomllib
@@ -15,6 +16,8 @@ from typing import Any
 import bolt
 
 TIMEOUT_S = 120
+# Version 2 of the control protocol of `sim-peers`, then shard 0 of 1.
+CONTROL_PREAMBLE = b"lnqpeer\x02" + struct.pack("<II", 0, 1)
 
 
 @dataclass
@@ -59,5 +62,5 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
         arguments = ["--node", node_address, "--node-id", bolt.NODE_ID.hex(), "--ledger-url", ledger_url]
         host, port = next(start_process("sim-peers", *arguments)).split(":")
         # The peers run while a controller is connected.
-        stack.enter_context(socket.create_connection((host, int(port)))).sendall(b"lnqpeer\x02")
+        stack.enter_context(socket.create_connection((host, int(port)))).sendall(CONTROL_PREAMBLE)
         yield Sandbox(gateway_address, node_directory / "gateway", ledger_url, listener)

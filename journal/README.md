@@ -1,0 +1,108 @@
+# Journal
+
+Each entry records one decision, with the options and figures of its time. The [manual](../README.md#documentation) describes the current product.
+
+## Agreement
+
+- [The quorum rule](quorum-rule.md)
+- [Hold and revoke in one step](merged-step.md)
+- [Checking merged steps and close ballots](ballot-model.md)
+- [Agreeing on a step before voting on it](step-decisions.md)
+- [Two node processes with one key](failover.md)
+- [Vote-locked outputs, and the rounds of a busy channel](vote-locked-outputs.md)
+- [Evidence that a coordinator can compute alone](forgeable-evidence.md)
+- [Replaced keys and expired amendments](amendments.md)
+- [Detecting a silent partition](partition-detection.md)
+- [What blocks a read](blocked-reads.md)
+
+## Cryptography and keys
+
+- [Weighted terms or share points (VPSS1) for per-commitment points](weighted-terms.md)
+- [Which curve library does which operation](curve-libraries.md)
+- [Less cryptography on a device, and its price in CPU time](less-cryptography.md)
+- [Set-up over public files](set-up.md)
+- [Set-up over the network](file-relay.md)
+- [Rotation](rotation.md)
+
+## Policy and forwards
+
+- [Rules that span channels: routes and tickets](cross-channel-rules.md)
+- [Forwards that outlive their checks](unused-routes.md)
+- [A model of a forward's whole life](forward-model.md)
+- [HTLCs that share a hash](shared-hashes.md)
+- [Preimages outside the sequence](recorded-preimages.md)
+- [Limits that hold for the cluster: the allowance book](allowances.md)
+- [The allowance table at scale, and under peers that never resolve](allowance-table.md)
+- [What a commitment fee can cost us](commitment-fees.md)
+
+## On chain
+
+- [Channel transactions and messages](channel-transactions.md)
+- [Zero-fee commitments](zero-fee-commitments.md)
+- [On-chain resolution without stored state](on-chain-resolution.md)
+- [The fee reserve](fee-reserve.md)
+- [Shares of the fee reserve](reserve-shares.md)
+- [Who pays on-chain fees](who-pays-fees.md)
+- [Pinning and missing fee estimates](mempool-pinning.md)
+- [Following Bitcoin Core 31](bitcoin-core-31.md)
+- [A ledger that fails, old channels, and the index on disk](ledger-faults.md)
+
+## Node, client and gateway
+
+- [Decisions as types without I/O](client-layout.md)
+- [Choosing signers, and what is fetched ahead](signer-selection.md)
+- [Merging a channel's work into steps](step-merging.md)
+- [The node against BOLTs 1, 2 and 9 and the taproot BOLT](bolt-requirements.md)
+- [BOLT 8, and bounds on connections](peer-transport.md)
+- [Paying a hash once, and being paid once](paying-once.md)
+- [Closes that survive a restart, and the rules that the gateway shares](durable-closes.md)
+- [Admission control](overload.md)
+- [The gateway's contract](gateway-contract.md)
+- [One gateway call for a step](gateway-one-call.md)
+
+## Voters and storage
+
+- [The voter daemon's threads](voter-daemon.md)
+- [The device binary](device-binary.md)
+- [The record store](record-store.md)
+- [The layout of peer secrets](secret-layout.md)
+- [Catch-up, the history copy and set-up at 100,000 channels](catch-up.md)
+- [Lost disks and damaged files](lost-disks.md)
+
+## Operation
+
+- [Approvals, the audit and recovery](operator-tools.md)
+- [Commands that move funds](operator-commands.md)
+- [Making failures visible](silent-failures.md)
+
+## Performance
+
+- [How the benchmark measures and checks](benchmark-method.md)
+- [The baseline](baseline.md)
+- [Capacity on separate machines, with merged steps](capacity.md)
+- [The cost of an update: memory, overhead and overload](cost-of-an-update.md)
+- [Reducing the curve work of an update](curve-costs.md)
+- [What a voter spends besides secp256k1](voter-overhead.md)
+- [Lighter devices](lighter-devices.md)
+- [A node that repeats no curve work, and warm channels](thin-node.md)
+- [Devices that stand by](standby-devices.md)
+- [What a round costs above its floor](round-latency.md)
+- [Waiting for the peer's messages, with merged steps](merged-step-latency.md)
+- [Bytes written](bytes-written.md)
+- [A channel with 966 HTLCs, and the cost of the simulated peers](full-channel.md)
+
+## Tests
+
+- [Deterministic simulation](deterministic-simulation.md)
+- [Attacks by a hostile node](hostile-node.md)
+- [The promise check on separate machines](promise-check.md)
+- [A fixture that can be resumed](stored-fixture.md)
+
+## Reviews by language models
+
+- [Review of the voter side](voter-review.md)
+- [Review of the on-chain side](on-chain-review.md)
+- [Second review: the reviewers' fixes](second-review.md)
+- [Review of merged steps and close ballots](ballot-review.md)
+- [Review of decisions, forwards, allowances and invoices](failover-review.md)
+- [Review of the thin node and the other throughput changes](throughput-review.md)

@@ -102,6 +102,8 @@ define_refusals! {
     TooManyRoutes = "too_many_routes", Route, "the outgoing channel has too many routes", "";
     OfferCancelled = "offer_cancelled", Route,
         "the outgoing channel cannot offer the HTLC in time, or within its balance and limits", "";
+    FeeInsufficient = "fee_insufficient", Route,
+        "the forward pays less than the routing fee of the outgoing channel", "";
 }
 
 impl fmt::Display for HtlcRefusal {

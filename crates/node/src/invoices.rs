@@ -70,7 +70,7 @@ impl Invoices {
                 } if !sources.is_empty() => {
                     invoices.set_status(&payment_hash, Status::Restored(sources));
                 }
-                Record::Receipt { .. } | Record::Part(_) => {}
+                Record::Receipt { .. } | Record::Part(_) | Record::FeePolicy { .. } => {}
             }
         }
         Ok(invoices)

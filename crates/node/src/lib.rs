@@ -2,9 +2,11 @@
 //!
 //! [`run_node`] starts the node. `docs/node.md` describes its tasks and its configuration.
 
+mod accounting;
 mod channel;
 pub mod control;
 mod failure_reason;
+mod fee_policy;
 mod invoices;
 mod legacy;
 mod load;
@@ -27,6 +29,8 @@ mod startup;
 mod stored_formats;
 mod warming;
 
+pub use accounting::Accounting;
+pub use fee_policy::FeePolicies;
 pub use invoices::Invoices;
 pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;

@@ -12,8 +12,10 @@ use lnquorum_protocol::{Backing, MAX_TIP_AGE_S, Settings, Slot, Source, Ticket};
 use lnquorum_setup::NodeLimits;
 use tokio::sync::{broadcast, watch};
 
+use crate::accounting::Accounting;
 use crate::channel::{Input, Outcome};
 use crate::control::Event;
+use crate::fee_policy::FeePolicies;
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
 use crate::payment_history::PaymentHistory;
@@ -37,6 +39,8 @@ pub(crate) struct Node {
     pub invoices: Invoices,
     pub payments: Payments,
     pub payment_history: PaymentHistory,
+    pub fee_policies: FeePolicies,
+    pub accounting: Arc<Accounting>,
     pub events: broadcast::Sender<Event>,
     /// Notifies the channels that wait for their funding output.
     pub ledger_changes: watch::Sender<()>,

@@ -13,8 +13,10 @@ use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{broadcast, watch};
 
+use crate::accounting::Accounting;
 use crate::channel::ChannelTask;
 use crate::control::{self, ControlError, Request};
+use crate::fee_policy::FeePolicies;
 use crate::invoices::Invoices;
 use crate::load::StepLoad;
 use crate::monitor;
@@ -42,6 +44,10 @@ pub struct NodeParts {
     pub invoices: Invoices,
     /// The stored parts of the node's own payments.
     pub payment_history: PaymentHistory,
+    /// The stored routing fees.
+    pub fee_policies: FeePolicies,
+    /// The stored history of the balances.
+    pub accounting: Accounting,
     /// The key of the node id.
     pub node_key: NodeKey,
 }
@@ -72,6 +78,8 @@ impl NodeHandle {
             invoices: parts.invoices,
             payments: Payments::default(),
             payment_history: parts.payment_history,
+            fee_policies: parts.fee_policies,
+            accounting: Arc::new(parts.accounting),
             step_load: Arc::new(StepLoad::new(&parts.limits)),
             limits: parts.limits,
             events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
@@ -101,6 +109,7 @@ impl NodeHandle {
             tokio::spawn(monitor::follow_ledger(node.clone()));
             tokio::spawn(monitor::follow_feerate(node.clone()));
             tokio::spawn(monitor::follow_availability(node.clone()));
+            tokio::spawn(node.accounting.clone().run_writer());
             tokio::spawn(monitor::relay_onchain_events(node, onchain_events));
         });
         handle

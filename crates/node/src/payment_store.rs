@@ -1,4 +1,5 @@
-//! The durable records of the node's invoices, their receipts and its own payments.
+//! The durable records of the node's invoices, their receipts, its own payments and its routing fees.
+//! [`crate::Accounting`] has the other tables of the store.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,18 +7,25 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::compute_payment_hash;
+use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::Source;
 use lnquorum_storage::{Batch, StorageError, Store, Table};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use crate::fee_policy::FeePolicy;
 use crate::legacy;
 use crate::payment_history::{Part, PartKey};
 
 const STORE_DIRECTORY: &str = "payments";
 pub(crate) const TABLE: Table = Table(0);
 
-/// The records of [`crate::Invoices`] and [`crate::PaymentHistory`].
+/// A key of a table with its new value; `None` deletes it.
+pub(crate) type Write = (Table, Vec<u8>, Option<Vec<u8>>);
+type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// The records of [`crate::Invoices`], [`crate::PaymentHistory`], [`crate::FeePolicies`] and
+/// [`crate::Accounting`].
 pub struct PaymentStore {
     backend: Backend,
     /// The error of the first write that failed.
@@ -26,7 +34,8 @@ pub struct PaymentStore {
 
 enum Backend {
     Disk(Store),
-    Memory(Mutex<BTreeMap<Vec<u8>, Vec<u8>>>),
+    /// The records by table.
+    Memory(Mutex<BTreeMap<u8, Records>>),
 }
 
 /// A value of the store. A new format adds a variant.
@@ -42,6 +51,11 @@ pub(crate) enum Record {
         sources: Vec<Source>,
     },
     Part(Part),
+    /// The default if `channel_id` is `None`. Without `policy`, the channel has the default.
+    FeePolicy {
+        channel_id: Option<ChannelId>,
+        policy: Option<FeePolicy>,
+    },
 }
 
 /// The order of the variants makes an invoice load before its receipt.
@@ -50,6 +64,7 @@ enum RecordKey {
     Invoice([u8; 32]),
     Receipt([u8; 32]),
     Part(PartKey),
+    FeePolicy(Option<ChannelId>),
 }
 
 impl PaymentStore {
@@ -62,7 +77,7 @@ impl PaymentStore {
 
     /// Returns a store in memory with the keys and values of `records`, for simulations.
     pub fn from_records(records: BTreeMap<Vec<u8>, Vec<u8>>) -> Self {
-        Self::new(Backend::Memory(Mutex::new(records)))
+        Self::new(Backend::Memory(Mutex::new([(TABLE.0, records)].into())))
     }
 
     fn new(backend: Backend) -> Self {
@@ -72,17 +87,44 @@ impl PaymentStore {
         }
     }
 
-    /// Returns all keys and values. It blocks on the disk.
-    pub fn take_snapshot(&self) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+    /// Returns all keys and values, without those of [`crate::Accounting`]. It blocks on the disk.
+    pub fn take_snapshot(&self) -> io::Result<Records> {
+        self.read_range(TABLE, &[], usize::MAX)
+    }
+
+    /// Returns at most `max_count` records of `table` from `first_key` on. It blocks on the disk.
+    pub(crate) fn read_range(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        max_count: usize,
+    ) -> io::Result<Records> {
         match &self.backend {
-            Backend::Memory(records) => Ok(records.lock().clone()),
+            Backend::Memory(tables) => {
+                let mut tables = tables.lock();
+                let range = tables
+                    .entry(table.0)
+                    .or_default()
+                    .range(first_key.to_vec()..);
+                Ok(range
+                    .take(max_count)
+                    .map(|(key, value)| (key.clone(), value.clone()))
+                    .collect())
+            }
             Backend::Disk(store) => {
                 let mut records = BTreeMap::new();
-                let result = store.scan(TABLE, |key, value| {
+                // The error `None` ends the scan.
+                let result = store.scan_from(table, first_key, |key, value| {
+                    if records.len() == max_count {
+                        return Err(None::<StorageError>);
+                    }
                     records.insert(key.to_vec(), value.to_vec());
-                    Ok::<_, StorageError>(())
+                    Ok(())
                 });
-                result.map(|()| records).map_err(io::Error::other)
+                match result {
+                    Err(Some(error)) => Err(io::Error::other(error)),
+                    Ok(()) | Err(None) => Ok(records),
+                }
             }
         }
     }
@@ -98,15 +140,32 @@ impl PaymentStore {
     /// every later write fails.
     pub(crate) async fn write_record(&self, record: Record) -> io::Result<()> {
         let (key, value) = record.encode()?;
+        self.commit_writes(vec![(TABLE, key, Some(value))]).await
+    }
+
+    /// Like [`Self::write_record`], for all of `writes` atomically.
+    pub(crate) async fn commit_writes(&self, writes: Vec<Write>) -> io::Result<()> {
         let store = match &self.backend {
             Backend::Disk(store) => store.clone(),
-            Backend::Memory(records) => {
-                records.lock().insert(key, value);
+            Backend::Memory(tables) => {
+                let mut tables = tables.lock();
+                for (table, key, value) in writes {
+                    let records = tables.entry(table.0).or_default();
+                    match value {
+                        Some(value) => records.insert(key, value),
+                        None => records.remove(&key),
+                    };
+                }
                 return Ok(());
             }
         };
         let mut batch = Batch::default();
-        batch.put(TABLE, key, value);
+        for (table, key, value) in writes {
+            match value {
+                Some(value) => batch.put(table, key, value),
+                None => batch.delete(table, key),
+            }
+        }
         let result = tokio::task::spawn_blocking(move || store.commit(batch)).await?;
         result
             .inspect_err(|error| drop(self.failure.set(error.to_string())))
@@ -133,6 +192,7 @@ impl Record {
             Self::Invoice { preimage, .. } => RecordKey::Invoice(compute_payment_hash(preimage)),
             Self::Receipt { payment_hash, .. } => RecordKey::Receipt(*payment_hash),
             Self::Part(part) => RecordKey::Part(part.get_key()),
+            Self::FeePolicy { channel_id, .. } => RecordKey::FeePolicy(*channel_id),
         };
         Ok((borsh::to_vec(&key)?, borsh::to_vec(self)?))
     }

@@ -14,7 +14,9 @@ use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory}
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::accounting::{Accounting, scan_blocks};
 use crate::control;
+use crate::fee_policy::FeePolicies;
 use crate::invoices::Invoices;
 use crate::node_handle::{NodeHandle, NodeParts};
 use crate::payment_history::PaymentHistory;
@@ -86,6 +88,8 @@ pub async fn run_node(
         Arc::new(PaymentStore::open(&directory.data_directory).map_err(build_read_error)?);
     let invoices = Invoices::load(payment_store.clone()).map_err(build_read_error)?;
     let payment_history = PaymentHistory::load(payment_store.clone()).map_err(build_read_error)?;
+    let fee_policies = FeePolicies::load(payment_store.clone()).map_err(build_read_error)?;
+    let accounting = Accounting::load(payment_store.clone()).map_err(build_read_error)?;
     let token = control::create_token(path)
         .map_err(|error| NodeError::new("cannot write the control token", error))?;
     let peer_listener = bind_listener(config.peer_listen)?;
@@ -97,6 +101,8 @@ pub async fn run_node(
         limits: fit_descriptor_limit(config.limits),
         invoices,
         payment_history,
+        fee_policies,
+        accounting,
         node_key: NodeKey::derive(&directory.identity),
     });
     let node = &handle.node;
@@ -116,9 +122,14 @@ pub async fn run_node(
         client.shut_down().await;
         std::future::pending::<()>().await
     };
+    let scan = async {
+        handle.wait_until_rebuilt().await;
+        scan_blocks(node.clone()).await
+    };
     let mut log_failure = node.log_failure.subscribe();
     tokio::select! {
         () = serve => {}
+        Err(error) = scan => return Err(NodeError::new("cannot read the history", error)),
         _ = log_failure.changed() => {}
         error = payment_store.wait_for_failure() => {
             return Err(NodeError::new("cannot store an invoice or a payment", error));

@@ -74,6 +74,6 @@ impl RecordReader {
         let read_page = |first_key: &[u8]| self.database.lock().read_records(table, first_key);
         let writes = (self.overlay.0.iter()).filter(|(key, _)| key.first() == Some(&table.0));
         let writes = writes.map(|(key, value)| (key, value.as_ref()));
-        scan_pages(table, read_page, writes, visit)
+        scan_pages(table, &[], read_page, writes, visit)
     }
 }

@@ -127,12 +127,22 @@ impl Store {
         table: Table,
         visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.scan_from(table, &[], visit)
+    }
+
+    /// [`Self::scan`] for the keys from `first_key` on.
+    pub fn scan_from<E: From<StorageError>>(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         let state = &self.state;
         let overlay = state.poison_on_error(|| state.records.read_overlay(table))?;
         let read_page = |first_key: &[u8]| {
             state.poison_on_error(|| state.records.read_records(table, first_key))
         };
-        scan_pages(table, read_page, overlay.0, visit)
+        scan_pages(table, first_key, read_page, overlay.0, visit)
     }
 
     /// Reads secret `number` of `slot`. Returns `None` if it is not stored or is corrupt; as in

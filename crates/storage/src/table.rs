@@ -198,21 +198,26 @@ impl RecordTable {
     }
 }
 
-/// Calls `visit` with each record of `table` in key order, without the key's prefix. `read_page`
+/// Calls `visit` with each record of `table` from `first_key` on, without the key's prefix. `read_page`
 /// returns the records from a key on, like [`RecordTable::read_records`]. `newer_writes` override
 /// them; they are in key order, and all of `table`.
 pub(crate) fn scan_pages<K: AsRef<[u8]>, V: AsRef<[u8]>, E: From<StorageError>>(
     table: Table,
+    first_key: &[u8],
     read_page: impl Fn(&[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>>,
     newer_writes: impl IntoIterator<Item = (K, Option<V>)>,
     mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
-    let mut newer_writes = newer_writes.into_iter().peekable();
+    let first_key = encode_key(table, first_key);
+    let mut newer_writes = newer_writes
+        .into_iter()
+        .skip_while(|(key, _)| key.as_ref() < &first_key[..])
+        .peekable();
     let mut visit_write = |key: &[u8], value: Option<&[u8]>| match value {
         Some(value) => visit(&key[1..], value),
         None => Ok(()),
     };
-    let mut page = read_page(&encode_key(table, &[]))?;
+    let mut page = read_page(&first_key)?;
     while let Some((last_key, _)) = page.last() {
         for (key, value) in &page {
             let mut is_overridden = false;

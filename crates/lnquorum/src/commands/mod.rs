@@ -9,7 +9,9 @@ mod channel;
 mod cluster;
 #[cfg(feature = "sim")]
 mod demo;
+mod fees;
 mod gateway;
+mod history;
 mod invoice;
 mod node;
 mod node_control;
@@ -59,6 +61,10 @@ pub enum Command {
     Pay(pay::Args),
     /// Create a payment hash that the node settles.
     Invoice(invoice::Args),
+    /// Show or set the routing fees of a running node.
+    Fees(fees::Args),
+    /// Print forwards, payments, paid invoices and on-chain transactions, with their fees.
+    History(history::Args),
     /// Show how many more failures the cluster can take, and each voter's state.
     Status(status::Args),
     /// Start or stop a whole test cluster on this machine.
@@ -121,6 +127,8 @@ impl Command {
             Self::Channel(args) => channel::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Invoice(args) => invoice::run(args),
+            Self::Fees(args) => fees::run(args),
+            Self::History(args) => history::run(args),
             Self::Status(args) => status::run(args),
             #[cfg(feature = "sim")]
             Self::Cluster(args) => cluster::run(args),

@@ -19,6 +19,7 @@ use super::handle::OFFER_TIMEOUT;
 use super::note::Instruction;
 use super::queues::{QueuedOffer, Resolution};
 use super::{ChannelTask, Input, Offer, Outcome, get_channel};
+use crate::failure_reason::build_insufficient_fee_reason;
 use crate::node::check_offer_expiry;
 use crate::stalled_routes::cancel_ticket;
 
@@ -100,6 +101,12 @@ impl ChannelTask {
             .registry
             .find_by_id(&channel_id)
             .ok_or(HtlcRefusal::UnknownChannel)?;
+        let fee_msat = htlc.amount_msat - amount_msat;
+        if !(self.node.fee_policies).is_fee_sufficient(channel_id, amount_msat, fee_msat) {
+            let reason = build_insufficient_fee_reason(htlc.amount_msat);
+            self.handle.set_failure_reason(htlc.id, reason);
+            return Err(HtlcRefusal::FeeInsufficient);
+        }
         (self
             .node
             .client

@@ -23,6 +23,7 @@ mod queues;
 mod reestablish;
 mod reply_timeout;
 mod session;
+mod settlements;
 mod shutdown;
 mod signing;
 mod step;
@@ -95,6 +96,8 @@ pub(crate) struct ChannelTask {
     is_unrebuilt: bool,
     /// The sequence number of the last step of an earlier process.
     restored_sequence: Option<u64>,
+    /// Whether the history is known to have the channel's first entry.
+    has_account: bool,
 }
 
 /// Why a task cannot go on with what it was doing.
@@ -165,6 +168,7 @@ impl ChannelTask {
             error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
             restored_sequence: None,
+            has_account: false,
         })
     }
 
@@ -315,6 +319,7 @@ impl ChannelTask {
         self.node.onchain.update_state(state.clone());
         self.state = state;
         self.reconcile_queues();
+        self.queue_settlements();
     }
 
     async fn handle_interruption(&mut self, interruption: Interruption) {

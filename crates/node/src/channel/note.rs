@@ -8,7 +8,11 @@ use lnquorum_protocol::Ticket;
 
 use lnquorum_onchain::FundingPlan;
 
+use super::settlements::Settlement;
+
 const FORMAT_VERSION: u8 = 1;
+/// Version 1, followed by the settlements.
+const SETTLEMENTS_FORMAT_VERSION: u8 = 2;
 
 /// The parts of peer messages that voters do not keep. Losing it fails forwards, never a channel.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +26,9 @@ pub(crate) struct Note {
     pub funding_plan: Option<FundingPlan>,
     /// Whether either party has asked for a mutual close.
     pub is_shutting_down: bool,
+    /// The fulfilled HTLCs that the history may not have committed.
+    #[borsh(skip)]
+    pub settlements: Vec<Settlement>,
 }
 
 /// What the routing packet of an incoming HTLC asks for.
@@ -45,12 +52,26 @@ pub(crate) enum Instruction {
 impl Note {
     pub fn encode(&self) -> Vec<u8> {
         // Writing to a vector cannot fail.
-        borsh::to_vec(&(FORMAT_VERSION, self)).unwrap_or_default()
+        match self.settlements.is_empty() {
+            true => borsh::to_vec(&(FORMAT_VERSION, self)),
+            false => borsh::to_vec(&(SETTLEMENTS_FORMAT_VERSION, self, &self.settlements)),
+        }
+        .unwrap_or_default()
     }
 
     /// Returns `None` for another format version.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        borsh::from_slice(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+        match bytes.split_first()? {
+            (&FORMAT_VERSION, content) => borsh::from_slice(content).ok(),
+            (&SETTLEMENTS_FORMAT_VERSION, content) => {
+                let (note, settlements) = borsh::from_slice(content).ok()?;
+                Some(Self {
+                    settlements,
+                    ..note
+                })
+            }
+            _ => None,
+        }
     }
 }
 
@@ -76,7 +97,7 @@ mod tests {
         };
         assert_eq!(Note::decode(&bytes).as_ref(), Some(&expected));
         assert_eq!(expected.encode(), bytes);
-        bytes[0] = 2;
+        bytes[0] = 3;
         assert_eq!(Note::decode(&bytes), None);
     }
 }

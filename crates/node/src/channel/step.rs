@@ -192,6 +192,7 @@ impl ChannelTask {
         operations: Vec<Operation>,
         peer_nonce: Option<PublicNonce>,
     ) -> Result<CertifiedStep, ClientError> {
+        self.update_settlements();
         let request = StepRequest {
             slot: self.handle.slot,
             operations,

@@ -12,7 +12,9 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::closing::{force_close, negotiate_close};
-use super::{ChannelPhase, ChannelSummary, ControlError, NodeInfo, Request, decode_approval};
+use super::{
+    ChannelPhase, ChannelSummary, ControlError, FeePolicy, NodeInfo, Request, decode_approval,
+};
 use crate::channel::ChannelHandle;
 use crate::node::{Node, get_offer_height};
 use crate::{opening, payments, reservations};
@@ -22,7 +24,8 @@ pub(crate) async fn handle_request(
     node: &Arc<Node>,
     request: Request,
 ) -> Result<Value, ControlError> {
-    if node.client.is_fenced() {
+    // A fenced node still serves its history, which its successor may lack.
+    if node.client.is_fenced() && !matches!(request, Request::ListHistory(_)) {
         return Err(ClientError::Fenced.into());
     }
     match request {
@@ -63,8 +66,32 @@ pub(crate) async fn handle_request(
                 .ok_or_else(|| ControlError::Refused("the approval is empty".into()))?;
             encode_answer(node.onchain.get_wallet().withdraw(approval).await?)
         }
+        Request::GetFees => encode_answer(node.fee_policies.build_schedule()),
+        Request::SetDefaultFee(policy) => set_fee_policy(node, None, Some(policy)).await,
+        Request::SetChannelFee { channel_id, policy } => {
+            find_channel(node, channel_id)?;
+            set_fee_policy(node, Some(channel_id), policy).await
+        }
+        Request::ListHistory(request) => {
+            let result = node.accounting.read_page(request).await;
+            encode_answer(result.map_err(|error| {
+                ControlError::Refused(format!("cannot read the history: {error}"))
+            })?)
+        }
         Request::Subscribe => Ok(Value::Null),
     }
+}
+
+async fn set_fee_policy(
+    node: &Node,
+    channel_id: Option<ChannelId>,
+    policy: Option<FeePolicy>,
+) -> Result<Value, ControlError> {
+    let result = node.fee_policies.set_policy(channel_id, policy).await;
+    result.map_err(|error| {
+        ControlError::Unavailable(format!("cannot store the fee policy: {error}"))
+    })?;
+    encode_answer(node.fee_policies.build_schedule())
 }
 
 fn build_info(node: &Node) -> Result<NodeInfo, ControlError> {

@@ -1,9 +1,14 @@
 //! Requests, responses and events of the control socket.
 
+use std::collections::BTreeMap;
+
 use bitcoin::Txid;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::{Approval, Slot};
 use serde::{Deserialize, Serialize};
+
+pub use crate::accounting::{AccountKind, EntryKind};
+pub use crate::fee_policy::FeePolicy;
 
 /// The name of the token file in the node's directory.
 pub const TOKEN_FILE: &str = "control.token";
@@ -48,6 +53,20 @@ pub enum Request {
         #[serde(with = "hex")]
         approval: Vec<u8>,
     },
+    /// Answered with the [`FeeSchedule`].
+    GetFees,
+    /// Answered with the new [`FeeSchedule`] once it is durable.
+    SetDefaultFee(FeePolicy),
+    /// Answered with the new [`FeeSchedule`] once it is durable.
+    SetChannelFee {
+        /// The outgoing channel.
+        #[serde(with = "channel_id_text")]
+        channel_id: ChannelId,
+        /// `None` returns the channel to the default.
+        policy: Option<FeePolicy>,
+    },
+    /// Answered with a [`HistoryPage`].
+    ListHistory(HistoryRequest),
     /// Starts the stream of [`Event`] values on this connection. Answered with `null`.
     Subscribe,
 }
@@ -198,6 +217,61 @@ pub struct PaymentReceipt {
     pub preimage: [u8; 32],
     /// The HTLCs that were offered, including failed ones.
     pub attempt_count: usize,
+}
+
+/// The routing fees.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FeeSchedule {
+    /// The policy of every channel that is not in `channels`.
+    pub default: FeePolicy,
+    /// Policies by the id of the outgoing channel.
+    pub channels: BTreeMap<String, FeePolicy>,
+}
+
+/// A range of the history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HistoryRequest {
+    /// The first Unix time to include.
+    pub from_s: u64,
+    /// The first Unix time to exclude.
+    pub until_s: Option<u64>,
+    /// The cursor of the previous page; empty for the first page.
+    #[serde(with = "hex")]
+    pub cursor: Vec<u8>,
+}
+
+/// Consecutive entries of the history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistoryPage {
+    /// The entries, in order of time.
+    pub entries: Vec<HistoryEntry>,
+    /// Where the next page starts; empty after the last page.
+    #[serde(with = "hex")]
+    pub cursor: Vec<u8>,
+}
+
+/// One change of one account's balance.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HistoryEntry {
+    /// The Unix time of the settlement, or that in the block's header.
+    pub time_s: u64,
+    /// Why the balance changed.
+    pub kind: EntryKind,
+    /// Which balance changed.
+    pub account: AccountKind,
+    /// The change, which includes the fee.
+    pub amount_msat: i64,
+    /// The fee: positive if we earned it, negative if we paid it.
+    pub fee_msat: i64,
+    /// The channel that the entry concerns.
+    pub channel_id: Option<String>,
+    /// The other channel of a forward.
+    pub other_channel_id: Option<String>,
+    /// The HTLC's hash, in hexadecimal.
+    pub payment_hash: Option<String>,
+    /// The on-chain transaction.
+    pub txid: Option<Txid>,
 }
 
 /// Something that happened on a channel.

@@ -12,7 +12,9 @@ use lnquorum_channel::wire::NodeKey;
 use lnquorum_client::{Client, LogError, LogWrite, MemoryLog, StepLog};
 use lnquorum_crypto::{Point, VoterSet};
 use lnquorum_node::control::{ControlError, Request};
-use lnquorum_node::{Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore};
+use lnquorum_node::{
+    Accounting, FeePolicies, Invoices, NodeHandle, NodeParts, PaymentHistory, PaymentStore,
+};
 use lnquorum_protocol::{Epoch, Slot};
 use lnquorum_setup::NodeLimits;
 use serde::de::DeserializeOwned;
@@ -115,6 +117,8 @@ impl Nodes {
             follower,
             limits: NodeLimits::default(),
             invoices: Invoices::load(store.clone()).expect("the node wrote this store"),
+            fee_policies: FeePolicies::load(store.clone()).expect("the node wrote this store"),
+            accounting: Accounting::load(store.clone()).expect("the node wrote this store"),
             payment_history: PaymentHistory::load(store).expect("the node wrote this store"),
             node_key: self.get_node_key(),
         });

@@ -10,14 +10,14 @@ use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Instruction, Resolution
 use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 
 /// A payment to peer 1.
-struct TestPayment {
+pub struct TestPayment {
     id: u64,
     preimage: [u8; 32],
     amount_sat: u64,
 }
 
 impl TestPayment {
-    fn new(fixture: &Fixture, amount_sat: u64) -> Self {
+    pub fn new(fixture: &Fixture, amount_sat: u64) -> Self {
         let id = fixture.allocate_id().into();
         Self {
             id,
@@ -27,7 +27,7 @@ impl TestPayment {
     }
 
     /// Writes `approval.bin` in the cluster's directory.
-    fn approve(&self, fixture: &Fixture) {
+    pub fn approve(&self, fixture: &Fixture) {
         let payment = Payment {
             payment_hash: compute_payment_hash(&self.preimage),
             amount_msat: self.amount_sat * 1000,
@@ -36,7 +36,7 @@ impl TestPayment {
         save_approval(fixture, Act::Pay(payment));
     }
 
-    async fn send(
+    pub async fn send(
         &self,
         fixture: &Fixture,
         resolution: Resolution,
@@ -62,7 +62,7 @@ impl TestPayment {
     }
 }
 
-const APPROVAL_ARGUMENTS: &str = " --approval approval.bin";
+pub const APPROVAL_ARGUMENTS: &str = " --approval approval.bin";
 
 fn save_approval(fixture: &Fixture, act: Act) {
     let directory = fixture.cluster.directory();

@@ -1,0 +1,311 @@
+//! Derives the entries of on-chain transactions from blocks at depth, whoever broadcast them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+use bitcoin::{OutPoint, Transaction};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::Side;
+use lnquorum_channel::borsh_adapter::Consensus;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_ledger::{LedgerView, RpcError};
+use lnquorum_protocol::spend::Account;
+use lnquorum_protocol::{Slot, SlotState};
+
+use super::{
+    AccountKind, Entry, EntryKind, HEIGHT_TABLE, OUTPUT_TABLE, Origin, encode_entry, encode_write,
+    read_table,
+};
+use crate::node::Node;
+use crate::payment_store::Write;
+
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The top byte of the input's sequence in a BOLT 3 commitment transaction.
+const COMMITMENT_SEQUENCE_TAG: u32 = 0x80;
+const ACCOUNTS: [(Account, AccountKind); 2] = [
+    (Account::Wallet, AccountKind::Wallet),
+    (Account::FeeReserve, AccountKind::FeeReserve),
+];
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Output {
+    owner: Owner,
+    amount_msat: i64,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Owner {
+    Account(AccountKind),
+    /// Either party, on a commitment of this channel.
+    Commitment(Slot),
+    /// Either party, on a spend of such an output, which can be an HTLC transaction.
+    SecondStage(Slot),
+}
+
+struct Scanner {
+    node: Arc<Node>,
+    outputs: BTreeMap<Consensus<OutPoint>, Output>,
+    /// The writes of the current block.
+    writes: Vec<Write>,
+}
+
+/// Records each block that reaches `confirmation_depth`. Fails if the stored state cannot be read.
+pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
+    let store = node.accounting.store.clone();
+    let (heights, outputs) = tokio::task::spawn_blocking(move || {
+        (
+            read_table::<(), u32>(&store, HEIGHT_TABLE),
+            read_table(&store, OUTPUT_TABLE),
+        )
+    })
+    .await?;
+    let mut changes = node.follower.subscribe_changes();
+    let mut scanner = Scanner {
+        node,
+        outputs: outputs?,
+        writes: Vec::new(),
+    };
+    let mut height = match heights?.remove(&()) {
+        Some(height) => height,
+        None => scanner.record_opening_balances().await,
+    };
+    loop {
+        if let Err(error) = scanner.scan_new_blocks(&mut height).await {
+            tracing::warn!(height, %error, "the history cannot read the next block");
+            tokio::time::sleep(RETRY_DELAY).await;
+        } else if changes.changed().await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+impl Scanner {
+    /// Starts the history at the follower's tip, and returns that height.
+    async fn record_opening_balances(&mut self) -> u32 {
+        let node = self.node.clone();
+        let (follower, cluster) = (&node.follower, node.client.cluster());
+        let (height, accounts, spent_outpoints) = loop {
+            follower.wait_until_synced().await;
+            let height = follower.get_height();
+            let accounts = ACCOUNTS.map(|(account, kind)| {
+                (
+                    kind,
+                    follower.list_wallet_outputs(cluster.get_script(account)),
+                )
+            });
+            let spent_outpoints = follower.list_spent_outpoints();
+            if let Some(height) = height.filter(|_| follower.get_height() == height) {
+                break (height, accounts, spent_outpoints);
+            }
+        };
+        let time_s = node.client.get_time_s();
+        for (account, outputs) in accounts {
+            let mut entry = Entry::new(
+                time_s,
+                EntryKind::OpeningBalance,
+                account,
+                None,
+                Origin::Balance,
+                0,
+            );
+            for (outpoint, amount) in outputs {
+                entry.value.amount_msat += convert_to_msat(amount);
+                self.track_output(outpoint, Owner::Account(account), convert_to_msat(amount));
+            }
+            self.writes.push(encode_entry(&entry));
+        }
+        for outpoint in spent_outpoints {
+            let closed = self.close_account(outpoint, Origin::Balance, time_s);
+            self.writes
+                .extend(closed.map(|(entry, _)| encode_entry(&entry)));
+        }
+        self.finish_block(height);
+        height
+    }
+
+    async fn scan_new_blocks(&mut self, height: &mut u32) -> Result<(), RpcError> {
+        let follower = self.node.follower.clone();
+        let depth = self.node.client.get_settings().limits.confirmation_depth;
+        while follower.get_height() >= Some(height.saturating_add(depth.max(1))) {
+            let hash = follower.get_rpc().get_block_hash(*height + 1).await?;
+            let block = follower.get_rpc().get_block(hash).await?;
+            for transaction in &block.txdata {
+                self.record_transaction(transaction, block.header.time.into());
+            }
+            *height += 1;
+            self.finish_block(*height);
+        }
+        Ok(())
+    }
+
+    fn finish_block(&mut self, height: u32) {
+        self.writes
+            .push(encode_write(HEIGHT_TABLE, (), Some(height)));
+        self.node
+            .accounting
+            .queue_writes(mem::take(&mut self.writes));
+    }
+
+    /// Writes an entry for each account that `transaction` changes. The first one has the fee.
+    fn record_transaction(&mut self, transaction: &Transaction, time_s: u64) {
+        let node = self.node.clone();
+        let find_account = |script| {
+            let mut accounts = ACCOUNTS.into_iter();
+            accounts.find_map(|(account, kind)| {
+                (node.client.cluster().get_script(account) == script).then_some(kind)
+            })
+        };
+        let outpoints = transaction.input.iter().map(|input| input.previous_output);
+        let is_known = |outpoint| {
+            self.outputs.contains_key(&Consensus(outpoint)) || self.find_channel(outpoint).is_some()
+        };
+        if !outpoints.clone().any(is_known)
+            && (transaction.output.iter())
+                .all(|output| find_account(&output.script_pubkey).is_none())
+        {
+            return;
+        }
+        let txid = transaction.compute_txid();
+        let origin = Origin::Transaction(Consensus(txid));
+
+        let mut changes_msat = BTreeMap::<AccountKind, i64>::new();
+        let (mut slot, mut closed, mut next_owner) = (None, None, None);
+        // `None` if a foreign input contributes to the fee.
+        let mut fee_msat = Some(0);
+        for outpoint in outpoints {
+            let mut amount_msat = None;
+            if let Some(output) = self.outputs.remove(&Consensus(outpoint)) {
+                self.writes.push(encode_write(
+                    OUTPUT_TABLE,
+                    Consensus(outpoint),
+                    None::<Output>,
+                ));
+                amount_msat = Some(output.amount_msat);
+                match output.owner {
+                    Owner::Account(account) => {
+                        *changes_msat.entry(account).or_default() -= output.amount_msat
+                    }
+                    Owner::Commitment(owner) => {
+                        (slot, next_owner) = (Some(owner), Some(Owner::SecondStage(owner)))
+                    }
+                    Owner::SecondStage(owner) => slot = Some(owner),
+                }
+            } else if let Some((entry, funding)) = self.close_account(outpoint, origin, time_s) {
+                (slot, amount_msat) = (entry.key.slot, Some(funding.amount_msat));
+                let is_commitment =
+                    transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG;
+                next_owner = slot.filter(|_| is_commitment).map(Owner::Commitment);
+                closed = Some((entry, funding.funder, is_commitment));
+            }
+            fee_msat = fee_msat
+                .zip(amount_msat)
+                .map(|(total, amount)| total + amount);
+        }
+
+        let has_account_input = !changes_msat.is_empty();
+        let mut spend_kind = EntryKind::Transfer;
+        let mut funded_slot = None;
+        for (vout, output) in (0..).zip(&transaction.output) {
+            let (outpoint, amount_msat) = (OutPoint { txid, vout }, convert_to_msat(output.value));
+            fee_msat = fee_msat.map(|total| total - amount_msat);
+            if let Some(account) = find_account(&output.script_pubkey) {
+                // A reorganization can confirm an output of the opening balance again.
+                if self.track_output(outpoint, Owner::Account(account), amount_msat) {
+                    *changes_msat.entry(account).or_default() += amount_msat;
+                }
+            } else if let Some(owner) = next_owner {
+                self.track_output(outpoint, owner, amount_msat);
+            } else if let Some(state) = self.find_channel(outpoint) {
+                (spend_kind, funded_slot) = (EntryKind::ChannelOpen, Some(state.slot));
+            } else {
+                spend_kind = EntryKind::Withdrawal;
+            }
+        }
+
+        let kind = match (slot.is_some(), has_account_input) {
+            _ if closed.is_some() => EntryKind::ChannelClose,
+            (true, true) => EntryKind::FeeBump,
+            (true, false) => EntryKind::Sweep,
+            (false, true) => spend_kind,
+            (false, false) => EntryKind::Deposit,
+        };
+        let mut entries = Vec::new();
+        if let Some((entry, funder, is_commitment)) = closed {
+            fee_msat = match is_commitment {
+                true => fee_msat.filter(|_| funder == Side::Local),
+                false => Some(-entry.value.amount_msat - changes_msat.values().sum::<i64>()),
+            };
+            entries.push(entry);
+        }
+        entries.extend(changes_msat.into_iter().map(|(account, amount_msat)| {
+            Entry::new(
+                time_s,
+                kind,
+                account,
+                slot.or(funded_slot),
+                origin,
+                amount_msat,
+            )
+        }));
+        if let Some(first) = entries.first_mut() {
+            first.value.fee_msat = -fee_msat.unwrap_or(0);
+        }
+        self.writes.extend(entries.iter().map(encode_entry));
+    }
+
+    /// Returns whether `outpoint` is new.
+    fn track_output(&mut self, outpoint: OutPoint, owner: Owner, amount_msat: i64) -> bool {
+        let (key, output) = (Consensus(outpoint), Output { owner, amount_msat });
+        self.writes
+            .push(encode_write(OUTPUT_TABLE, key, Some(output)));
+        self.outputs.insert(key, output).is_none()
+    }
+
+    /// Returns the state of the channel that `outpoint` funds.
+    fn find_channel(&self, outpoint: OutPoint) -> Option<Arc<SlotState>> {
+        let channel_id = ChannelId::from_funding_outpoint(&outpoint);
+        let handle = self.node.registry.find_by_id(&channel_id)?;
+        (handle.setup.context.parameters().funding_outpoint == outpoint).then(|| handle.get_state())
+    }
+
+    /// Returns the entry that empties the channel that `outpoint` funds.
+    fn close_account(
+        &self,
+        outpoint: OutPoint,
+        origin: Origin,
+        time_s: u64,
+    ) -> Option<(Entry, Funding)> {
+        let state = self.find_channel(outpoint)?;
+        let channel = state.channel.as_ref()?;
+        // A channel that closes before it is ready has no entry yet.
+        self.node
+            .accounting
+            .open_account(state.slot, channel, 0, time_s);
+        let amount_msat = -channel.local_balance_msat.cast_signed();
+        let entry = Entry::new(
+            time_s,
+            EntryKind::ChannelClose,
+            AccountKind::Channel,
+            Some(state.slot),
+            origin,
+            amount_msat,
+        );
+        let funding = Funding {
+            funder: channel.parameters().funder,
+            amount_msat: channel.parameters().funding_sat.cast_signed() * 1000,
+        };
+        Some((entry, funding))
+    }
+}
+
+struct Funding {
+    funder: Side,
+    amount_msat: i64,
+}
+
+/// The supply of 21 million bitcoin is below `i64::MAX` msat.
+fn convert_to_msat(amount: bitcoin::Amount) -> i64 {
+    amount.to_sat().cast_signed() * 1000
+}

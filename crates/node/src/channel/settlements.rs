@@ -1,0 +1,107 @@
+//! Passes each fulfilled HTLC to the history exactly once, without a sync of its own.
+//!
+//! A fulfilled HTLC leaves the state in a later step than the one that fulfills it. Its entry is in
+//! the note of that later step, which is durable before the step is sent, and stays in the notes
+//! until the history has committed it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::Side;
+use lnquorum_protocol::{Backing, Channel, LiveHtlc, Phase, Slot};
+
+use super::{ChannelTask, get_channel};
+use crate::accounting::{AccountKind, Entry, EntryKind, Origin};
+
+/// The entry of a fulfilled HTLC.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settlement {
+    entry: Entry,
+    /// The history's batch in which this process has queued the entry.
+    #[borsh(skip)]
+    batch_index: Option<u64>,
+}
+
+impl Settlement {
+    fn new(slot: Slot, live: &LiveHtlc, time_s: u64) -> Self {
+        let htlc_msat = live.htlc.amount_msat.cast_signed();
+        let (kind, amount_msat, other_slot) = match (live.get_backing(), live.get_route()) {
+            (Some((_, Backing::Forward(source))), _) => {
+                (EntryKind::ForwardOut, -htlc_msat, Some(source.slot))
+            }
+            (Some(_), _) => (EntryKind::Payment, -htlc_msat, None),
+            (None, Some(route)) => (EntryKind::ForwardIn, htlc_msat, Some(route.slot)),
+            (None, None) => (EntryKind::Invoice, htlc_msat, None),
+        };
+        let origin = Origin::Htlc { id: live.htlc.id };
+        let mut entry = Entry::new(
+            time_s,
+            kind,
+            AccountKind::Channel,
+            Some(slot),
+            origin,
+            amount_msat,
+        );
+        entry.value.fee_msat =
+            (live.get_route()).map_or(0, |route| htlc_msat - route.amount_msat.cast_signed());
+        entry.value.other_slot = other_slot;
+        entry.value.payment_hash = Some(live.htlc.payment_hash);
+        Self {
+            entry,
+            batch_index: None,
+        }
+    }
+
+    fn is_for(&self, live: &LiveHtlc) -> bool {
+        let is_offered = matches!(
+            self.entry.key.kind,
+            EntryKind::ForwardOut | EntryKind::Payment
+        );
+        self.entry.key.origin == Origin::Htlc { id: live.htlc.id }
+            && is_offered == (live.htlc.offerer == Side::Local)
+    }
+
+    /// Tells whether the HTLC has changed the balance of `channel`, and its entry is not queued.
+    fn is_due(&self, channel: &Channel) -> bool {
+        self.batch_index.is_none() && !channel.htlcs.iter().any(|live| self.is_for(live))
+    }
+}
+
+impl ChannelTask {
+    /// Brings the settlements of the next step's note up to date.
+    pub(super) fn update_settlements(&mut self) {
+        let (accounting, settlements) = (&self.node.accounting, &mut self.note.settlements);
+        settlements.retain(|settlement| {
+            !(settlement.batch_index).is_some_and(|index| accounting.is_durable(index))
+        });
+        let htlcs = get_channel(&self.state).htlcs.iter();
+        for live in htlcs.filter(|live| live.removal.is_some()) {
+            if !live.is_fulfilled() {
+                settlements.retain(|settlement| !settlement.is_for(live));
+            } else if !settlements.iter().any(|settlement| settlement.is_for(live)) {
+                let time_s = self.node.client.get_time_s();
+                settlements.push(Settlement::new(self.handle.slot, live, time_s));
+            }
+        }
+        // An idle channel keeps this vector.
+        settlements.shrink_to_fit();
+    }
+
+    /// Queues the entries of the HTLCs that have left the state, after the channel's first entry.
+    pub(super) fn queue_settlements(&mut self) {
+        let (accounting, channel) = (&self.node.accounting, get_channel(&self.state));
+        if !self.has_account && channel.phase != Phase::Opening {
+            self.has_account = true;
+            // After a crash, the first entry must still precede those in the note.
+            let (mut settled_msat, mut time_s) = (0, self.node.client.get_time_s());
+            for settlement in (self.note.settlements.iter()).filter(|item| item.is_due(channel)) {
+                settled_msat += settlement.entry.value.amount_msat;
+                time_s = time_s.min(u64::from_be_bytes(settlement.entry.key.time_s));
+            }
+            accounting.open_account(self.handle.slot, channel, settled_msat, time_s);
+        }
+        for settlement in &mut self.note.settlements {
+            if settlement.is_due(channel) {
+                settlement.batch_index = Some(accounting.queue_entry(&settlement.entry));
+            }
+        }
+    }
+}

@@ -269,6 +269,15 @@ pub async fn run_benchmark(
         .call(|testbed| Ok(testbed.rotation.take()))
         .await?;
     let (rotated_operator, rotation_time) = rotation.unzip();
+    let rotated_operator = match &options.target {
+        // Its operator may have rotated the keys during the load.
+        TargetOptions::Deployed {
+            operator_directory, ..
+        } => Some(lnquorum_setup::CoordinatorDirectory::load(
+            operator_directory,
+        )?),
+        TargetOptions::Local { .. } => rotated_operator,
+    };
     let client = Client::connect(rotated_operator.as_ref().unwrap_or(&target.operator)).await?;
     RecordReader::new(client.clone())
         .wait_for_catch_up(CATCH_UP_TIMEOUT)

@@ -7,14 +7,24 @@ use lnquorum_testkit::mutation::{Mutant, TestOutcome};
 
 use crate::simulation::FAILED_SEED_PREFIX;
 
-fn run_mutant(test_name: &str, mutations: &str, expected_message: &str) -> TestOutcome {
+fn run_mutant(
+    test_name: &str,
+    mutations: &str,
+    expected_message: &str,
+    first_seed: u64,
+) -> TestOutcome {
     let mutant = Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    (mutant.run_search("sim", test_name, mutations, expected_message))
+    (mutant.run_search("sim", test_name, mutations, expected_message, first_seed))
         .unwrap_or_else(|error| panic!("{error}"))
 }
 
-fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) -> String {
-    let outcome = run_mutant(test_name, mutations, expected_message);
+fn assert_caught(
+    test_name: &str,
+    mutations: &str,
+    expected_message: &str,
+    first_seed: u64,
+) -> String {
+    let outcome = run_mutant(test_name, mutations, expected_message, first_seed);
     println!("{}", outcome.output);
     assert!(
         !outcome.is_passed,
@@ -34,17 +44,18 @@ const THEFT_TEST: &str = "theft::one_byzantine_voter_cannot_get_a_commitment_rev
 #[test]
 #[ignore = "builds a patched copy of the source"]
 fn quorum_of_k_lets_the_peer_steal() {
-    assert!(run_mutant(THEFT_TEST, "", "").is_passed);
+    assert!(run_mutant(THEFT_TEST, "", "", 0).is_passed);
     assert_caught(
         THEFT_TEST,
         "quorum_of_k",
         "the peer took 5000000 sat of ours",
+        0,
     );
 }
 
 /// Requires that a random seed finds `mutation`, and that this seed passes without it.
-fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
-    let output = assert_caught(search_test, mutation, expected_message);
+fn assert_found(search_test: &str, mutation: &str, expected_message: &str, first_seed: u64) {
+    let output = assert_caught(search_test, mutation, expected_message, first_seed);
     let (_, report) = output.split_once(FAILED_SEED_PREFIX).unwrap();
     let seed = report.split_once(':').unwrap().0.parse().unwrap();
     assert_eq!(
@@ -55,13 +66,13 @@ fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
 }
 
 /// Each row is a mutation with any others that it needs, the seeds that are searched, and the
-/// violation that they must report.
+/// violation that they must report. A long search starts at the seed that a search from 0 has found.
 macro_rules! define_searches {
-    ($($mutation:ident $(+ $other:ident)*: $search_test:ident, $expected_message:literal;)*) => {
+    ($($mutation:ident $(+ $other:ident)*: $search_test:ident, $expected_message:literal $(, $first_seed:literal)?;)*) => {
         $(#[test]
         #[ignore = "builds a patched copy of the source"]
         fn $mutation() {
-            assert_found($search_test, concat!(stringify!($mutation) $(, ",", stringify!($other))*), $expected_message);
+            assert_found($search_test, concat!(stringify!($mutation) $(, ",", stringify!($other))*), $expected_message, 0 $(+ $first_seed)?);
         })*
     };
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lnquorum_sim::{Mode, get_mode, run_seed, run_seeds};
-use lnquorum_testkit::mutation::EXPECTED_VIOLATION_VARIABLE;
+use lnquorum_testkit::mutation::{EXPECTED_VIOLATION_VARIABLE, FIRST_SEED_VARIABLE};
 use parking_lot::Mutex;
 
 pub const FAILED_SEED_PREFIX: &str = "failed seed ";
@@ -100,13 +100,16 @@ fn hostile_seeds_keep_every_promise() {
     search_seeds(&[Mode::Hostile]);
 }
 
-/// Runs the seeds of `modes` from 0 on, and fails at the first violation. The tests in `mutations`
+/// Runs the seeds of `modes` in order, and fails at the first violation. The tests in `mutations`
 /// run it with a defect, and expect a given violation: a defect can break several properties, and
 /// the seeds decide which comes first.
 fn search_seeds(modes: &[Mode]) {
     let expected = std::env::var(EXPECTED_VIOLATION_VARIABLE).unwrap_or_default();
-    let seeds =
-        Mutex::new((0..SEARCHED_SEED_COUNT).filter(|&seed| modes.contains(&get_mode(seed))));
+    let first_seed = std::env::var(FIRST_SEED_VARIABLE).map_or(0, |seed| seed.parse().unwrap());
+    let seeds = Mutex::new(
+        (first_seed..first_seed + SEARCHED_SEED_COUNT)
+            .filter(|&seed| modes.contains(&get_mode(seed))),
+    );
     let found = Mutex::new(BTreeMap::new());
     let take_seed = || seeds.lock().next().filter(|_| found.lock().is_empty());
     std::thread::scope(|scope| {

@@ -200,7 +200,11 @@ pub fn fail_back_with_two_commitment_versions(testbed: &mut Testbed) -> AttackRe
 /// Without the preimage, the watchtower cannot claim the incoming HTLC.
 pub fn forget_preimage_before_settlement(testbed: &mut Testbed) -> AttackResult {
     testbed.start_forward()?;
+    // Both steps fall between two of its polls.
+    testbed.cluster.kill(Process::Watchtower);
     testbed.fulfill_forward()?;
     let (ticket, evidence) = (0, Evidence::Certified);
-    testbed.submit(2, Operation::ForgetPreimage { ticket, evidence })
+    let result = testbed.submit(2, Operation::ForgetPreimage { ticket, evidence });
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    result
 }

@@ -14,7 +14,7 @@ use lnquorum_protocol::spend::{
 };
 use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
 
-use crate::escalation::{Bid, Escalation};
+use crate::escalation::{Escalation, FeeAttempt};
 use crate::fee_payment::FeePayment;
 use crate::fees::{FeeEstimator, FeeTarget, compute_fee_sat, compute_package_feerate};
 use crate::mempool::{broadcast_child, find_entry, find_spenders};
@@ -36,7 +36,7 @@ pub(super) struct Batch {
     inputs: Vec<ClaimInput>,
     deadline: Option<u32>,
     /// The mempool transaction that spends the inputs.
-    incumbent: Option<Txid>,
+    original: Option<Txid>,
     /// The total of the forwards that the claims protect.
     forward_sat: u64,
 }
@@ -65,7 +65,7 @@ impl Broadcaster<'_> {
             .map(|output| output.input.outpoint)
             .collect();
         let mut groups: BTreeMap<_, Vec<Claimable>> = BTreeMap::new();
-        for (output, incumbent) in claimable
+        for (output, original) in claimable
             .into_iter()
             .zip(find_spenders(self.rpc, &outpoints).await)
         {
@@ -78,7 +78,7 @@ impl Broadcaster<'_> {
                 .entry((
                     Reverse(output.compute_magnitude()),
                     output.class,
-                    incumbent,
+                    original,
                     is_backed,
                     output.is_locked_for_peer(self.height),
                 ))
@@ -91,12 +91,12 @@ impl Broadcaster<'_> {
         };
         let batches = groups
             .iter()
-            .flat_map(|(&(_, class, incumbent, ..), group)| {
+            .flat_map(|(&(_, class, original, ..), group)| {
                 group.chunks(batch_size).map(move |chunk| Batch {
                     class,
                     inputs: chunk.iter().map(|output| output.input.clone()).collect(),
                     deadline: chunk.iter().filter_map(|output| output.deadline).min(),
-                    incumbent,
+                    original,
                     forward_sat: chunk.iter().map(|output| output.forward_sat).sum(),
                 })
             });
@@ -109,28 +109,28 @@ impl Broadcaster<'_> {
             .await
     }
 
-    /// Returns what a transaction must pay, or `None` if the mempool's `incumbent`, or without one
-    /// its `parent`, pays enough. If the mempool shows no incumbent, the last bid for `contested` counts.
+    /// Returns what a transaction must pay, or `None` if the mempool's `original`, or without one
+    /// its `parent`, pays enough. If the mempool shows no original, the last attempt for `contested` counts.
     pub async fn compute_fee_target(
         &self,
-        incumbent: Option<Txid>,
+        original: Option<Txid>,
         parent: Option<Txid>,
         contested: &[OutPoint],
         deadline: Option<u32>,
     ) -> Option<FeeTarget> {
-        let entry = find_entry(self.rpc, incumbent.or(parent)).await;
-        let unclaimed = match incumbent.and(entry) {
+        let entry = find_entry(self.rpc, original.or(parent)).await;
+        let unclaimed = match original.and(entry) {
             Some(_) => &[],
             None => contested,
         };
         let estimate = self.estimate_feerate(deadline).await;
-        let paid = entry.map(|entry| Bid {
+        let paid = entry.map(|entry| FeeAttempt {
             feerate: entry.compute_feerate(),
             height: entry.height,
         });
         let escalation =
-            (paid.max(self.fee_estimator.bids.find_highest(unclaimed))).and_then(|bid| {
-                Escalation::new(bid, self.height, deadline, estimate.estimate.is_some())
+            (paid.max(self.fee_estimator.attempts.find_highest(unclaimed))).and_then(|attempt| {
+                Escalation::new(attempt, self.height, deadline, estimate.estimate.is_some())
             });
         FeeTarget::new(estimate.get_feerate(), entry.as_ref(), escalation)
     }
@@ -142,12 +142,12 @@ impl Broadcaster<'_> {
             class,
             inputs,
             deadline,
-            incumbent,
+            original,
             forward_sat,
         } = batch;
         let contested = Vec::from_iter(inputs.iter().map(|input| input.outpoint));
         let Some(target) = self
-            .compute_fee_target(incumbent, None, &contested, deadline)
+            .compute_fee_target(original, None, &contested, deadline)
             .await
         else {
             return Ok(0);
@@ -161,7 +161,7 @@ impl Broadcaster<'_> {
         };
         let terms = claims.compute_terms(&self.record.state, self.limits)?;
         let min_feerate = self.estimate_feerate(deadline).await.get_lower_bound();
-        if incumbent.is_none()
+        if original.is_none()
             && compute_fee_sat(min_feerate, terms.weight) + DUST_LIMIT_SAT > value_sat
         {
             return Ok(value_sat);
@@ -169,14 +169,14 @@ impl Broadcaster<'_> {
         let is_second_level = matches!(class, ClaimClass::SecondLevel(_));
         let weight = terms.weight + WALLET_INPUT_WEIGHT * u64::from(is_second_level);
         let is_capped =
-            incumbent.is_none() && compute_fee_sat(min_feerate, weight) > terms.max_fee_sat;
+            original.is_none() && compute_fee_sat(min_feerate, weight) > terms.max_fee_sat;
         let result = if !is_second_level {
             let terms = self.limit_sweep_fee(terms, value_sat).await;
             let Some(fee_sat) = target.compute_claim_fee_sat(&terms, 0) else {
                 return Ok(0);
             };
             let result = self.broadcast_sweep(claims, fee_sat, class).await;
-            result.map(|()| self.record_bid(&contested, &terms, 0, fee_sat))
+            result.map(|()| self.record_attempt(&contested, &terms, 0, fee_sat))
         } else if self.role == Role::Node {
             // A watchtower broadcasts it.
             return Ok(if is_capped { value_sat } else { 0 });
@@ -187,7 +187,7 @@ impl Broadcaster<'_> {
                 contested,
                 target,
                 deadline,
-                replaced: incumbent,
+                replaced: original,
                 parent: None,
                 forward_sat,
             })
@@ -244,7 +244,7 @@ impl Broadcaster<'_> {
         Ok(())
     }
 
-    pub fn record_bid(
+    pub fn record_attempt(
         &self,
         outpoints: &[OutPoint],
         terms: &ClaimCosts,
@@ -252,9 +252,9 @@ impl Broadcaster<'_> {
         fee_sat: u64,
     ) {
         let feerate = compute_package_feerate(terms, wallet_weight, fee_sat);
-        (self.fee_estimator.bids).record_bid(
+        (self.fee_estimator.attempts).record_attempt(
             outpoints,
-            Bid {
+            FeeAttempt {
                 feerate,
                 height: self.height,
             },

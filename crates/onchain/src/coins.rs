@@ -1,4 +1,4 @@
-//! Selection of wallet outputs, so that concurrent transactions never share one.
+//! Selection of wallet outputs, so that concurrent transactions never limit one.
 //!
 //! A lease excludes an output within this process. The mempool excludes it across processes and
 //! restarts: each candidate is checked against the ledger after it is leased.
@@ -38,7 +38,7 @@ pub(super) enum Unconfirmed {
 
 /// How much of an account's confirmed value unconfirmed transactions may spend, with a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Share {
+pub(super) enum SpendingLimit {
     All,
     Half,
     /// Half, or one output of any value.
@@ -86,7 +86,7 @@ pub(super) struct Lease {
     coins: Arc<Coins>,
     pub inputs: Vec<WalletInput>,
     /// Limits [`Self::select_inputs`].
-    pub share: Share,
+    pub limit: SpendingLimit,
     pub max_input_count: usize,
     unconfirmed: BTreeMap<OutPoint, Change>,
 }
@@ -138,7 +138,7 @@ impl Coins {
         Lease {
             coins: self.clone(),
             inputs,
-            share: Share::All,
+            limit: SpendingLimit::All,
             max_input_count: MAX_SELECTED_COUNT,
             unconfirmed: BTreeMap::new(),
         }
@@ -193,7 +193,7 @@ impl Coins {
         &self,
         value_sat: u64,
         unconfirmed: Unconfirmed,
-        share: Share,
+        limit: SpendingLimit,
     ) -> Option<(WalletInput, Option<Change>)> {
         let mut pool = self.pool.lock();
         pool.refresh(self);
@@ -203,7 +203,7 @@ impl Coins {
             .next()
             .copied();
         let confirmed = (sufficient.or(pool.confirmed.last().copied()))
-            .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, share));
+            .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, limit));
         let is_usable = |change: &Change| {
             change.depth < MAX_UNCONFIRMED_DEPTH
                 && match unconfirmed {
@@ -312,14 +312,14 @@ impl Pool {
             .collect();
     }
 
-    /// Tells whether `share` allows the spend of one more confirmed output, of `value_sat`.
-    fn is_within_share(&self, value_sat: u64, share: Share) -> bool {
-        if share == Share::All {
+    /// Tells whether `limit` allows the spend of one more confirmed output, of `value_sat`.
+    fn is_within_share(&self, value_sat: u64, limit: SpendingLimit) -> bool {
+        if limit == SpendingLimit::All {
             return true;
         }
         let free_sat: u64 = self.confirmed.iter().map(|(value_sat, ..)| value_sat).sum();
         2 * (free_sat - value_sat) >= self.total_sat
-            || share == Share::HalfOrOne && free_sat == self.total_sat
+            || limit == SpendingLimit::HalfOrOne && free_sat == self.total_sat
     }
 }
 
@@ -335,7 +335,7 @@ impl Lease {
         unconfirmed: Unconfirmed,
         compute_required_sat: impl Fn(usize) -> u64,
     ) -> Result<(), OnChainError> {
-        let mut is_synced = self.share != Share::All;
+        let mut is_synced = self.limit != SpendingLimit::All;
         if is_synced {
             self.coins.sync_with_mempool().await;
         }
@@ -346,7 +346,7 @@ impl Lease {
             let missing_sat = required_sat.saturating_sub(self.sum_values_sat());
             let candidate = (self.inputs.len() < self.max_input_count).then(|| {
                 self.coins
-                    .take_candidate(missing_sat, unconfirmed, self.share)
+                    .take_candidate(missing_sat, unconfirmed, self.limit)
             });
             let Some((input, change)) = candidate.flatten() else {
                 if std::mem::replace(&mut is_synced, true) {

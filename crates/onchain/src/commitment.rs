@@ -98,7 +98,7 @@ impl Broadcaster<'_> {
                 .next(),
             false => None,
         };
-        // A bid is for the funding output, because the peer can switch to another commitment.
+        // An attempt is for the funding output, because the peer can switch to another commitment.
         let contested = vec![commitment.input[0].previous_output];
         let Some(mut target) = self
             .compute_fee_target(child, close.spender, &contested, close.deadline)

@@ -10,7 +10,7 @@ pub(super) const URGENT_BLOCKS: u32 = 12;
 const MIN_URGENT_FACTOR: f64 = 1.5;
 /// Bounds what a replacement pays above a feerate that was too low.
 const MAX_FACTOR: f64 = 4.0;
-/// The age at which a bid is forgotten.
+/// The age at which an attempt is forgotten.
 const BID_LIFETIME_BLOCKS: u32 = 144;
 
 /// Tells whether `deadline` is so near that a claim must not miss a block.
@@ -20,7 +20,7 @@ pub(super) fn is_urgent(height: u32, deadline: Option<u32>) -> bool {
 
 /// The feerate at which a transaction entered the mempool when the tip was at `height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Bid {
+pub(super) struct FeeAttempt {
     pub feerate: FeeRate,
     pub height: u32,
 }
@@ -35,17 +35,22 @@ pub(super) struct Escalation {
 }
 
 impl Escalation {
-    /// Returns `None` if the estimate alone decides. A bid that has missed no block is only repeated.
-    pub fn new(bid: Bid, height: u32, deadline: Option<u32>, has_estimate: bool) -> Option<Self> {
+    /// Returns `None` if the estimate alone decides. An attempt that has missed no block is only repeated.
+    pub fn new(
+        attempt: FeeAttempt,
+        height: u32,
+        deadline: Option<u32>,
+        has_estimate: bool,
+    ) -> Option<Self> {
         let is_urgent = is_urgent(height, deadline);
-        let (min_factor, max_factor) = match (bid.height < height, is_urgent) {
+        let (min_factor, max_factor) = match (attempt.height < height, is_urgent) {
             (_, false) if has_estimate => return None,
             (false, _) => (1.0, 1.0),
             (true, false) => (1.0, MAX_FACTOR),
             (true, true) => (MIN_URGENT_FACTOR, MAX_FACTOR),
         };
         Some(Self {
-            previous: bid.feerate,
+            previous: attempt.feerate,
             remaining_blocks: deadline?.saturating_sub(height).max(1),
             min_factor,
             max_factor,
@@ -68,30 +73,30 @@ impl Escalation {
     }
 }
 
-/// This process's last bid for each output. A peer that evicts a claim again and again would
-/// otherwise reset its escalation. Losing the bids costs only that escalation.
+/// This process's last attempt for each output. A peer that evicts a claim again and again would
+/// otherwise reset its escalation. Losing the attempts costs only that escalation.
 #[derive(Default)]
-pub(super) struct Bids {
-    /// The height of the last pruning, and the bids.
-    table: Mutex<(u32, BTreeMap<OutPoint, Bid>)>,
+pub(super) struct FeeAttempts {
+    /// The height of the last pruning, and the attempts.
+    table: Mutex<(u32, BTreeMap<OutPoint, FeeAttempt>)>,
 }
 
-impl Bids {
-    /// Returns the highest bid for any of `outpoints`.
-    pub fn find_highest(&self, outpoints: &[OutPoint]) -> Option<Bid> {
-        let (_, bids) = &*self.table.lock();
+impl FeeAttempts {
+    /// Returns the highest attempt for any of `outpoints`.
+    pub fn find_highest(&self, outpoints: &[OutPoint]) -> Option<FeeAttempt> {
+        let (_, attempts) = &*self.table.lock();
         (outpoints
             .iter()
-            .filter_map(|outpoint| bids.get(outpoint).copied()))
+            .filter_map(|outpoint| attempts.get(outpoint).copied()))
         .max()
     }
 
-    pub fn record_bid(&self, outpoints: &[OutPoint], bid: Bid) {
-        let (pruned_height, bids) = &mut *self.table.lock();
-        if *pruned_height < bid.height {
-            *pruned_height = bid.height;
-            bids.retain(|_, old| old.height + BID_LIFETIME_BLOCKS > bid.height);
+    pub fn record_attempt(&self, outpoints: &[OutPoint], attempt: FeeAttempt) {
+        let (pruned_height, attempts) = &mut *self.table.lock();
+        if *pruned_height < attempt.height {
+            *pruned_height = attempt.height;
+            attempts.retain(|_, old| old.height + BID_LIFETIME_BLOCKS > attempt.height);
         }
-        bids.extend(outpoints.iter().map(|outpoint| (*outpoint, bid)));
+        attempts.extend(outpoints.iter().map(|outpoint| (*outpoint, attempt)));
     }
 }

@@ -10,7 +10,7 @@ use lnquorum_protocol::spend::{
 use crate::broadcast::Broadcaster;
 use crate::budget::{Expense, FeeSource};
 use crate::change_split::{compute_extra_change_sat, compute_retained_sat};
-use crate::coins::{Lease, Share, Unconfirmed};
+use crate::coins::{Lease, SpendingLimit, Unconfirmed};
 use crate::escalation::URGENT_BLOCKS;
 use crate::fees::{FeeTarget, compute_descendant_budget_sat, compute_package_feerate};
 use crate::wallet::DUST_LIMIT_SAT;
@@ -235,13 +235,20 @@ impl Broadcaster<'_> {
 
     /// Returns how much of its account a transaction may occupy. One that `is_slow` may stay
     /// unconfirmed, and one without a deadline can wait, so both leave outputs for urgent ones.
-    fn select_share(&self, payment: &FeePayment<'_>, account: Account, is_slow: bool) -> Share {
+    fn select_spending_limit(
+        &self,
+        payment: &FeePayment<'_>,
+        account: Account,
+        is_slow: bool,
+    ) -> SpendingLimit {
         match (account, is_slow, payment.deadline) {
-            (Account::Wallet, true, _) => Share::HalfOrOne,
-            (Account::FeeReserve, true, _) => Share::Half,
-            (Account::FeeReserve, false, None) if self.demand.has_near_expiry => Share::Half,
-            (Account::FeeReserve, false, None) => Share::HalfOrOne,
-            _ => Share::All,
+            (Account::Wallet, true, _) => SpendingLimit::HalfOrOne,
+            (Account::FeeReserve, true, _) => SpendingLimit::Half,
+            (Account::FeeReserve, false, None) if self.demand.has_near_expiry => {
+                SpendingLimit::Half
+            }
+            (Account::FeeReserve, false, None) => SpendingLimit::HalfOrOne,
+            _ => SpendingLimit::All,
         }
     }
 
@@ -257,7 +264,7 @@ impl Broadcaster<'_> {
         let is_slow = compute_package_feerate(terms, WALLET_INPUT_WEIGHT, fee_sat)
             < self.estimate_urgent_feerate().await;
         let mut lease = self.lease_replaced_inputs(payment, &attempt).await;
-        lease.share = self.select_share(payment, account, is_slow);
+        lease.limit = self.select_spending_limit(payment, account, is_slow);
         // A slow claim delays its descendants, the peer can exhaust a commitment's limits, the
         // wallet's inputs must be confirmed, and BIP 431 allows no chain.
         let format = self.record.state.get_channel()?.parameters().format;
@@ -295,7 +302,7 @@ impl Broadcaster<'_> {
         };
         let transaction = (self.broadcast_within_budget(payment, attempt.source, request)).await?;
         let wallet_weight = WALLET_INPUT_WEIGHT * lease.inputs.len() as u64;
-        self.record_bid(&payment.contested, terms, wallet_weight, fee_sat);
+        self.record_attempt(&payment.contested, terms, wallet_weight, fee_sat);
         if may_join_chain {
             let budget_sat = compute_descendant_budget_sat(terms, wallet_weight, fee_sat);
             lease.record_claim(&transaction, fee_sat, budget_sat);

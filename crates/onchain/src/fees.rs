@@ -8,7 +8,7 @@ use lnquorum_protocol::spend::ClaimCosts;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::escalation::{Bids, Escalation};
+use crate::escalation::{Escalation, FeeAttempts};
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
@@ -21,7 +21,7 @@ const ESTIMATE_LIFETIME: Duration = Duration::from_millis(200);
 pub(super) struct FeeEstimator {
     rpc: RpcClient,
     estimates: Mutex<HashMap<u32, (Instant, u32, FeeEstimate)>>,
-    pub bids: Bids,
+    pub attempts: FeeAttempts,
 }
 
 impl FeeEstimator {
@@ -29,7 +29,7 @@ impl FeeEstimator {
         Self {
             rpc,
             estimates: Mutex::default(),
-            bids: Bids::default(),
+            attempts: FeeAttempts::default(),
         }
     }
 
@@ -117,26 +117,26 @@ pub(super) struct FeeTarget {
 }
 
 impl FeeTarget {
-    /// Returns `None` if `incumbent`, the mempool's spend of the same outputs, pays enough.
+    /// Returns `None` if `original`, the mempool's spend of the same outputs, pays enough.
     pub fn new(
         estimate: FeeRate,
-        incumbent: Option<&MempoolEntry>,
+        original: Option<&MempoolEntry>,
         escalation: Option<Escalation>,
     ) -> Option<Self> {
         let is_too_low = |paid| {
             estimate > paid || escalation.is_some_and(|escalation| escalation.can_exceed(paid))
         };
-        (incumbent
+        (original
             .map(MempoolEntry::compute_feerate)
             .is_none_or(is_too_low))
         .then_some(Self {
             estimate,
             escalation,
-            evicted: incumbent.copied(),
+            evicted: original.copied(),
         })
     }
 
-    /// Returns the target for a child of the incumbent, instead of a replacement.
+    /// Returns the target for a child of the original, instead of a replacement.
     pub fn without_eviction(self) -> Self {
         Self {
             evicted: None,
@@ -160,7 +160,7 @@ impl FeeTarget {
     }
 
     /// Returns the fee of a claim with `wallet_weight` of wallet inputs, within the devices' cap.
-    /// Returns `None` if no fee within the cap replaces the incumbent.
+    /// Returns `None` if no fee within the cap replaces the original.
     pub fn compute_claim_fee_sat(&self, terms: &ClaimCosts, wallet_weight: u64) -> Option<u64> {
         let (feerate, weight) = (
             self.compute_feerate(terms, wallet_weight),
@@ -181,7 +181,7 @@ mod tests {
     use lnquorum_ledger::MempoolFees;
 
     use super::*;
-    use crate::escalation::Bid;
+    use crate::escalation::FeeAttempt;
 
     const TERMS: ClaimCosts = ClaimCosts {
         weight: 400,
@@ -209,11 +209,11 @@ mod tests {
         height: u32,
         deadline: Option<u32>,
     ) -> Option<u64> {
-        let bid = Bid {
+        let attempt = FeeAttempt {
             feerate: INCUMBENT.compute_feerate(),
             height: INCUMBENT.height,
         };
-        let escalation = Escalation::new(bid, height, deadline, estimate_sat_per_vb.is_some());
+        let escalation = Escalation::new(attempt, height, deadline, estimate_sat_per_vb.is_some());
         let estimate = FeeRate::from_sat_per_vb_u32(estimate_sat_per_vb.unwrap_or(1));
         FeeTarget::new(estimate, Some(&INCUMBENT), escalation)?.compute_claim_fee_sat(&TERMS, 0)
     }
@@ -254,16 +254,15 @@ mod tests {
         assert_eq!(compute_replacement_fee_sat(None, 101, None), None);
     }
 
-    /// A child of 100 vB raises the incumbent's chunk to 50 sat/vB.
+    /// A child of 100 vB raises the original's chunk to 50 sat/vB.
     #[test]
     fn a_replacement_exceeds_the_feerate_of_the_evicted_chunk_where_the_ledger_requires_it() {
-        let compute_bid_sat = |has_clusters: bool, parent_weight| {
-            let mut incumbent = INCUMBENT;
-            (incumbent.fees.descendant, incumbent.descendant_vsize) =
-                (Amount::from_sat(10_000), 200);
-            incumbent.fees.chunk = has_clusters.then_some(incumbent.fees.descendant);
-            incumbent.chunk_weight = has_clusters.then_some(800);
-            let target = FeeTarget::new(FeeRate::from_sat_per_vb_u32(11), Some(&incumbent), None);
+        let compute_attempt_fee_sat = |has_clusters: bool, parent_weight| {
+            let mut original = INCUMBENT;
+            (original.fees.descendant, original.descendant_vsize) = (Amount::from_sat(10_000), 200);
+            original.fees.chunk = has_clusters.then_some(original.fees.descendant);
+            original.chunk_weight = has_clusters.then_some(800);
+            let target = FeeTarget::new(FeeRate::from_sat_per_vb_u32(11), Some(&original), None);
             target?.compute_claim_fee_sat(
                 &ClaimCosts {
                     parent_weight,
@@ -272,20 +271,20 @@ mod tests {
                 800,
             )
         };
-        assert_eq!(compute_bid_sat(false, 0), Some(10_300));
-        assert_eq!(compute_bid_sat(true, 0), Some(15_001));
-        assert_eq!(compute_bid_sat(false, 800), Some(25_001));
-        assert_eq!(compute_bid_sat(true, 800), Some(25_001));
+        assert_eq!(compute_attempt_fee_sat(false, 0), Some(10_300));
+        assert_eq!(compute_attempt_fee_sat(true, 0), Some(15_001));
+        assert_eq!(compute_attempt_fee_sat(false, 800), Some(25_001));
+        assert_eq!(compute_attempt_fee_sat(true, 800), Some(25_001));
     }
 
     #[test]
-    fn a_larger_replacement_exceeds_the_incumbents_feerate() {
-        // The incumbent's ancestors lower its feerate to 1 sat/vB.
-        let incumbent = MempoolEntry {
+    fn a_larger_replacement_exceeds_the_originals_feerate() {
+        // The original's ancestors lower its feerate to 1 sat/vB.
+        let original = MempoolEntry {
             ancestor_vsize: 1_000,
             ..INCUMBENT
         };
-        let target = FeeTarget::new(FeeRate::from_sat_per_vb_u32(2), Some(&incumbent), None);
+        let target = FeeTarget::new(FeeRate::from_sat_per_vb_u32(2), Some(&original), None);
         assert_eq!(
             target.unwrap().compute_claim_fee_sat(&TERMS, 400),
             Some(2_001)

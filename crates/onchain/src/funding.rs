@@ -74,7 +74,7 @@ impl Wallet {
             max_fee_sat: (limits.max_funding_fee_sat)
                 .min(change.value_sat.saturating_sub(min_change_sat)),
         };
-        let mut incumbent = None;
+        let mut original = None;
         let child = rpc
             .get_mempool_spenders(&[change.outpoint])
             .await?
@@ -85,18 +85,18 @@ impl Wallet {
             if rpc.get_transaction(child).await?.output.len() > 1 {
                 return Ok(false);
             }
-            incumbent = Some(rpc.get_mempool_entry(child).await?);
+            original = Some(rpc.get_mempool_entry(child).await?);
         }
         if is_in_mempool {
             let entry = rpc.get_mempool_entry(plan.txid).await?;
             terms.parent_weight = 4 * entry.ancestor_vsize;
             terms.parent_fee_sat = entry.fees.ancestor.to_sat();
-            incumbent = incumbent.or(Some(entry));
+            original = original.or(Some(entry));
         }
         let estimate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
         let is_sufficient =
             terms.parent_fee_sat * 1000 >= estimate.to_sat_per_kwu() * terms.parent_weight;
-        let fee_sat = FeeTarget::new(estimate, incumbent.as_ref(), None)
+        let fee_sat = FeeTarget::new(estimate, original.as_ref(), None)
             .filter(|_| !is_sufficient)
             .map(|target| {
                 if child.is_some() {

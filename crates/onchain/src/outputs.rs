@@ -13,7 +13,7 @@ use crate::OnChainError;
 use crate::closing::{Closing, ClosingKind};
 use crate::preimages::IncomingPreimages;
 use crate::record::{OfferedHtlc, get_protected_msat};
-use crate::spend_events::{SpendType, SurveyedSpend};
+use crate::spend_events::{ScannedSpend, SpendType};
 
 /// Claims of one class can share a transaction, and the peer can conflict with only some classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,7 +61,7 @@ impl Claimable {
 #[derive(Debug, Default)]
 pub(super) struct Outputs {
     pub claimable: Vec<Claimable>,
-    pub spends: Vec<SurveyedSpend>,
+    pub spends: Vec<ScannedSpend>,
     /// The total of the outputs that wait for a timelock or a preimage.
     pub waiting_sat: u64,
     /// The part of `waiting_sat` that waits for a preimage.
@@ -88,8 +88,8 @@ impl Outputs {
     }
 }
 
-/// The inputs of [`Self::survey_outputs`].
-pub(super) struct Survey<'a> {
+/// The inputs of [`Self::scan_outputs`].
+pub(super) struct OutputScan<'a> {
     pub channel: &'a Channel,
     pub closing: &'a Closing,
     pub closing_depth: u32,
@@ -122,8 +122,8 @@ impl Action {
     }
 }
 
-impl Survey<'_> {
-    pub fn survey_outputs(&self) -> Result<Outputs, OnChainError> {
+impl OutputScan<'_> {
+    pub fn scan_outputs(&self) -> Result<Outputs, OnChainError> {
         let mut outputs = Outputs {
             min_spend_depth: self.closing_depth,
             ..Outputs::default()
@@ -194,7 +194,7 @@ impl Survey<'_> {
             outputs.min_spend_depth = outputs.min_spend_depth.min(spend.depth);
             let is_revoked = matches!(self.closing.kind, ClosingKind::Revoked { .. })
                 && !action.is_some_and(|action| matches!(action.claim, Claim::ToRemote));
-            outputs.spends.push(SurveyedSpend {
+            outputs.spends.push(ScannedSpend {
                 outpoint,
                 value_sat,
                 transaction: spend.transaction.clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::{
-    Backing, Channel, ClosingVersion, Link, LiveHtlc, LocalCommitment, Operation, Outcome,
+    Backing, Channel, ClosingVersion, HtlcRouting, LiveHtlc, LocalCommitment, Operation, Outcome,
     RemoteSecret, Route, SignedStep, SlotState, Ticket, Update,
 };
 
@@ -43,7 +43,7 @@ pub(super) struct OfferedHtlc {
 /// `preimages` has its preimage, because its settlement cannot be signed while the peer is offline.
 pub(super) fn get_protected_msat(live: &LiveHtlc, preimages: &IncomingPreimages) -> u64 {
     match live.link {
-        Link::Incoming(None) if preimages.find_preimage(&live.htlc).is_some() => {
+        HtlcRouting::Incoming(None) if preimages.find_preimage(&live.htlc).is_some() => {
             live.htlc.amount_msat
         }
         _ => live.get_forward_msat(),

@@ -18,9 +18,9 @@ use crate::closing::{Closing, ClosingKind};
 use crate::commitment::PendingClose;
 use crate::deadlines::compute_commitment_deadline;
 use crate::mempool::{PreimageScan, find_spender, find_transaction};
-use crate::outputs::{ClaimClass, Claimable, Outputs, Survey};
+use crate::outputs::{ClaimClass, Claimable, OutputScan, Outputs};
 use crate::scheduler::Scheduler;
-use crate::spend_events::{ReportedSpends, SpendType, SurveyedSpend};
+use crate::spend_events::{ReportedSpends, ScannedSpend, SpendType};
 use crate::stake::{ClaimableHtlcs, ReserveDemand};
 use crate::{
     ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus, Role,
@@ -31,7 +31,7 @@ const FINAL_DEPTH: u32 = 100;
 
 /// Results of earlier passes. Losing them costs time and repeats events, nothing else.
 #[derive(Default)]
-pub(super) struct Memo {
+pub(super) struct PassCache {
     pub status: Option<ResolutionStatus>,
     signed_commitment: Option<SignedClose>,
     claimable_htlcs: ClaimableHtlcs,
@@ -65,7 +65,7 @@ pub(super) struct Pass<'a> {
     pub reason: CloseReason,
     /// The height by which the channel's most urgent HTLC claim should confirm.
     pub deadline: Option<u32>,
-    pub memo: &'a mut Memo,
+    pub cache: &'a mut PassCache,
 }
 
 impl<'a> Pass<'a> {
@@ -94,7 +94,7 @@ impl<'a> Pass<'a> {
         match follower.get_spend(&funding_outpoint) {
             Some(spend) => self.resolve_closing(record, &spend, &limits, height).await,
             None => {
-                self.memo.status = None;
+                self.cache.status = None;
                 let spending_txid = self
                     .close_channel(
                         &self.build_broadcaster(&record, &limits, height),
@@ -173,12 +173,12 @@ impl<'a> Pass<'a> {
             return Ok(txid);
         }
         // The close request is also what tells a watchtower of the node's close.
-        let signed = match &self.memo.signed_commitment {
+        let signed = match &self.cache.signed_commitment {
             Some(signed) => signed,
             None => {
                 let signed = self.scheduler.backend.force_close(self.slot).await?;
                 tracing::info!(slot = self.slot, txid = %signed.transaction.compute_txid(), reason = ?self.reason, "force closing");
-                self.memo.signed_commitment.insert(signed)
+                self.cache.signed_commitment.insert(signed)
             }
         };
         let point = signed.certificate.commitment.content.per_commitment_point;
@@ -219,8 +219,8 @@ impl<'a> Pass<'a> {
             Role::Recovery => 0,
             Role::Node | Role::Watchtower => broadcaster.height,
         };
-        (self.memo.claimable_htlcs).record_preimages(record, &preimages, height);
-        let stake = self.memo.claimable_htlcs.compute_stake(
+        (self.cache.claimable_htlcs).record_preimages(record, &preimages, height);
+        let stake = self.cache.claimable_htlcs.compute_stake(
             record,
             &preimages,
             &self.scheduler.list_routes_into(self.slot),
@@ -242,7 +242,7 @@ impl<'a> Pass<'a> {
         txid: Txid,
         close: PendingClose,
     ) -> Result<bool, OnChainError> {
-        let signed = self.memo.signed_commitment.as_ref();
+        let signed = self.cache.signed_commitment.as_ref();
         if signed.is_some_and(|signed| signed.transaction.compute_txid() == txid)
             || !self.may_be_funded(broadcaster.record.state.get_channel()?)
         {
@@ -286,11 +286,11 @@ impl<'a> Pass<'a> {
             return Ok(progress);
         }
         let is_breach = |closing: &Closing| matches!(closing.kind, ClosingKind::Revoked { .. });
-        let was_breach = self.memo.closing.as_ref().is_some_and(is_breach);
+        let was_breach = self.cache.closing.as_ref().is_some_and(is_breach);
         // Whatever is known is claimed even if a later look-up fails.
         let identification = self.identify_closing(&mut record, spend).await;
         let mut closing =
-            self.memo.closing.clone().ok_or_else(|| {
+            self.cache.closing.clone().ok_or_else(|| {
                 OnChainError::Refused("the closing transaction is unreadable".into())
             })?;
         if is_breach(&closing) && !was_breach {
@@ -302,7 +302,7 @@ impl<'a> Pass<'a> {
         if !closing.is_complete() && is_breach(&closing) {
             closing = self.complete_breach(&closing, &record).await?;
             record = self.get_record()?;
-            self.memo.closing = Some(closing.clone());
+            self.cache.closing = Some(closing.clone());
             progress = self
                 .resolve_outputs(&record, &closing, spend.depth, limits, height)
                 .await;
@@ -349,7 +349,7 @@ impl<'a> Pass<'a> {
         let is_explained =
             |closing: &Closing| closing.is_complete() && !closing.needs_secret(record);
         if spend.depth < FINAL_DEPTH
-            || self.memo.closing.as_ref().is_some_and(is_explained)
+            || self.cache.closing.as_ref().is_some_and(is_explained)
             || !view.is_breach_settled(&spend.transaction)
         {
             return Ok(None);
@@ -376,7 +376,7 @@ impl<'a> Pass<'a> {
             .await;
         self.report_offered_htlcs(record, &outputs, None).await;
         tracing::info!(slot = self.slot, txid = %closing.txid, "an earlier breach is settled");
-        self.memo.status = Some(ResolutionStatus {
+        self.cache.status = Some(ResolutionStatus {
             closing_txid: closing.txid,
             closing_type: ClosingType::Breach,
             pending_sat: 0,
@@ -392,7 +392,7 @@ impl<'a> Pass<'a> {
         }))
     }
 
-    /// Updates `memo.closing`, and `record` if it does not explain the transaction.
+    /// Updates `cache.closing`, and `record` if it does not explain the transaction.
     async fn identify_closing(
         &mut self,
         record: &mut ChannelRecord,
@@ -403,7 +403,7 @@ impl<'a> Pass<'a> {
             closing.is_complete() || matches!(closing.kind, ClosingKind::Revoked { .. })
         };
         let cached = self
-            .memo
+            .cache
             .closing
             .take()
             .filter(|closing| closing.transaction == spend.transaction && is_settled(closing));
@@ -414,7 +414,7 @@ impl<'a> Pass<'a> {
             }
             cached => cached,
         };
-        let closing = self.memo.closing.insert(
+        let closing = self.cache.closing.insert(
             cached.map_or_else(|| Closing::identify(record, spend.transaction.clone()), Ok)?,
         );
         if !is_settled(closing) && !closing.needs_secret(record) {
@@ -464,7 +464,7 @@ impl<'a> Pass<'a> {
         let channel = record.state.get_channel()?;
         let preimages = self.scheduler.collect_preimages(self.slot);
         let ledger = &self.scheduler.follower;
-        let mut outputs = Survey {
+        let mut outputs = OutputScan {
             channel,
             closing,
             closing_depth,
@@ -473,7 +473,7 @@ impl<'a> Pass<'a> {
             limits,
             preimages: &preimages,
         }
-        .survey_outputs()?;
+        .scan_outputs()?;
         let closing_type = match closing.kind {
             ClosingKind::Mutual => ClosingType::Mutual,
             ClosingKind::Local(_) => ClosingType::Local,
@@ -484,7 +484,7 @@ impl<'a> Pass<'a> {
         self.report_spends(channel, closing, closing_type, spends)
             .await;
         // The peer can keep its claim unconfirmed until the incoming HTLC has expired.
-        let scan = &mut self.memo.preimage_scan;
+        let scan = &mut self.cache.preimage_scan;
         let awaits_preimage = scan
             .scan_spends(ledger.get_rpc(), &outputs.unspent_offered_htlcs)
             .await;
@@ -526,7 +526,7 @@ impl<'a> Pass<'a> {
             && pending_sat == outputs.locked_by_preimage_sat
             && outputs.min_spend_depth >= limits.confirmation_depth;
         let is_resolved = awaits_only_preimages && pending_sat == 0;
-        self.memo.status = Some(ResolutionStatus {
+        self.cache.status = Some(ResolutionStatus {
             closing_txid: closing.txid,
             closing_type,
             pending_sat,
@@ -569,12 +569,12 @@ impl<'a> Pass<'a> {
         channel: &Channel,
         closing: &Closing,
         closing_type: ClosingType,
-        spends: Vec<SurveyedSpend>,
+        spends: Vec<ScannedSpend>,
     ) {
         if !self.scheduler.config.reports_spends {
             return;
         }
-        let close = SurveyedSpend {
+        let close = ScannedSpend {
             outpoint: channel.parameters().funding_outpoint,
             value_sat: channel.parameters().funding_sat,
             transaction: closing.transaction.clone(),
@@ -582,7 +582,7 @@ impl<'a> Pass<'a> {
         };
         let (slot, cluster) = (self.slot, self.scheduler.backend.get_cluster());
         for spend in [close].into_iter().chain(spends) {
-            if let Some(spend) = self.memo.reported_spends.record_spend(cluster, spend) {
+            if let Some(spend) = self.cache.reported_spends.record_spend(cluster, spend) {
                 let event = OnChainEvent::OutputSpent { slot, spend };
                 // The receiver is dropped at shutdown.
                 let _ = self.scheduler.events.send(event).await;
@@ -668,7 +668,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn send_event(&mut self, key: EventKey, event: OnChainEvent) {
-        if self.memo.sent_events.insert(key) {
+        if self.cache.sent_events.insert(key) {
             // A watchtower drops the receiver.
             let _ = self.scheduler.events.send(event).await;
         }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::deadlines::{Deadline, compute_deadline};
 use crate::fees::FeeEstimator;
 use crate::preimages::{IncomingPreimages, ReportedPreimages};
-use crate::resolver::{Memo, Pass, Progress};
+use crate::resolver::{Pass, PassCache, Progress};
 use crate::routes::RouteIndex;
 use crate::slot_index::{SlotIndex, compute_min_expiry};
 use crate::{
@@ -51,7 +51,7 @@ pub(super) struct Scheduler {
 struct Table {
     entries: BTreeMap<Slot, Entry>,
     index: SlotIndex,
-    /// The slots whose entry has a closure.
+    /// The slots whose entry has a task.
     closing_slots: BTreeSet<Slot>,
     /// The slots that wait for a pass, each with the deadline of its HTLC claims.
     queue: BTreeSet<(Priority, Slot, Option<u32>)>,
@@ -92,13 +92,13 @@ struct Entry {
     /// The last secret that the peer sent, unverified.
     remote_secret: Option<RemoteSecret>,
     /// Set once the channel needs passes.
-    closure: Option<Box<Closure>>,
+    task: Option<Box<ResolutionTask>>,
 }
 
-struct Closure {
+struct ResolutionTask {
     reason: CloseReason,
     /// `None` while a pass runs.
-    memo: Option<Memo>,
+    cache: Option<PassCache>,
     /// Whether the slot is in the queue, or enters it after the running pass.
     is_due: bool,
     timer: Option<Instant>,
@@ -169,7 +169,7 @@ impl Scheduler {
                         min_expiry: None,
                         preimages: ReportedPreimages::default(),
                         remote_secret: None,
-                        closure: None,
+                        task: None,
                     },
                 );
                 true
@@ -192,16 +192,16 @@ impl Scheduler {
         let Some(Entry {
             record,
             preimages,
-            closure,
+            task,
             ..
         }) = table.entries.get_mut(&slot)
         else {
             return;
         };
-        if closure.is_none() {
+        if task.is_none() {
             preimages.prune_preimages(record);
         }
-        if preimages.insert_preimage(htlc_id, preimage) && closure.is_some() {
+        if preimages.insert_preimage(htlc_id, preimage) && task.is_some() {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
     }
@@ -225,7 +225,7 @@ impl Scheduler {
         let mut table = self.table.lock();
         if let Some(entry) = table.entries.get_mut(&slot)
             && entry.remote_secret.replace(secret) != Some(secret)
-            && entry.closure.is_some()
+            && entry.task.is_some()
         {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
@@ -251,16 +251,13 @@ impl Scheduler {
         }
         self.schedule_pass(&mut table, slot, CloseReason::Requested);
         let (sender, receiver) = oneshot::channel();
-        match table.get_closure(slot) {
-            Some(closure) if closure.is_final => drop(
-                closure
-                    .status
+        match table.get_task(slot) {
+            Some(task) if task.is_final => drop(
+                task.status
                     .as_ref()
                     .map(|status| sender.send(Ok(status.closing_txid))),
             ),
-            Some(closure) if closure.waiters.len() < MAX_CLOSE_WAITER_COUNT => {
-                closure.waiters.push(sender)
-            }
+            Some(task) if task.waiters.len() < MAX_CLOSE_WAITER_COUNT => task.waiters.push(sender),
             _ => {
                 return Err(OnChainError::Unavailable(format!(
                     "{MAX_CLOSE_WAITER_COUNT} closes of slot {slot} are pending"
@@ -271,15 +268,15 @@ impl Scheduler {
     }
 
     pub fn get_abandoned_stake_sat(&self, slot: Slot) -> Option<u64> {
-        self.table.lock().get_closure(slot)?.abandoned_stake_sat
+        self.table.lock().get_task(slot)?.abandoned_stake_sat
     }
 
     pub fn get_resolution(&self, slot: Slot) -> Option<ResolutionStatus> {
         let mut table = self.table.lock();
-        let closure = table.get_closure(slot)?;
-        let mut status = closure.status.clone()?;
+        let task = table.get_task(slot)?;
+        let mut status = task.status.clone()?;
         // A pass that is due or running may have a new preimage.
-        let is_current = !closure.is_due && closure.memo.is_some();
+        let is_current = !task.is_due && task.cache.is_some();
         status.awaits_only_preimages &= status.is_resolved || is_current;
         Some(status)
     }
@@ -337,19 +334,19 @@ impl Scheduler {
         self.check_spends();
         let expected_counts = Vec::from_iter(self.table.lock().entries.iter().filter_map(
             |(&slot, entry)| {
-                let closure = entry.closure.as_ref()?;
-                let pending_count = u64::from(closure.is_due) + u64::from(closure.memo.is_none());
-                Some((slot, closure.finished_pass_count + pending_count))
+                let task = entry.task.as_ref()?;
+                let pending_count = u64::from(task.is_due) + u64::from(task.cache.is_none());
+                Some((slot, task.finished_pass_count + pending_count))
             },
         ));
         let mut failing_count = 0;
         for (slot, expected_count) in expected_counts {
             loop {
                 let pass_finished = self.pass_finished.notified();
-                if let Some(closure) = self.table.lock().get_closure(slot)
-                    && (closure.is_final || closure.finished_pass_count >= expected_count)
+                if let Some(task) = self.table.lock().get_task(slot)
+                    && (task.is_final || task.finished_pass_count >= expected_count)
                 {
-                    failing_count += u32::from(closure.failure_count > 0);
+                    failing_count += u32::from(task.failure_count > 0);
                     break;
                 }
                 pass_finished.await;
@@ -375,7 +372,7 @@ impl Scheduler {
         for slot in slots {
             let mut table = self.table.lock();
             if let Some(entry) = table.entries.get(&slot)
-                && entry.closure.is_none()
+                && entry.task.is_none()
                 && self.may_be_open(&entry.funding_outpoint)
                 && self
                     .compute_deadline(&table, slot, &limits)
@@ -434,13 +431,10 @@ impl Scheduler {
             return;
         };
         table.closing_slots.insert(slot);
-        let closure = entry
-            .closure
-            .get_or_insert_with(|| Box::new(Closure::new(reason)));
-        if closure.is_final
-            || std::mem::replace(&mut closure.is_due, true)
-            || closure.memo.is_none()
-        {
+        let task = entry
+            .task
+            .get_or_insert_with(|| Box::new(ResolutionTask::new(reason)));
+        if task.is_final || std::mem::replace(&mut task.is_due, true) || task.cache.is_none() {
             return;
         }
         let deadline = self.compute_deadline(table, slot, &self.backend.get_limits());
@@ -451,11 +445,11 @@ impl Scheduler {
     }
 
     fn compute_priority(&self, entry: &Entry, htlc_deadline: Option<u32>) -> Priority {
-        let closure = entry.closure.as_deref();
-        let status = closure.and_then(|closure| closure.status.as_ref());
+        let task = entry.task.as_deref();
+        let status = task.and_then(|task| task.status.as_ref());
         let mut priority = Priority {
             is_settled: status.is_some_and(|status| status.is_resolved),
-            failure_count: closure.map_or(0, |closure| closure.failure_count),
+            failure_count: task.map_or(0, |task| task.failure_count),
             deadline: htlc_deadline.unwrap_or(u32::MAX),
         };
         if let Some(spend) = self.follower.get_spend(&entry.funding_outpoint)
@@ -492,25 +486,22 @@ impl Scheduler {
             && passes.len() < priority.get_max_pass_count()
         {
             table.queue.pop_first();
-            let Some(closure) = table.get_closure(slot) else {
+            let Some(task) = table.get_task(slot) else {
                 continue;
             };
-            let Some(mut memo) = closure.memo.take() else {
+            let Some(mut cache) = task.cache.take() else {
                 continue;
             };
-            closure.is_due = false;
-            let (scheduler, reason, waiters) = (
-                self.clone(),
-                closure.reason,
-                std::mem::take(&mut closure.waiters),
-            );
+            task.is_due = false;
+            let (scheduler, reason, waiters) =
+                (self.clone(), task.reason, std::mem::take(&mut task.waiters));
             passes.spawn(async move {
                 let result = Pass {
                     scheduler: &scheduler,
                     slot,
                     reason,
                     deadline,
-                    memo: &mut memo,
+                    cache: &mut cache,
                 }
                 .run()
                 .await;
@@ -519,7 +510,7 @@ impl Scheduler {
                     // The caller may have stopped waiting.
                     let _ = waiter.send(reply.clone());
                 }
-                scheduler.finish_pass(slot, memo, result);
+                scheduler.finish_pass(slot, cache, result);
             });
         }
         table
@@ -528,36 +519,34 @@ impl Scheduler {
             .map_or(now + MEMPOOL_CHECK_INTERVAL, |(due, _)| *due)
     }
 
-    fn finish_pass(&self, slot: Slot, memo: Memo, result: Result<Progress, OnChainError>) {
+    fn finish_pass(&self, slot: Slot, cache: PassCache, result: Result<Progress, OnChainError>) {
         let mut table = self.table.lock();
         let Table {
             entries, timers, ..
         } = &mut *table;
         let Some(Entry {
-            closure: Some(closure),
-            ..
+            task: Some(task), ..
         }) = entries.get_mut(&slot)
         else {
             return;
         };
-        closure.finished_pass_count += 1;
+        task.finished_pass_count += 1;
         self.pass_finished.notify_waiters();
-        closure.status = memo.status.clone();
-        closure.memo = Some(memo);
-        closure.abandoned_stake_sat = None;
+        task.status = cache.status.clone();
+        task.cache = Some(cache);
+        task.abandoned_stake_sat = None;
         let delay = match result {
             Err(OnChainError::NotWorthFee { stake_sat }) => {
-                (closure.abandoned_stake_sat, closure.failure_count) = (Some(stake_sat), 0);
+                (task.abandoned_stake_sat, task.failure_count) = (Some(stake_sat), 0);
                 None
             }
             Ok(progress) => {
-                (closure.retry_delay, closure.is_final) = (MIN_RETRY_DELAY, progress.is_final);
-                closure.failure_count = 0;
+                (task.retry_delay, task.is_final) = (MIN_RETRY_DELAY, progress.is_final);
+                task.failure_count = 0;
                 if progress.is_final {
                     // The outpoint stays watched, so that a restart finds its spend in the index.
-                    closure.memo = None;
-                    closure
-                        .waiters
+                    task.cache = None;
+                    task.waiters
                         .drain(..)
                         .for_each(|waiter| drop(waiter.send(Ok(progress.spending_txid))));
                 }
@@ -566,10 +555,10 @@ impl Scheduler {
                     .then_some(MEMPOOL_CHECK_INTERVAL)
             }
             Err(error) => {
-                closure.failure_count = closure.failure_count.saturating_add(1);
-                let delay = closure.retry_delay;
-                closure.retry_delay = MAX_RETRY_DELAY.min(delay * 2);
-                if closure.retry_delay == MAX_RETRY_DELAY && delay < MAX_RETRY_DELAY {
+                task.failure_count = task.failure_count.saturating_add(1);
+                let delay = task.retry_delay;
+                task.retry_delay = MAX_RETRY_DELAY.min(delay * 2);
+                if task.retry_delay == MAX_RETRY_DELAY && delay < MAX_RETRY_DELAY {
                     tracing::warn!(slot, %error, "on-chain resolution keeps failing; retrying");
                 } else {
                     tracing::debug!(slot, %error, "on-chain resolution failed; retrying");
@@ -577,14 +566,13 @@ impl Scheduler {
                 Some(delay)
             }
         };
-        if let Some(due) = std::mem::replace(
-            &mut closure.timer,
-            delay.map(|delay| Instant::now() + delay),
-        ) {
+        if let Some(due) =
+            std::mem::replace(&mut task.timer, delay.map(|delay| Instant::now() + delay))
+        {
             timers.remove(&(due, slot));
         }
-        timers.extend(closure.timer.map(|due| (due, slot)));
-        if std::mem::take(&mut closure.is_due) {
+        timers.extend(task.timer.map(|due| (due, slot)));
+        if std::mem::take(&mut task.is_due) {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         }
     }
@@ -599,8 +587,8 @@ impl Table {
         }
     }
 
-    fn get_closure(&mut self, slot: Slot) -> Option<&mut Closure> {
-        self.entries.get_mut(&slot)?.closure.as_deref_mut()
+    fn get_task(&mut self, slot: Slot) -> Option<&mut ResolutionTask> {
+        self.entries.get_mut(&slot)?.task.as_deref_mut()
     }
 
     fn collect_preimages(&self, slot: Slot) -> IncomingPreimages {
@@ -648,11 +636,11 @@ impl Entry {
     }
 }
 
-impl Closure {
+impl ResolutionTask {
     fn new(reason: CloseReason) -> Self {
         Self {
             reason,
-            memo: Some(Memo::default()),
+            cache: Some(PassCache::default()),
             is_due: false,
             timer: None,
             retry_delay: MIN_RETRY_DELAY,

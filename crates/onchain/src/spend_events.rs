@@ -35,9 +35,9 @@ pub enum SpendType {
     Other,
 }
 
-/// A spend that a survey of the ledger has found.
+/// A spend that a scan of the ledger has found.
 #[derive(Debug)]
-pub(super) struct SurveyedSpend {
+pub(super) struct ScannedSpend {
     pub outpoint: OutPoint,
     pub value_sat: u64,
     pub transaction: Arc<Transaction>,
@@ -51,7 +51,7 @@ pub(super) struct ReportedSpends(HashMap<OutPoint, (Arc<Transaction>, SpendType)
 
 impl ReportedSpends {
     /// Records `spend`, and returns it unless it is the last reported spend of its output.
-    pub fn record_spend(&mut self, cluster: &Cluster, spend: SurveyedSpend) -> Option<OutputSpend> {
+    pub fn record_spend(&mut self, cluster: &Cluster, spend: ScannedSpend) -> Option<OutputSpend> {
         let entry = (spend.transaction.clone(), spend.expected_type);
         if self.0.insert(spend.outpoint, entry.clone()) == Some(entry) {
             return None;

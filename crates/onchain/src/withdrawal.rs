@@ -142,7 +142,7 @@ impl Wallet {
         estimate: FeeRate,
         replaced: Option<Txid>,
     ) -> Result<Option<(Transaction, Lease)>, WithdrawalError> {
-        let incumbent = match replaced {
+        let original = match replaced {
             Some(txid) => Some(self.follower.get_rpc().get_mempool_entry(txid).await?),
             None => None,
         };
@@ -152,7 +152,7 @@ impl Wallet {
             parent_fee_sat: 0,
             max_fee_sat: part.max_fee_sat,
         };
-        let target = FeeTarget::new(estimate, incumbent.as_ref(), None);
+        let target = FeeTarget::new(estimate, original.as_ref(), None);
         let Some(fee_sat) = target.and_then(|target| target.compute_claim_fee_sat(&terms, 0))
         else {
             return Ok(None);

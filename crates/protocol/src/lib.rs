@@ -5,7 +5,7 @@
 //! | who votes, and how many | [`Cluster`], [`Quorums`] |
 //! | what is certified | [`SlotState`], [`Step`], [`Operation`] |
 //! | the rules of a step | [`Transition`], [`Rule`] |
-//! | what devices sign | [`Subject`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
+//! | what devices sign | [`SigningTarget`], [`spend::SpendRequest`], [`CloseCertificate`], [`run_sign_checks`] |
 //! | a close after a split vote | [`BallotEntry`], [`BallotProposal`] |
 //! | a change of the roster | [`Seal`], [`Lineage`] |
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |

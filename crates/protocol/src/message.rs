@@ -15,9 +15,9 @@ use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, Certificate,
     CertifiedState, CloseCertificate, CloseRequest, Freeze, Overview, ProposalEpoch, Refusal,
-    RemoteSecret, SignedEpoch, SignedStep, Slot, SlotStatement, Statement, StepDecision,
-    StepHeader, StepPromise, StepProposal, Subject, TermStatement, Vote, VoteRecord, VoterIndex,
-    WatchtowerPass,
+    RemoteSecret, SignedEpoch, SignedStep, SigningTarget, Slot, SlotStatement, Statement,
+    StepDecision, StepHeader, StepPromise, StepProposal, TermStatement, Vote, VoteRecord,
+    VoterIndex, WatchtowerPass,
 };
 
 /// The most nonces in one `GetNonces`.
@@ -91,7 +91,7 @@ pub enum Request {
     /// Asks a device for one share for each job of a subject.
     Sign {
         /// What to sign.
-        subject: Arc<Subject>,
+        subject: Arc<SigningTarget>,
         /// The signers and the nonces.
         plan: SigningPlan,
     },

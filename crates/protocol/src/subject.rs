@@ -10,7 +10,7 @@ use crate::{Missing, Phase, Refusal, Rule, Slot, SlotState, ValidationContext};
 
 /// A request for signatures.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Subject {
+pub enum SigningTarget {
     /// The peer's newest commitment in a certified state: first the MuSig2 job, then one job for
     /// each HTLC transaction. It can be signed again for another `peer_nonce`.
     RemoteCommitment {
@@ -145,7 +145,7 @@ impl Closing {
     }
 }
 
-impl Subject {
+impl SigningTarget {
     /// Returns the slot whose requests must stay in order with this one.
     pub fn slot(&self) -> Option<Slot> {
         match self {

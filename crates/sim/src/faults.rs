@@ -64,7 +64,7 @@ impl Simulation {
     }
 
     /// Breaks and repairs `voter` at random, and never returns. `up_ms` is the longest repaired time.
-    pub async fn disturb_voter(self: Rc<Self>, voter: VoterIndex, up_ms: u64) {
+    pub async fn inject_voter_faults(self: Rc<Self>, voter: VoterIndex, up_ms: u64) {
         loop {
             self.sleep_between(0..=up_ms).await;
             if self.plan.unreliable_voters.contains(&voter) && self.draw_bool(0.5) {

@@ -11,7 +11,7 @@ use lnquorum_crypto::{
     AggregateNonce, DeviceSet, JobSignature, Point, ShareCombiner, SharedKey, SignerResponse,
 };
 use lnquorum_protocol::spend::{Account, Purpose, RemoteBalance, SpendRequest};
-use lnquorum_protocol::{Request, Response, SigningPlan, Slot, Subject, VoterIndex};
+use lnquorum_protocol::{Request, Response, SigningPlan, SigningTarget, Slot, VoterIndex};
 
 use super::convert_client_error;
 use crate::{AdminError, build_response_error};
@@ -53,8 +53,12 @@ pub(super) async fn sign_sweep(
         fee_sat,
         account: Account::Wallet,
     };
-    let responses =
-        collect_shares(client, devices, Arc::new(Subject::Spend(Box::new(request)))).await?;
+    let responses = collect_shares(
+        client,
+        devices,
+        Arc::new(SigningTarget::Spend(Box::new(request))),
+    )
+    .await?;
     let prepared = balance
         .prepare_sweep(client.cluster(), fee_sat)
         .map_err(build_refusal)?;
@@ -70,7 +74,7 @@ pub(super) async fn sign_sweep(
 async fn collect_shares(
     client: &Client,
     signers: DeviceSet,
-    subject: Arc<Subject>,
+    subject: Arc<SigningTarget>,
 ) -> Result<Vec<SignerResponse>, AdminError> {
     let read_nonce =
         async |device| match call_device(client, device, Request::GetNonces { count: 1 }).await? {

@@ -17,7 +17,7 @@ use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
     AllowanceTable, Backing, Channel, Charge, ChargeSubject, IncomingHtlc, LiveHtlc, PAYMENT_SLOT,
-    Phase, Refusal, Rule, Slot, SlotState, Subject, ValidationContext, Violation,
+    Phase, Refusal, Rule, SigningTarget, Slot, SlotState, ValidationContext, Violation,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -140,11 +140,11 @@ impl Client {
     }
 
     /// Waits until the certified table has the entries that a signature of `subject` needs.
-    pub(crate) async fn obtain_table_entries(&self, subject: &Subject) -> Result<()> {
+    pub(crate) async fn obtain_table_entries(&self, subject: &SigningTarget) -> Result<()> {
         match subject {
-            Subject::RemoteCommitment { slot, .. } => self.obtain_allowances(*slot).await,
-            Subject::Spend(request) => self.obtain_funding_charge(request).await,
-            Subject::Closing(_) => Ok(()),
+            SigningTarget::RemoteCommitment { slot, .. } => self.obtain_allowances(*slot).await,
+            SigningTarget::Spend(request) => self.obtain_funding_charge(request).await,
+            SigningTarget::Closing(_) => Ok(()),
         }
     }
 

@@ -12,7 +12,7 @@ use lnquorum_crypto::CryptoError;
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
     CloseAuthority, CloseCertificate, CloseRequest, ClosingVersion, InvalidRequest,
-    LocalCommitment, Refusal, Request, Response, Slot, Subject, VoterIndex,
+    LocalCommitment, Refusal, Request, Response, SigningTarget, Slot, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -238,7 +238,7 @@ impl Client {
                 self.read_record(slot).await?;
             }
         }
-        let subject = Subject::Spend(Box::new(request.clone()));
+        let subject = SigningTarget::Spend(Box::new(request.clone()));
         let prepare = move |client: &Self| {
             client.with_validation_context(&client.get_settings(), |validation_context| {
                 request.prepare(validation_context)

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use lnquorum_channel::{ClosingTransaction, Side};
 use lnquorum_crypto::{DeviceSet, JobSignature, PartialSignature, PublicNonce, SigningJob};
-use lnquorum_protocol::{Closing, InvalidRequest, Request, Response, SigningPlan, Slot, Subject};
+use lnquorum_protocol::{
+    Closing, InvalidRequest, Request, Response, SigningPlan, SigningTarget, Slot,
+};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Client;
@@ -95,7 +97,7 @@ impl Client {
             .with_validation_context(&self.get_settings(), |validation_context| {
                 closing.build_job(validation_context)
             })?;
-        let subject = Subject::Closing(Box::new(closing));
+        let subject = SigningTarget::Closing(Box::new(closing));
         let signatures = match nonce {
             Some(nonce) => {
                 self.sign_with_closing_nonce(subject, job, nonce.session)
@@ -121,7 +123,7 @@ impl Client {
 
     async fn sign_with_closing_nonce(
         &self,
-        subject: Subject,
+        subject: SigningTarget,
         job: SigningJob,
         session: Session,
     ) -> Result<Vec<JobSignature>> {

@@ -9,8 +9,8 @@ use lnquorum_crypto::{
     CryptoError, JobSignature, PartialSignature, PublicNonce, SchnorrSignature, SigningJob, Terms,
 };
 use lnquorum_protocol::{
-    InvalidRequest, OfferStatement, Refusal, Request, Response, Rule, Slot, SlotState, Subject,
-    VoterIndex,
+    InvalidRequest, OfferStatement, Refusal, Request, Response, Rule, SigningTarget, Slot,
+    SlotState, VoterIndex,
 };
 use tokio::task::JoinHandle;
 use zeroize::Zeroize;
@@ -232,7 +232,7 @@ impl Client {
             Err(first) => {
                 tracing::trace!(slot, "building a commitment");
                 let jobs = self.build_commitment_jobs(commitment).await?;
-                let subject = Subject::RemoteCommitment {
+                let subject = SigningTarget::RemoteCommitment {
                     slot,
                     sequence: commitment.state.sequence,
                     number,

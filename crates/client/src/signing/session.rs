@@ -14,7 +14,7 @@ use lnquorum_crypto::{
     SharedKey, SignatureShare, SignerResponse, SigningJob,
 };
 use lnquorum_protocol::{
-    Backing, OfferStatement, Request, Response, SigningPlan, Slot, Subject, VoterIndex,
+    Backing, OfferStatement, Request, Response, SigningPlan, SigningTarget, Slot, VoterIndex,
 };
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -127,7 +127,7 @@ impl Client {
     /// Signs the `jobs` of `subject`, and returns verified signatures.
     pub(crate) async fn sign_jobs(
         &self,
-        subject: Subject,
+        subject: SigningTarget,
         jobs: Arc<Vec<SigningJob>>,
     ) -> Result<Vec<JobSignature>> {
         self.sign_stated_jobs(subject, jobs, None, None).await
@@ -137,7 +137,7 @@ impl Client {
     /// must also sign `statement`.
     pub(crate) async fn sign_stated_jobs(
         &self,
-        subject: Subject,
+        subject: SigningTarget,
         jobs: Arc<Vec<SigningJob>>,
         statement: Option<OfferStatement>,
         mut first: Option<RunningSession<'_>>,
@@ -202,7 +202,7 @@ impl Client {
     /// Asks the signers of `session` for their shares, and combines them.
     pub(crate) async fn collect_shares(
         &self,
-        subject: &Arc<Subject>,
+        subject: &Arc<SigningTarget>,
         jobs: &Arc<Vec<SigningJob>>,
         statement: Option<OfferStatement>,
         session: Session,
@@ -335,7 +335,7 @@ impl Client {
 
     async fn run_session(
         &self,
-        subject: &Arc<Subject>,
+        subject: &Arc<SigningTarget>,
         jobs: &Arc<Vec<SigningJob>>,
         statement: Option<OfferStatement>,
         signers: DeviceSet,
@@ -357,11 +357,11 @@ impl Client {
     }
 
     /// Tells whether the sign checks of `subject` cover the offered HTLC `htlc_id`.
-    fn is_sign_checked(&self, subject: &Subject, htlc_id: u64) -> bool {
+    fn is_sign_checked(&self, subject: &SigningTarget, htlc_id: u64) -> bool {
         let state = subject.slot().and_then(|slot| self.get_state(slot));
         let channel = state.as_ref().and_then(|state| state.channel.as_ref());
         let live = channel.and_then(|channel| channel.find_htlc(Side::Local, htlc_id));
-        matches!(subject, Subject::RemoteCommitment { .. })
+        matches!(subject, SigningTarget::RemoteCommitment { .. })
             && live.is_some_and(|live| {
                 live.is_newly_offered() && !matches!(live.get_backing(), Some((_, Backing::Probe)))
             })
@@ -369,7 +369,7 @@ impl Client {
 
     fn handle_session_error(
         &self,
-        subject: &Subject,
+        subject: &SigningTarget,
         error: SessionError,
         selection: &mut SignerSelection,
     ) -> Result<()> {
@@ -377,7 +377,7 @@ impl Client {
             SessionError::Device(device, response) => (device, response.map(|response| *response)),
             SessionError::Locked => return Ok(()),
             SessionError::Shares(CryptoError::InvalidShares { culprits })
-                if let Subject::RemoteCommitment { slot, sequence, .. } = *subject
+                if let SigningTarget::RemoteCommitment { slot, sequence, .. } = *subject
                     && !culprits.is_empty()
                     && !self.is_latest_state(slot, sequence) =>
             {

@@ -10,7 +10,7 @@ use lnquorum_channel::{ChannelContext, ChannelParameters, Htlc, PartyConfig, Par
 use lnquorum_client::peer_rules::compute_spendable_msat;
 use lnquorum_crypto::{MusigContext, PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::{
-    Backing, Channel, ChannelSetup, Evidence, Link, LiveHtlc, LocalUpdate, Operation,
+    Backing, Channel, ChannelSetup, Evidence, HtlcRouting, LiveHtlc, LocalUpdate, Operation,
     PeerSignatures, Phase, RemoteSecret, Route, Stage, Update,
 };
 use tokio::time::Instant;
@@ -172,7 +172,7 @@ impl Fixture {
             stage,
             removal: None,
             first_remote_number: None,
-            link: Link::Incoming(route),
+            link: HtlcRouting::Incoming(route),
         });
     }
 
@@ -484,7 +484,7 @@ fn idle_channel_with_a_replaced_version_offers_one_probe() {
     fixture.add_incoming_htlc(0, Stage::Committed, None);
     let live = &mut fixture.channel.htlcs[0];
     live.htlc.offerer = Side::Local;
-    live.link = Link::Offered {
+    live.link = HtlcRouting::Offered {
         ticket: 99,
         backing: Backing::Probe,
     };

@@ -1,4 +1,5 @@
-//! The encodings of earlier releases, whose bytes certificates and approvals sign.
+//! The rules of earlier releases, and their encodings, whose bytes certificates and approvals sign.
 
 pub(crate) mod allowance_table;
 pub(crate) mod limits;
+pub(crate) mod rule_set;

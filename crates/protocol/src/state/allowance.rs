@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{ANCHOR_SAT, Htlc, Side};
 
 use crate::ledger::LedgerView;
-use crate::{Channel, Limits, Link, LiveHtlc, Phase, SetEntry, Slot};
+use crate::{Channel, HtlcRouting, Limits, LiveHtlc, Phase, SetEntry, Slot};
 
 /// The part of the fee reserve that is set aside for consecutive incoming HTLCs of one channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -52,7 +52,8 @@ impl LiveHtlc {
     /// Tells whether the fee reserve may have to pay for the claim of this HTLC: it is incoming, and
     /// neither failed nor barred from routes. Once false, that stays false.
     pub fn may_need_reserve(&self) -> bool {
-        matches!(self.link, Link::Incoming(_)) && (self.removal.is_none() || self.is_fulfilled())
+        matches!(self.link, HtlcRouting::Incoming(_))
+            && (self.removal.is_none() || self.is_fulfilled())
     }
 }
 

@@ -11,7 +11,8 @@ use lnquorum_crypto::{
 };
 
 use super::{
-    Backing, Generation, Link, LiveHtlc, Outcome, Route, Slot, SlotState, Source, Stage, Ticket,
+    Backing, Generation, HtlcRouting, LiveHtlc, Outcome, Route, Slot, SlotState, Source, Stage,
+    Ticket,
 };
 use crate::history::HistoryHead;
 use crate::{CommitmentId, RemoteSecret};
@@ -196,10 +197,9 @@ impl Channel {
 
     /// Returns the offered HTLC with `ticket`, also if only a replaced version has it.
     pub fn find_offered_htlc(&self, ticket: Ticket) -> Option<&LiveHtlc> {
-        self.htlcs
-            .iter()
-            .chain(&self.replaced_htlcs)
-            .find(|live| matches!(live.link, Link::Offered { ticket: used, .. } if used == ticket))
+        self.htlcs.iter().chain(&self.replaced_htlcs).find(
+            |live| matches!(live.link, HtlcRouting::Offered { ticket: used, .. } if used == ticket),
+        )
     }
 
     /// Tells whether `ticket` can never pay a forward whose incoming HTLC is live in an open channel.

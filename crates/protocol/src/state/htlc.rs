@@ -57,7 +57,7 @@ pub struct LiveHtlc {
     /// The first commitment of the peer that has this HTLC.
     pub first_remote_number: Option<u64>,
     /// What ties the HTLC to other channels.
-    pub link: Link,
+    pub link: HtlcRouting,
 }
 
 /// How an HTLC ends.
@@ -71,7 +71,7 @@ pub enum Outcome {
 
 /// What ties an HTLC to other channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Link {
+pub enum HtlcRouting {
     /// The peer offered the HTLC. While it has a route, it cannot be failed.
     Incoming(Option<Route>),
     /// We offered the HTLC.
@@ -149,14 +149,14 @@ impl LiveHtlc {
 
     /// Tells whether this is an incoming HTLC that has a route or can still get one.
     pub fn is_routable(&self) -> bool {
-        matches!(self.link, Link::Incoming(route) if route.is_some() || self.removal.is_none())
+        matches!(self.link, HtlcRouting::Incoming(route) if route.is_some() || self.removal.is_none())
     }
 
     /// Returns the route of an incoming HTLC.
     pub fn get_route(&self) -> Option<Route> {
         match self.link {
-            Link::Incoming(route) => route,
-            Link::Offered { .. } | Link::Unroutable => None,
+            HtlcRouting::Incoming(route) => route,
+            HtlcRouting::Offered { .. } | HtlcRouting::Unroutable => None,
         }
     }
 
@@ -164,9 +164,9 @@ impl LiveHtlc {
     /// backs, that of a received payment whose preimage is released, or 0.
     pub fn get_forward_msat(&self) -> u64 {
         match self.link {
-            Link::Incoming(Some(route)) => route.amount_msat,
-            Link::Incoming(None) if self.is_fulfilled() => self.htlc.amount_msat,
-            Link::Offered {
+            HtlcRouting::Incoming(Some(route)) => route.amount_msat,
+            HtlcRouting::Incoming(None) if self.is_fulfilled() => self.htlc.amount_msat,
+            HtlcRouting::Offered {
                 backing: Backing::Forward(_),
                 ..
             } => self.htlc.amount_msat,
@@ -177,8 +177,8 @@ impl LiveHtlc {
     /// Returns the ticket and the backing of an offered HTLC.
     pub fn get_backing(&self) -> Option<(Ticket, Backing)> {
         match self.link {
-            Link::Incoming(_) | Link::Unroutable => None,
-            Link::Offered { ticket, backing } => Some((ticket, backing)),
+            HtlcRouting::Incoming(_) | HtlcRouting::Unroutable => None,
+            HtlcRouting::Offered { ticket, backing } => Some((ticket, backing)),
         }
     }
 }

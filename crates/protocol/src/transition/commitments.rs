@@ -13,8 +13,8 @@ use super::{
 };
 use crate::history::{HistoryEntry, HtlcRecord};
 use crate::{
-    Backing, Channel, Cluster, Link, LiveHtlc, LocalUpdate, Operation, PeerSignatures, Phase,
-    PointProposal, RemoteSecret, RemoteUpdate, Rule, Stage, Update, Violation, find_hold,
+    Backing, Channel, Cluster, HtlcRouting, LiveHtlc, LocalUpdate, Operation, PeerSignatures,
+    Phase, PointProposal, RemoteSecret, RemoteUpdate, Rule, Stage, Update, Violation, find_hold,
 };
 
 impl Draft<'_> {
@@ -47,9 +47,8 @@ impl Draft<'_> {
         }
         channel.revoked_after_signing = false;
         advance_updates(channel, Side::Remote, Stage::Acknowledged, Stage::Returned);
-        self.apply_updates(Side::Local, updates, |(ticket, backing)| Link::Offered {
-            ticket,
-            backing,
+        self.apply_updates(Side::Local, updates, |(ticket, backing)| {
+            HtlcRouting::Offered { ticket, backing }
         })?;
         let channel = get_channel(&mut self.state)?;
         for live in &mut channel.htlcs {
@@ -147,7 +146,7 @@ impl Draft<'_> {
         )?;
         channel.local_versions.push(signatures.clone());
         advance_updates(channel, Side::Local, Stage::Acknowledged, Stage::Returned);
-        self.apply_updates(Side::Remote, updates, |()| Link::Incoming(None))?;
+        self.apply_updates(Side::Remote, updates, |()| HtlcRouting::Incoming(None))?;
         let commitment = self
             .state
             .get_local_commitment(number)

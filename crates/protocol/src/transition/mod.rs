@@ -12,7 +12,6 @@ mod cryptography;
 mod fees;
 mod links;
 mod opening;
-mod replay;
 mod routes;
 mod updates;
 mod write_offs;
@@ -31,8 +30,8 @@ use crate::{
 
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningParameters, get_party_keys};
-pub use self::replay::RuleSet;
 pub(crate) use self::updates::check_dust_exposure;
+pub use crate::legacy::rule_set::RuleSet;
 
 /// The most operations in one step.
 pub const MAX_OPERATION_COUNT: usize = 4096;
@@ -99,7 +98,7 @@ impl Transition {
         )
     }
 
-    fn compute_under(
+    pub(crate) fn compute_under(
         cluster: &Cluster,
         settings: &Settings,
         slot: Slot,

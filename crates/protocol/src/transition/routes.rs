@@ -11,8 +11,8 @@ use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
 use super::{Draft, LinkCheck, get_channel, refuse_order};
 use crate::{
-    Act, Approval, Channel, Evidence, Link, LiveHtlc, PAYMENT_SLOT, PaymentEntry, PaymentTable,
-    Refusal, Route, Rule, Ticket, Violation,
+    Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, PAYMENT_SLOT, PaymentEntry,
+    PaymentTable, Refusal, Route, Rule, Ticket, Violation,
 };
 
 const MAX_PAYMENT_COUNT: usize = 1024;
@@ -23,7 +23,7 @@ impl Draft<'_> {
         let channel = get_channel(&mut self.state)?;
         let live = find_unrouted(channel, htlc_id)?;
         Rule::ForwardOnce.require(
-            live.link != Link::Unroutable,
+            live.link != HtlcRouting::Unroutable,
             "an HTLC that can be routed",
             format_args!("HTLC {htlc_id}, whose routes are barred"),
         )?;
@@ -43,7 +43,7 @@ impl Draft<'_> {
             gap_blocks,
             self.limits.min_expiry_gap_blocks.into(),
         )?;
-        live.link = Link::Incoming(Some(route));
+        live.link = HtlcRouting::Incoming(Some(route));
         if channel
             .find_htlc(Side::Remote, htlc_id)
             .is_some_and(|live| channel.is_dust(live))
@@ -65,7 +65,7 @@ impl Draft<'_> {
                 format_args!("HTLC {htlc_id} without a route"),
             )
         })?;
-        live.link = Link::Incoming(None);
+        live.link = HtlcRouting::Incoming(None);
         self.effects.link_checks.push(LinkCheck::ForwardRelease {
             htlc_id,
             route,
@@ -76,7 +76,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn bar_routes(&mut self, htlc_id: u64) -> Result<(), Violation> {
-        find_unrouted(get_channel(&mut self.state)?, htlc_id)?.link = Link::Unroutable;
+        find_unrouted(get_channel(&mut self.state)?, htlc_id)?.link = HtlcRouting::Unroutable;
         Ok(())
     }
 

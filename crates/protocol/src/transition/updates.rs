@@ -6,8 +6,8 @@ use lnquorum_channel::{Htlc, Side, compute_payment_hash};
 use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_funder_balance};
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
-    Backing, Channel, Fulfillment, Generation, Limits, Link, LiveHtlc, Outcome, PROBE_PAYMENT_HASH,
-    Route, Rule, Stage, Ticket, Update, Violation,
+    Backing, Channel, Fulfillment, Generation, HtlcRouting, Limits, LiveHtlc, Outcome,
+    PROBE_PAYMENT_HASH, Route, Rule, Stage, Ticket, Update, Violation,
 };
 
 /// The most used, released and fulfilled tickets that a state lists when another one is taken.
@@ -22,7 +22,7 @@ impl Draft<'_> {
         &mut self,
         sender: Side,
         updates: &[Update<F>],
-        build_link: impl Fn(F) -> Link,
+        build_link: impl Fn(F) -> HtlcRouting,
     ) -> Result<(), Violation> {
         for update in updates {
             match *update {
@@ -102,7 +102,7 @@ impl Draft<'_> {
         check_broadcastable(channel, sender.opposite())
     }
 
-    fn add_htlc(&mut self, htlc: Htlc, link: Link) -> Result<(), Violation> {
+    fn add_htlc(&mut self, htlc: Htlc, link: HtlcRouting) -> Result<(), Violation> {
         let slot = self.state.slot;
         let channel = get_channel(&mut self.state)?;
         let parameters = channel.parameters();
@@ -120,7 +120,7 @@ impl Draft<'_> {
             htlc.cltv_expiry,
             LOCK_TIME_THRESHOLD - 1,
         )?;
-        if let Link::Offered { ticket, backing } = link {
+        if let HtlcRouting::Offered { ticket, backing } = link {
             take_ticket(channel, ticket)?;
             let route = Route {
                 slot,

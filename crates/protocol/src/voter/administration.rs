@@ -11,7 +11,7 @@ use crate::history::HistoryRequest;
 use crate::{
     Act, Approval, Attested, Cluster, CoordinatorSignature, Freeze, InvalidRequest,
     MAX_AMENDMENTS_BYTES, Missing, RecoveryPlan, Refusal, Report, Request, Response, Rule,
-    Settings, Statement, Subject, check_expiry, check_size, find_node_key_version,
+    Settings, SigningTarget, Statement, check_expiry, check_size, find_node_key_version,
     list_recorded_amendments,
 };
 
@@ -65,9 +65,9 @@ impl Role {
             | Request::DeliverReport(_)
             | Request::History(_) => Self::Watchtower,
             Request::Sign { subject, .. } => match &**subject {
-                Subject::RemoteCommitment { .. } | Subject::Closing(_) => Self::Node,
-                Subject::Spend(request) if request.is_node_only() => Self::Node,
-                Subject::Spend(_) => Self::Watchtower,
+                SigningTarget::RemoteCommitment { .. } | SigningTarget::Closing(_) => Self::Node,
+                SigningTarget::Spend(request) if request.is_node_only() => Self::Node,
+                SigningTarget::Spend(_) => Self::Watchtower,
             },
             Request::Propose { .. }
             | Request::PromiseStep { .. }

@@ -5,7 +5,7 @@
 
 use super::records::{RecordKey, Records};
 use super::{Context, Voter};
-use crate::{Missing, Refusal, Request, Subject};
+use crate::{Missing, Refusal, Request, SigningTarget};
 
 impl Voter {
     /// Refuses the requests whose responses could count toward a quorum, or rest on the records.
@@ -14,7 +14,7 @@ impl Voter {
         let is_open_to_recovery = match request {
             Request::GetReport(_) | Request::GetRecord(_) | Request::GetPreimages(_) => true,
             Request::Sign { subject, .. } => {
-                matches!(&**subject, Subject::Spend(request) if !request.is_node_only())
+                matches!(&**subject, SigningTarget::Spend(request) if !request.is_node_only())
             }
             Request::SignClose(_) | Request::AdoptRecoveryVersion(_) => false,
             // The voter is starting, which bars all votes and all other outputs.

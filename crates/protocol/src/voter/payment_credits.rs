@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::records::RecordKey;
 use super::{Context, Voter};
 use crate::{
-    Charge, ChargeList, ChargeSubject, DAY_S, Link, LiveHtlc, Refusal, Slot, Ticket, Transition,
-    ValidationContext, check_funding,
+    Charge, ChargeList, ChargeSubject, DAY_S, HtlcRouting, LiveHtlc, Refusal, Slot, Ticket,
+    Transition, ValidationContext, check_funding,
 };
 
 /// The payments that a device has credited, and those that it signed before the table existed.
@@ -124,7 +124,7 @@ impl Voter {
     }
 
     /// Credits the HTLCs of a certified step that failed, or that returned a charged payment.
-    pub(super) fn credit_allowance(&self, transition: &Transition, context: &Context) {
+    pub(super) fn credit_daily_limit(&self, transition: &Transition, context: &Context) {
         let Some(channel) = &transition.state.channel else {
             return;
         };
@@ -132,7 +132,7 @@ impl Voter {
             let failed = Charge::from_htlc(transition.header.slot, live, context.now_s)
                 .filter(|_| !live.is_fulfilled());
             // A routed HTLC has already paid for its forward.
-            let is_return = live.link == Link::Incoming(None) && live.is_fulfilled();
+            let is_return = live.link == HtlcRouting::Incoming(None) && live.is_fulfilled();
             if failed.is_none() && !is_return {
                 continue;
             }

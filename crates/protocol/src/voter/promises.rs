@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::records::{RecordKey, Records};
-use super::slot_record::{VoterSlot, abridge_steps};
+use super::slot_record::{VoterSlot, omit_oversized_operations};
 use super::{Context, Reply, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
@@ -76,7 +76,7 @@ impl Voter {
                 .unzip(),
         };
         drop(records);
-        abridge_steps(&mut pending);
+        omit_oversized_operations(&mut pending);
         let statement = StepPromise {
             slot,
             sequence,

@@ -14,7 +14,7 @@ use super::approval_order::ApprovalOrders;
 use super::payment_credits::PaymentCredits;
 use super::promises::PromiseRecord;
 use super::restart::Restart;
-use super::slot_record::{VoteRecord, VoterSlot, abridge_steps};
+use super::slot_record::{VoteRecord, VoterSlot, omit_oversized_operations};
 use super::step_log::{StepLog, StoredStep};
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::memory_budget::MemoryUsage;
@@ -504,7 +504,7 @@ impl Voter {
                 let holds = self.validate_pending_holds(record.slot);
                 record.votes.pending.retain(|signed| !holds.is_void(signed));
             }
-            abridge_steps(&mut record.votes.pending);
+            omit_oversized_operations(&mut record.votes.pending);
             size_bytes += count_encoded_bytes(record);
             is_full
         };

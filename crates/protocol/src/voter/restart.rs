@@ -8,7 +8,7 @@ use rand::CryptoRng;
 use rayon::prelude::*;
 
 use super::reported_votes::{ReportedVotes, SlotVotes};
-use super::slot_record::{VoterSlot, abridge_steps};
+use super::slot_record::{VoterSlot, omit_oversized_operations};
 use super::{Context, Reply, Voter};
 use crate::{
     Act, Approval, Attested, Cluster, InvalidRequest, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal,
@@ -143,7 +143,7 @@ impl Voter {
             ..record.build_report(slot, 0)
         };
         drop(records);
-        abridge_steps(&mut report.pending);
+        omit_oversized_operations(&mut report.pending);
         if is_archived {
             report.certified = Some(self.read_stored_state(slot)?);
         }
@@ -190,7 +190,7 @@ impl Voter {
             if is_later && report.certified.is_none() {
                 report.certified = self.read_state_for_page(report.slot)?;
             }
-            abridge_steps(&mut report.pending);
+            omit_oversized_operations(&mut report.pending);
             size_bytes += count_encoded_bytes(&report);
             slots.push(report);
         }

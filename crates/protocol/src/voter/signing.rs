@@ -8,8 +8,8 @@ use super::{Context, Reply, Voter};
 use crate::settings_version::{check_funded_terms, check_settings_versions};
 use crate::spend::Purpose;
 use crate::{
-    Charge, InvalidRequest, Missing, Refusal, Response, SigningPlan, SlotState, StateSource,
-    Subject, run_sign_checks,
+    Charge, InvalidRequest, Missing, Refusal, Response, SigningPlan, SigningTarget, SlotState,
+    StateSource, run_sign_checks,
 };
 
 /// Jobs that are worth a task of their own.
@@ -29,14 +29,14 @@ pub(super) struct AdmittedSigning {
 impl Voter {
     pub(super) fn sign_subject(
         &self,
-        subject: &Subject,
+        subject: &SigningTarget,
         plan: &SigningPlan,
         context: &Context,
     ) -> Result<Reply, Refusal> {
         drop(self.lock_for_close()?);
         let mut statement = None;
         let (shares, _) = match subject {
-            &Subject::RemoteCommitment {
+            &SigningTarget::RemoteCommitment {
                 slot,
                 sequence,
                 number,
@@ -55,7 +55,7 @@ impl Voter {
                 statement = state.build_offer_statement();
                 self.compute_shares(state, signing)
             }
-            Subject::Closing(closing) => {
+            SigningTarget::Closing(closing) => {
                 let (_, job) = self.with_validation_context(context, |validation_context| {
                     closing.build_job(validation_context)
                 })?;
@@ -69,7 +69,7 @@ impl Voter {
                 };
                 self.sign_jobs(&[job], plan, nonces)
             }
-            Subject::Spend(request) => {
+            SigningTarget::Spend(request) => {
                 if matches!(request.purpose, Purpose::RemoteBalance(_)) {
                     self.check_recovery_coordinator(context)?;
                 }

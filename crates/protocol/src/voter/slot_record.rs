@@ -134,7 +134,7 @@ impl VoterSlot {
 }
 
 /// Makes `steps` fit in a page. It reads every operation, so the caller must not hold the records.
-pub(super) fn abridge_steps(steps: &mut [Arc<SignedStep>]) {
+pub(super) fn omit_oversized_operations(steps: &mut [Arc<SignedStep>]) {
     for signed in steps {
         *signed = signed.abridge_if_oversized();
     }

@@ -332,7 +332,7 @@ impl Voter {
             operations: signed.step.operations.clone(),
         };
         if self.records.lock().install_step(step, certified) {
-            self.credit_allowance(&transition, context);
+            self.credit_daily_limit(&transition, context);
         }
         Ok(Response::Recorded)
     }

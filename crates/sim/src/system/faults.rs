@@ -50,7 +50,7 @@ impl System {
             if simulation.draw_bool(0.5) {
                 simulation.spawn(
                     &simulation.stopped,
-                    simulation.clone().disturb_voter(voter, 300),
+                    simulation.clone().inject_voter_faults(voter, 300),
                 );
             } else if !simulation.plan.byzantine_voters.contains(&voter) {
                 simulation.inject_fault(voter);
@@ -65,7 +65,10 @@ impl System {
         let up_ms = simulation.draw_range(100..=3000);
         for voter in simulation.plan.list_voters() {
             if simulation.plan.mode == Mode::Chaos {
-                simulation.spawn(&faults, simulation.clone().disturb_voter(voter, up_ms));
+                simulation.spawn(
+                    &faults,
+                    simulation.clone().inject_voter_faults(voter, up_ms),
+                );
             }
         }
         for _ in 0..simulation.draw_range(2..=10) {

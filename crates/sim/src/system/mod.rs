@@ -82,20 +82,20 @@ impl System {
         self.channels.borrow().clone()
     }
 
-    /// Polls `find_obstacle` until it returns `None`.
+    /// Polls `find_unmet_condition` until it returns `None`.
     async fn wait_until(
         &self,
-        mut find_obstacle: impl AsyncFnMut() -> Option<String>,
+        mut find_unmet_condition: impl AsyncFnMut() -> Option<String>,
     ) -> Result<(), Violation> {
         let deadline = tokio::time::Instant::now() + CONVERGENCE_TIMEOUT;
-        while let Some(obstacle) = find_obstacle().await {
+        while let Some(unmet_condition) = find_unmet_condition().await {
             self.nodes.check_done_steps()?;
             if tokio::time::Instant::now() >= deadline {
                 let property = match self.simulation.plan.mode {
                     Mode::Minority => Property::P8,
                     _ => Property::Convergence,
                 };
-                return Err(property.build_violation(obstacle));
+                return Err(property.build_violation(unmet_condition));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -66,8 +66,8 @@ impl System {
         };
         let mut attempt = None;
         self.wait_until(async || {
-            if let Some(obstacle) = self.find_unsettled_payment().await {
-                return Some(obstacle);
+            if let Some(unmet_condition) = self.find_unsettled_payment().await {
+                return Some(unmet_condition);
             }
             if attempt.is_some_and(|id| self.get_change(id, expected.0) == Some(expected.1)) {
                 return None;
@@ -86,8 +86,8 @@ impl System {
     }
 
     async fn find_unsettled_payment(&self) -> Option<String> {
-        if let Some(obstacle) = self.find_unusable_channel().await {
-            return Some(obstacle);
+        if let Some(unmet_condition) = self.find_unusable_channel().await {
+            return Some(unmet_condition);
         }
         let is_pending = |id, offerer| self.get_change(id, offerer) == Some(HtlcChange::Added);
         let payments = self.payments.borrow();

@@ -3,8 +3,8 @@
 use lnquorum_channel::{Claim, ClosingProposal, ClosingVariant, Side, attach_funding_signature};
 use lnquorum_crypto::JobSignature;
 use lnquorum_protocol::{
-    Backing, Closing, Evidence, Operation, Route, Rule, SignatureProof, Slot, Source, Subject,
-    Update,
+    Backing, Closing, Evidence, Operation, Route, Rule, SignatureProof, SigningTarget, Slot,
+    Source, Update,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, Disk, InProcessCluster, ScriptedChannel, build_add,
@@ -84,7 +84,7 @@ fn close_mutually(
         .unwrap();
     let peer_nonce = closing.peer_nonce;
     let signatures = node
-        .sign_subject(Subject::Closing(Box::new(closing)), &[job])
+        .sign_subject(SigningTarget::Closing(Box::new(closing)), &[job])
         .unwrap();
     let JobSignature::Musig { signature, nonce } = signatures[0] else {
         panic!("expected a MuSig2 signature");

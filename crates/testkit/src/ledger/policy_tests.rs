@@ -152,8 +152,8 @@ fn a_package_replaces_only_a_cluster_of_two_with_a_lower_feerate() {
         let child = build_child(&parent, 0, fee_sat, padding_count);
         ledger.submit(&[parent, child])
     };
-    let incumbent = submit_parent(&ledger, coins[0]);
-    let child = build_child(&incumbent, 0, 10_000, 0);
+    let original = submit_parent(&ledger, coins[0]);
+    let child = build_child(&original, 0, 10_000, 0);
     submit_transaction(&ledger, &child).unwrap();
     let grandchild = submit_chain(&ledger, &child, 1);
     let build_error = |error| Err(Rejection::PackageReplacement(error));
@@ -164,7 +164,7 @@ fn a_package_replaces_only_a_cluster_of_two_with_a_lower_feerate() {
     assert_eq!(
         submit_package(1_000_000, 0),
         build_error(PackageReplacementError::ConflictTopology(
-            incumbent.compute_txid()
+            original.compute_txid()
         ))
     );
     ledger.evict_transaction(grandchild.compute_txid());
@@ -173,7 +173,7 @@ fn a_package_replaces_only_a_cluster_of_two_with_a_lower_feerate() {
         build_error(PackageReplacementError::FeerateDiagram)
     );
     submit_package(20_000, 0).unwrap();
-    assert_eq!(ledger.get_transaction(incumbent.compute_txid()), None);
+    assert_eq!(ledger.get_transaction(original.compute_txid()), None);
 }
 
 #[test]

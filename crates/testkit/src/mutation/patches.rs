@@ -220,7 +220,7 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     (
         "crates/onchain/src/record.rs",
         "    match live.link {",
-        r#"if live.link == Link::Incoming(None) && lnquorum_protocol::is_mutated("reserve_only_for_forwards") { return 0; }
+        r#"if live.link == HtlcRouting::Incoming(None) && lnquorum_protocol::is_mutated("reserve_only_for_forwards") { return 0; }
     match live.link {"#,
     ),
     // A claim pays the estimate, or the mempool minimum without one, however many blocks it misses.

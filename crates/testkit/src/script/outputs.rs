@@ -13,7 +13,7 @@ use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::SpendRequest;
 use lnquorum_protocol::{
     CloseAuthority, CloseCertificate, CloseRequest, LocalCommitment, OutputRequest, Refusal,
-    Request, Response, SignatureProof, SigningPlan, Slot, SlotState, StepOutputs, Subject,
+    Request, Response, SignatureProof, SigningPlan, SigningTarget, Slot, SlotState, StepOutputs,
     ValidationContext, Vote, VoterIndex,
 };
 
@@ -94,7 +94,7 @@ impl Coordinator {
         self.request_allowances(&state);
         let number = state.get_channel()?.next_remote_number.saturating_sub(1);
         let jobs = state.build_remote_commitment_jobs(number, peer_nonce)?;
-        let subject = Subject::RemoteCommitment {
+        let subject = SigningTarget::RemoteCommitment {
             slot,
             sequence: state.sequence,
             number,
@@ -114,7 +114,7 @@ impl Coordinator {
         let prepared = self.with_validation_context(ledger, now_s, |validation_context| {
             request.prepare(validation_context)
         });
-        let subject = Subject::Spend(request.into());
+        let subject = SigningTarget::Spend(request.into());
         let jobs = prepared.as_ref().map_or(&[][..], |prepared| &prepared.jobs);
         let signatures = self.sign_subject(subject, jobs)?.into_iter();
         let signatures: Vec<_> = signatures.filter_map(get_schnorr_bytes).collect();
@@ -141,7 +141,7 @@ impl Coordinator {
     /// Gets `jobs` signed as `subject`. A device that refuses is replaced by the next one.
     pub fn sign_subject(
         &mut self,
-        subject: Subject,
+        subject: SigningTarget,
         jobs: &[SigningJob],
     ) -> Result<Vec<JobSignature>, ScriptError> {
         let (subject, mut refusals) = (Arc::new(subject), Vec::new());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lnquorum_channel::{ClosingProposal, ClosingVariant, Side, attach_funding_signature};
 use lnquorum_crypto::JobSignature;
-use lnquorum_protocol::{Closing, Operation, RemoteSecret, SignatureProof, Subject, Update};
+use lnquorum_protocol::{Closing, Operation, RemoteSecret, SignatureProof, SigningTarget, Update};
 use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::script::{ChannelOptions, build_add};
 
@@ -149,7 +149,7 @@ pub fn close_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
         closing.build_job(validation_context)
     });
     let jobs = Vec::from_iter(built.iter().map(|(_, job)| job.clone()));
-    let signatures = node.sign_subject(Subject::Closing(Box::new(closing)), &jobs)?;
+    let signatures = node.sign_subject(SigningTarget::Closing(Box::new(closing)), &jobs)?;
     let JobSignature::Musig { signature, nonce } = signatures[0] else {
         panic!("expected a MuSig2 signature");
     };

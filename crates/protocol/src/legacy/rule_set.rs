@@ -2,8 +2,7 @@
 
 use lnquorum_crypto::Digest;
 
-use super::Transition;
-use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step};
+use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step, Transition};
 
 /// The rules under which operations are applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,28 +3,31 @@
 
 #![no_main]
 
+mod coordinator_files;
+mod file_tree;
 mod ledger_responses;
 mod recording;
+mod setup_files;
+mod store_files;
 
 use std::fs;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::BytesMut;
 use libfuzzer_sys::fuzz_target;
 use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_console::relay;
-use lnquorum_crypto::{PublicIdentity, PublicNonce};
-use lnquorum_node::{Invoices, PaymentHistory, PaymentStore};
+use lnquorum_crypto::{PublicIdentity, PublicNonce, SignatureTemplate};
 use lnquorum_protocol::{
-    Limits, Operation, Request, Response, StoredRecord, Transition, ValidationContext,
-    run_sign_checks,
+    Limits, Operation, Request, Response, Settings, StepOutputs, StoredRecord, Transition,
+    ValidationContext, run_sign_checks,
 };
 use lnquorum_setup::{CoordinatorConfig, Fingerprint, Name, ProposalFile, VoterConfig};
 use lnquorum_transport::decode_frame;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 
-use crate::recording::{Recording, record_channel};
+use crate::recording::{Recording, record_channels};
 
 const PEER_MESSAGE: u8 = 0;
 const FRAME: u8 = 1;
@@ -34,13 +37,49 @@ const STEP: u8 = 4;
 const FILE: u8 = 5;
 const TEXT: u8 = 6;
 const HANDSHAKE: u8 = 7;
-const PAYMENT_RECORD: u8 = 8;
+const SETTINGS: u8 = 8;
 const LEDGER_RESPONSE: u8 = 9;
 const RELAY_MESSAGE: u8 = 10;
+const STEP_OUTPUTS: u8 = 11;
+/// The second byte is an index into [`STORED_FORMATS`].
+const STORED_FORMAT: u8 = 12;
 
-static RECORDING: LazyLock<Recording> = LazyLock::new(record_channel);
-static RUNTIME: LazyLock<Runtime> =
-    LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
+/// A loader, which returns `None` for input that is refused, and the builder of its seeds.
+type StoredFormat = (fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
+
+const STORED_FORMATS: [StoredFormat; 8] = [
+    (
+        coordinator_files::load_step_log,
+        coordinator_files::build_step_log_seeds,
+    ),
+    (
+        coordinator_files::load_payment_records,
+        coordinator_files::build_payment_record_seeds,
+    ),
+    (
+        |bytes| coordinator_files::migrate_payment_file(*bytes.first()?, &bytes[1..]),
+        coordinator_files::build_payment_file_seeds,
+    ),
+    (
+        coordinator_files::load_ledger_index,
+        coordinator_files::build_ledger_index_seeds,
+    ),
+    (
+        coordinator_files::load_fee_budget,
+        coordinator_files::build_fee_budget_seeds,
+    ),
+    (
+        |bytes| store_files::open_store(*bytes.first()?, &bytes[1..]),
+        store_files::build_value_seeds,
+    ),
+    (store_files::deliver_chunks, store_files::build_chunk_seeds),
+    (
+        |bytes| setup_files::advance_with_file(*bytes.first()?, &bytes[1..]),
+        setup_files::build_seeds,
+    ),
+];
+
+static RECORDING: LazyLock<Recording> = LazyLock::new(record_channels);
 
 fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [PEER_MESSAGE, bytes @ ..] => parse_peer_message(bytes),
@@ -50,23 +89,57 @@ fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [STEP, step_index, bytes @ ..] => drop(apply_step(*step_index, bytes)),
     [FILE, bytes @ ..] => drop((StoredRecord::decode(bytes), ProposalFile::parse(bytes, "input"))),
     [TEXT, bytes @ ..] => drop(str::from_utf8(bytes).map(parse_text)),
-    [HANDSHAKE, bytes @ ..] => RUNTIME.block_on(answer_handshake(bytes)),
-    [PAYMENT_RECORD, bytes @ ..] => load_payment_record(bytes),
-    [LEDGER_RESPONSE, bytes @ ..] => RUNTIME.block_on(ledger_responses::call_methods(bytes)),
+    [HANDSHAKE, bytes @ ..] => run_future(answer_handshake(bytes)),
+    [SETTINGS, bytes @ ..] => parse_settings(bytes),
+    [LEDGER_RESPONSE, bytes @ ..] => run_future(ledger_responses::call_methods(bytes)),
     [RELAY_MESSAGE, bytes @ ..] => parse_relay_message(bytes),
+    [STEP_OUTPUTS, bytes @ ..] => drop(complete_templates(bytes)),
+    [STORED_FORMAT, index, bytes @ ..] => {
+        STORED_FORMATS.get(usize::from(*index)).and_then(|(load, _)| load(bytes));
+    }
     _ => {}
 });
+
+/// Runs `future` on a new runtime, so that no task outlives its input.
+fn run_future<T>(future: impl Future<Output = T>) -> T {
+    let runtime = Builder::new_current_thread().enable_time().build();
+    runtime.unwrap().block_on(future)
+}
 
 async fn answer_handshake(bytes: &[u8]) {
     let mut stream = tokio::io::join(bytes, tokio::io::sink());
     let _ = Session::respond(&mut stream, &NodeKey::from_hash(&[1; 32])).await;
 }
 
-fn load_payment_record(bytes: &[u8]) {
-    let records = [(Vec::new(), bytes.to_vec())];
-    let store = Arc::new(PaymentStore::from_records(records.into()));
-    let _ = Invoices::load(store.clone());
-    let _ = PaymentHistory::load(store);
+fn complete_templates(bytes: &[u8]) -> Option<()> {
+    let outputs: StepOutputs = borsh::from_slice(bytes).ok()?;
+    let shares = outputs.shares?.ok()?.into_iter().map(|share| [share]);
+    SignatureTemplate::complete_batch(outputs.templates.into_iter().zip(shares));
+    Some(())
+}
+
+fn build_step_outputs_seed() -> Vec<u8> {
+    let point = RECORDING
+        .cluster
+        .keys
+        .cluster
+        .manifest()
+        .wallet_key
+        .public_key();
+    let scalar = [1u8; 32];
+    let template = (point, Some((point, scalar)), (point, scalar), scalar, false);
+    let shares = Some(Ok::<_, ()>(vec![scalar]));
+    let seed = borsh::to_vec(&(STEP_OUTPUTS, None::<()>, shares, vec![template])).unwrap();
+    complete_templates(&seed[1..]).expect("the seed decodes as StepOutputs");
+    seed
+}
+
+fn parse_settings(bytes: &[u8]) {
+    let _ = borsh::from_slice::<Limits>(bytes);
+    if let Ok(settings) = borsh::from_slice::<Settings>(bytes) {
+        let encoded = borsh::to_vec(&settings).unwrap();
+        assert_eq!(borsh::from_slice(&encoded).ok(), Some(settings));
+    }
 }
 
 fn parse_peer_message(bytes: &[u8]) {
@@ -115,13 +188,13 @@ fn serve_request(bytes: &[u8]) {
 /// Applies operations to a recorded state. A hostile node can sign any step, so this skips its signature.
 fn apply_step(step_index: u8, bytes: &[u8]) -> Option<()> {
     let operations: Vec<Operation> = borsh::from_slice(bytes).ok()?;
-    let (parent, _) = RECORDING.steps.get(usize::from(step_index))?;
+    let (parent, step) = RECORDING.steps.get(usize::from(step_index))?;
     let (keys, host) = (&RECORDING.cluster.keys, RECORDING.cluster.hosts[0].lock());
     let settings = &keys.cluster.manifest().settings;
     let transition = Transition::compute(
         &keys.cluster,
         settings,
-        1,
+        step.header.slot,
         parent.as_deref().map(|state| (state, [0; 32])),
         &operations,
     )
@@ -173,6 +246,7 @@ fn parse_text(text: &str) {
 /// Writes valid inputs to the corpus, because the fuzzer cannot guess curve points.
 fn write_seeds() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/corpus/inputs");
+    fs::create_dir_all(directory).unwrap();
     let mut seeds = vec![
         [
             &[TEXT][..],
@@ -197,8 +271,8 @@ fn write_seeds() {
             borsh::to_vec(&(RESPONSE, response)).unwrap(),
         ]);
     }
-    for (index, (_, operations)) in (0u8..).zip(&RECORDING.steps) {
-        seeds.push(borsh::to_vec(&(STEP, index, operations)).unwrap());
+    for (index, (_, step)) in (0u8..).zip(&RECORDING.steps) {
+        seeds.push(borsh::to_vec(&(STEP, index, &step.operations)).unwrap());
     }
     seeds.extend(
         RECORDING.cluster.hosts[0]
@@ -228,7 +302,26 @@ fn write_seeds() {
             .concat()
         }));
     }
-    fs::create_dir_all(directory).unwrap();
+    let settings = &RECORDING.cluster.keys.cluster.manifest().settings;
+    seeds.extend([
+        build_step_outputs_seed(),
+        borsh::to_vec(&(SETTINGS, settings)).unwrap(),
+        borsh::to_vec(&(SETTINGS, &settings.limits)).unwrap(),
+        [
+            &[FILE][..],
+            include_bytes!("../../fixtures/format-3/recovery/plan.proposal"),
+        ]
+        .concat(),
+    ]);
+    for (index, (load, build_seeds)) in (0..).zip(STORED_FORMATS) {
+        for seed in build_seeds() {
+            assert!(
+                load(&seed).is_some(),
+                "stored format {index} refuses its seed {seed:?}"
+            );
+            seeds.push([vec![STORED_FORMAT, index], seed].concat());
+        }
+    }
     for (index, seed) in seeds.iter().enumerate() {
         fs::write(format!("{directory}/seed-{index}"), seed).unwrap();
     }

@@ -7,20 +7,30 @@ use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::constants::genesis_block;
 use bitcoin::{Network, OutPoint};
 use futures::future::BoxFuture;
-use lnquorum_ledger::{RpcClient, RpcError, RpcTransport};
+use lnquorum_ledger::{Follower, FollowerConfig, RpcClient, RpcError, RpcTransport};
 use serde_json::json;
+use tokio::task::yield_now;
+
+const FOLLOWER_POLL_COUNT: usize = 32;
 
 #[derive(Debug)]
 struct FixedResponse(Vec<u8>);
 
 impl RpcTransport for FixedResponse {
     fn exchange(&self, _: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
-        Box::pin(async { Ok(self.0.clone()) })
+        Box::pin(async {
+            yield_now().await;
+            Ok(self.0.clone())
+        })
     }
 }
 
+pub fn build_client(response: &[u8]) -> RpcClient {
+    RpcClient::with_transport(Arc::new(FixedResponse(response.to_vec())))
+}
+
 pub async fn call_methods(response: &[u8]) {
-    let rpc = RpcClient::with_transport(Arc::new(FixedResponse(response.to_vec())));
+    let rpc = build_client(response);
     let block = genesis_block(Network::Regtest);
     let transaction = &block.txdata[0];
     let txid = transaction.compute_txid();
@@ -38,6 +48,18 @@ pub async fn call_methods(response: &[u8]) {
     let _ = rpc.send_transaction(transaction).await;
     let _ = rpc.submit_package(&[transaction]).await;
     let _ = rpc.estimate_feerate(6).await;
+    let config = FollowerConfig {
+        wallet_scripts: vec![vec![0x51].into()],
+        ..FollowerConfig::default()
+    };
+    let _ = rpc.find_unspent_outputs(&config.wallet_scripts).await;
+
+    // The follower calls the remaining methods, and computes with the results.
+    let follower = Follower::start(rpc, config);
+    for _ in 0..FOLLOWER_POLL_COUNT {
+        yield_now().await;
+    }
+    follower.get_progress();
 }
 
 /// Returns responses that together have every field that the client reads, alone and in a batch.
@@ -51,11 +73,14 @@ pub fn build_seeds() -> impl Iterator<Item = String> {
         json!([{"spendingtxid": hash}]),
         json!({
             "blocks": 1, "chain": "regtest", "bestblockhash": hash, "initialblockdownload": false,
-            "time": 1,
+            "time": 1, "version": 310000, "success": true,
+            "unspents": ([0, 1].map(|vout| {
+                json!({"txid": hash, "vout": vout, "amount": 0.1, "height": 1, "scriptPubKey": "51", "coinbase": false})
+            })),
             "height": 1, "blockhash": hash, "bestblock": hash, "confirmations": 1, "value": 0.1,
             "scriptPubKey": {"hex": "51"}, "feerate": 0.0001, "mempoolminfee": 0.00001,
-            "vsize": 100, "ancestorsize": 200,
-            "fees": {"base": 0.1, "ancestor": 0.2, "descendant": 0.2},
+            "vsize": 100, "ancestorsize": 200, "descendantsize": 200, "chunkweight": 400, "pruneheight": 0,
+            "fees": {"base": 0.1, "ancestor": 0.2, "descendant": 0.2, "chunk": 0.1},
             "package_msg": "error", "tx-results": {"0": {"error": "text"}},
         }),
     ];

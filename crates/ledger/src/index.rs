@@ -195,7 +195,8 @@ impl Index {
     pub fn update_balances(&mut self, tip_height: u32) {
         self.balances_sat.clear();
         for entry in (self.wallet.values()).filter(|entry| entry.is_spendable(tip_height)) {
-            *self.balances_sat.entry(entry.script_index).or_default() += entry.value.to_sat();
+            let balance_sat = self.balances_sat.entry(entry.script_index).or_default();
+            *balance_sat = balance_sat.saturating_add(entry.value.to_sat());
         }
     }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{
     Amount, Block, BlockHash, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid,
+    absolute::Height,
     amount::serde::as_btc,
     consensus::encode::{deserialize, deserialize_hex},
 };
@@ -116,10 +117,17 @@ pub(crate) struct ScriptScan {
     pub outputs: Vec<(OutPoint, WalletEntry)>,
 }
 
+/// Refuses a `height` that no lock time can name, so that no sum with it overflows.
+pub(crate) fn check_height(height: u32) -> Result<u32, RpcError> {
+    Height::from_consensus(height).map_err(RpcError::from_malformed)?;
+    Ok(height)
+}
+
 impl RpcClient {
     /// Returns the best block (`getblockchaininfo`).
     pub async fn get_tip(&self) -> Result<ChainTip, RpcError> {
-        self.call("getblockchaininfo", json!([])).await
+        let tip: ChainTip = self.call("getblockchaininfo", json!([])).await?;
+        check_height(tip.height).map(|_| tip)
     }
 
     /// Returns the server's `CLIENT_VERSION` (`getnetworkinfo`).
@@ -163,7 +171,7 @@ impl RpcClient {
             height: u32,
         }
         let params = json!([height, timeout.as_millis().max(1) as u64]);
-        Ok(self.call::<Tip>("waitforblockheight", params).await?.height)
+        check_height(self.call::<Tip>("waitforblockheight", params).await?.height)
     }
 
     /// Returns, for each outpoint, its output if it is confirmed and unspent (`gettxout`).

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::{
     FollowerConfig, SearchStage,
     index::{Entry, Index, WalletEntry},
+    methods::check_height,
     replay::Replay,
     rescan::Job,
     state::{Search, Shared},
@@ -155,6 +156,9 @@ pub(crate) fn load_snapshot(shared: &Shared) {
         Ok(_) => return,
         Err(error) => return tracing::warn!(%error, "cannot read the ledger index; rebuilding it"),
     };
+    if !snapshot.is_consistent() {
+        return tracing::warn!(?path, "the ledger index is inconsistent; rebuilding it");
+    }
     let mut state = shared.state.write();
     state.height = snapshot.height;
     state.hashes = snapshot.hashes.into_iter().map(|hash| hash.0).collect();
@@ -185,6 +189,21 @@ pub(crate) fn load_snapshot(shared: &Shared) {
         }
     }
     shared.rescans.queue_searches(&mut state);
+}
+
+impl Snapshot {
+    /// Tells whether the height and every index of a transaction or a script are in range.
+    fn is_consistent(&self) -> bool {
+        let script_count = self.scope.wallet_scripts.len();
+        let is_in_range = |index: &StoredIndex| {
+            let mut spends = index.entries.iter().filter_map(|entry| entry.spend);
+            spends.all(|(position, _)| position < index.transactions.len())
+                && (index.wallet.iter()).all(|entry| entry.script_index < script_count)
+        };
+        check_height(self.height).is_ok()
+            && is_in_range(&self.index)
+            && (self.jobs.iter().flatten()).all(|job| is_in_range(&job.index))
+    }
 }
 
 impl Scope {
@@ -311,5 +330,54 @@ impl<T: Decodable> BorshDeserialize for Consensus<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let bytes = Vec::<u8>::deserialize_reader(reader)?;
         deserialize(&bytes).map(Self).map_err(io::Error::other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Network, OutPoint, constants::genesis_block};
+
+    use super::*;
+
+    /// Returns a snapshot with one transaction and one script.
+    fn build_snapshot(height: u32, transaction_index: usize, script_index: usize) -> Snapshot {
+        let index = StoredIndex {
+            transactions: vec![Consensus(genesis_block(Network::Regtest).txdata.remove(0))],
+            entries: vec![StoredEntry {
+                outpoint: Consensus(OutPoint::null()),
+                level: 0,
+                is_coinbase: false,
+                output: None,
+                spend: Some((transaction_index, 1)),
+            }],
+            wallet: vec![StoredWalletEntry {
+                outpoint: Consensus(OutPoint::null()),
+                script_index,
+                value_sat: 1,
+                height: 1,
+                spend_height: None,
+                is_coinbase: false,
+            }],
+        };
+        Snapshot {
+            scope: Scope {
+                chain_hash: None,
+                wallet_scripts: vec![Vec::new()],
+            },
+            height,
+            hashes: Vec::new(),
+            wallet_scan_height: None,
+            index,
+            searches: Vec::new(),
+            jobs: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn value_out_of_range_is_inconsistent() {
+        assert!(build_snapshot(1, 0, 0).is_consistent());
+        assert!(!build_snapshot(u32::MAX, 0, 0).is_consistent());
+        assert!(!build_snapshot(1, 1, 0).is_consistent());
+        assert!(!build_snapshot(1, 0, 1).is_consistent());
     }
 }

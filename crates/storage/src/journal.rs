@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::batch::{HistoryOperation, RecordChange, RecordWrite};
+use crate::batch::{HistoryChange, HistoryOperation, RecordChange, RecordWrite};
 use crate::database::{Database, decode_row, encode_row};
 use crate::error::{Result, StorageError, WithPath};
+use crate::history::MAX_ENTRY_COUNT;
 
 /// The column `operations` holds a [`JournalRow`], bound to its key by a checksum.
 pub(crate) const JOURNAL_SCHEMA: &str = "
@@ -69,10 +70,23 @@ impl Database {
                 .or_else(|| Some((decode_row(commit_count, bytes)?, Vec::new())));
             Ok(decoded.map(|decoded| (bytes.len(), decoded)))
         })?;
-        row.flatten().ok_or_else(|| {
+        let (size_bytes, row): (_, JournalRow) = row.flatten().ok_or_else(|| {
             let detail = format!("checksum mismatch in journal row {commit_count}");
             StorageError::new_corrupt(&self.path, detail)
-        })
+        })?;
+        for operation in &row.0 {
+            if let HistoryChange::Append { previous: head, .. } | HistoryChange::Advance { head } =
+                operation.change
+                && head.count >= MAX_ENTRY_COUNT
+            {
+                let detail = format!(
+                    "journal row {commit_count} has a head of {} entries",
+                    head.count
+                );
+                return Err(StorageError::new_corrupt(&self.path, detail));
+            }
+        }
+        Ok((size_bytes, row))
     }
 
     /// Adds a journal row, and returns its size in bytes.

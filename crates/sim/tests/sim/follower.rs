@@ -458,3 +458,24 @@ async fn descendant_that_becomes_a_funding_outpoint_gets_its_own_descendants() {
         }
     }
 }
+
+#[tokio::test]
+async fn impossible_tip_height_is_malformed() {
+    #[derive(Debug)]
+    struct MaxHeightServer;
+
+    impl RpcTransport for MaxHeightServer {
+        fn exchange(&self, _: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
+            let response = serde_json::json!({"result": {
+                "blocks": u32::MAX, "height": u32::MAX, "bestblockhash": BlockHash::all_zeros(),
+                "time": 0, "initialblockdownload": false, "chain": "regtest",
+            }});
+            Box::pin(async move { Ok(response.to_string().into()) })
+        }
+    }
+
+    let rpc = RpcClient::with_transport(Arc::new(MaxHeightServer));
+    assert!(matches!(rpc.get_tip().await, Err(RpcError::Malformed(_))));
+    let result = rpc.wait_for_height(1, Duration::ZERO).await;
+    assert!(matches!(result, Err(RpcError::Malformed(_))));
+}

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_protocol::history::HistoryHead;
 use rangemap::RangeSet;
 
+use super::MAX_ENTRY_COUNT;
 use super::page::{Run, SECRETS_PER_PAGE, get_page_range};
 use super::shachain::Shachain;
 
@@ -46,6 +47,18 @@ impl ChannelHistory {
             is_deleted: true,
             ..Self::default()
         }
+    }
+
+    /// Tells whether a decoded row has the invariants that reads rely on.
+    pub fn is_consistent(&self) -> bool {
+        let (entry_count, shachain_count) = (self.head.count, self.shachain.count_secrets());
+        (self.pruned_end.max(shachain_count)..=MAX_ENTRY_COUNT).contains(&entry_count)
+            && (self.stored.iter())
+                .all(|range| range.start >= self.pruned_end && range.end <= entry_count)
+            && self.shachain.is_consistent()
+            && self.checkpoints.is_sorted_by_key(|head| head.count)
+            && (self.checkpoints.iter())
+                .all(|head| head.count <= shachain_count && head.count % SECRETS_PER_PAGE == 0)
     }
 
     pub fn advance_head(&mut self, head: HistoryHead) {
@@ -149,7 +162,9 @@ fn serialize_ranges(ranges: &RangeSet<u64>, writer: &mut impl io::Write) -> io::
 }
 
 fn parse_ranges(reader: &mut impl io::Read) -> io::Result<RangeSet<u64>> {
-    Ok(Vec::<Range<u64>>::deserialize_reader(reader)?
-        .into_iter()
-        .collect())
+    let ranges = Vec::<Range<u64>>::deserialize_reader(reader)?;
+    if ranges.iter().any(Range::is_empty) {
+        return Err(io::Error::other("a stored range is empty"));
+    }
+    Ok(ranges.into_iter().collect())
 }

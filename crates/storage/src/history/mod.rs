@@ -28,6 +28,9 @@ use self::secret_file::SecretFiles;
 use crate::directory::create_directory;
 use crate::error::Result;
 
+/// No head counts more entries.
+pub(crate) const MAX_ENTRY_COUNT: u64 = index::PAGE_LIMIT * SECRETS_PER_PAGE;
+
 /// The extent of one channel's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HistorySummary {
@@ -55,6 +58,7 @@ impl History {
         let mut channels = ChannelMap::default();
         let mut corruption_count = 0;
         for (slot, channel) in index.read_channels()? {
+            let channel = channel.filter(channel::ChannelHistory::is_consistent);
             if channel.is_none() {
                 tracing::warn!(slot, "corrupt channel row; the whole history becomes a gap");
                 corruption_count += 1;

@@ -155,3 +155,15 @@ pub(super) fn merge_runs(mut runs: Vec<Run>) -> Vec<Run> {
 pub(super) fn get_page_range(page: u64) -> Range<u64> {
     page * SECRETS_PER_PAGE..(page + 1) * SECRETS_PER_PAGE
 }
+
+/// Tells whether decoded `runs` ascend within `page`, and have the entries that their heads count.
+pub(super) fn are_runs_consistent(runs: &[Run], page: u64) -> bool {
+    let is_consistent = |run: &Run| {
+        run.get_page() == page
+            && !run.entries.is_empty()
+            && run.end.count == run.previous.count + run.entries.len() as u64
+            && run.end.count <= get_page_range(page).end
+    };
+    runs.iter().all(is_consistent)
+        && runs.is_sorted_by(|left, right| left.end.count <= right.previous.count)
+}

@@ -9,7 +9,7 @@ use lnquorum_protocol::history::{
 
 use super::History;
 use super::channel::PageLocation;
-use super::page::{Run, SECRETS_PER_PAGE, get_page_range};
+use super::page::{Run, SECRETS_PER_PAGE, are_runs_consistent, get_page_range};
 use crate::error::Result;
 
 impl History {
@@ -155,8 +155,9 @@ impl History {
             return Ok(Vec::new());
         }
         let runs = self.index.read_runs(slot, page)?;
-        if runs.is_empty() {
+        if runs.is_empty() || !are_runs_consistent(&runs, page) {
             self.discard_corrupt_range(slot, range)?;
+            return Ok(Vec::new());
         }
         Ok(runs)
     }

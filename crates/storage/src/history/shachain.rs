@@ -19,6 +19,10 @@ impl Shachain {
         self.count
     }
 
+    pub fn is_consistent(&self) -> bool {
+        self.roots.len() == self.count.count_ones() as usize
+    }
+
     /// Returns the chain extended by `secrets`, or `None` if one of them does not fit.
     pub fn try_extend(&self, secrets: impl IntoIterator<Item = [u8; 32]>) -> Option<Self> {
         let mut chain = self.clone();

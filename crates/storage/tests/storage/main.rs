@@ -3,6 +3,7 @@
 
 mod fixtures;
 mod history;
+mod inconsistent_rows;
 mod model;
 mod records;
 #[cfg(target_os = "linux")]

@@ -35,4 +35,4 @@ pub use invoices::Invoices;
 pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;
 pub use payment_store::PaymentStore;
-pub use startup::{NodeError, run_node};
+pub use startup::{NodeError, NodeExit, run_node};

@@ -53,7 +53,7 @@ pub async fn run_node(
     path: &Path,
     directory: CoordinatorDirectory,
     shutdown: impl Future,
-) -> Result<(), NodeError> {
+) -> Result<NodeExit, NodeError> {
     let config = directory
         .config
         .node
@@ -140,7 +140,16 @@ pub async fn run_node(
         return Err(NodeError::new("the node cannot continue", error));
     }
     client.shut_down().await;
-    Ok(())
+    Ok(NodeExit {
+        was_fenced: client.is_fenced(),
+    })
+}
+
+/// How a run of the node ended.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeExit {
+    /// Whether a later process had taken over. Another run would take over from that one.
+    pub was_fenced: bool,
 }
 
 /// Lowers `max_connection_count` until peers cannot use up the process's file descriptors.

@@ -26,12 +26,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
     )
     .context("cannot raise the limit on open files")?;
+    let mut exit = lnquorum_node::NodeExit::default();
     run_with_reloads(
         &args.dir,
         Builder::new_multi_thread(),
         async |keys, stop| {
+            if exit.was_fenced {
+                stop.await;
+                return Ok(());
+            }
             let directory = CoordinatorDirectory::load_with_keys(&args.dir, keys)?;
-            Ok(lnquorum_node::run_node(&args.dir, directory, stop).await?)
+            exit = lnquorum_node::run_node(&args.dir, directory, stop).await?;
+            Ok(())
         },
     )
 }

@@ -267,6 +267,9 @@ fn forwards_that_are_not_worth_claiming_are_bounded_and_get_no_anchor_fee() {
 /// has both signed. It broadcasts the one at `broadcast_index`, and the peer adds two descendants.
 fn broadcast_one_of_two_commitments(broadcast_index: usize) {
     let testbed = &mut Testbed::start();
+    // Under Core 31, a package with the newest commitment can replace the older one instead.
+    let policy = lnquorum_testkit::ledger::MempoolPolicy::Core29;
+    (testbed.runtime.block_on(testbed.ledger.set_policy(policy))).unwrap();
     testbed.cluster.kill(Process::Watchtower);
     testbed.start_forward().unwrap();
     testbed.fulfill_forward().unwrap();

@@ -25,3 +25,15 @@ ledger index has no transaction history of the wallet.
 A channel's first entry had the time at which it was queued. In the crash test no process lived for a second, so that entry
 was lost and queued again, and it was dated after the HTLCs that followed it. The totals were right, and the balance at a date
 was not. It now has the earliest time in the note.
+
+With the entries left out of the note, the crash test fails: one channel's history is 67,675,327 msat short.
+
+## Cost
+
+`workloads/peak.toml` for 8 s, three alternating runs on a busy machine with 32 cores. The ranges overlap.
+
+| For each arrival | Without the history | With it |
+|---|---|---|
+| bytes that the node writes | 10,080; 10,163; 9,000 | 10,041; 9,595; 9,909 |
+| the node's CPU, in µs | 2,634; 3,092; 2,880 | 3,148; 2,927; 3,155 |
+| median latency, in ms | 40.3; 41.5; 41.1 | 42.0; 41.1; 44.4 |

@@ -142,7 +142,7 @@ impl StepDriver {
         };
         Some(ListedStep {
             // With one byzantine voter, a replaced key could present a step that all others refuse.
-            is_deferred: !is_current_key || client.has_expired_route(&step),
+            is_deferred: !is_current_key || client.should_abandon_step(&step),
             step,
             proposal: report.proposal,
         })

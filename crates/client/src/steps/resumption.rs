@@ -31,7 +31,7 @@ impl StepDriver {
             };
             let header = step.header;
             let is_optional = self.proposer.allows_any_step(header.sequence);
-            if (is_optional && self.client.has_expired_route(&step))
+            if (is_optional && self.client.should_abandon_step(&step))
                 || !Box::pin(self.finish_step(step)).await?
             {
                 (self.entry.data.lock().pending_steps).retain(|step| step.header != header);

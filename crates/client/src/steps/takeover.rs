@@ -102,9 +102,12 @@ impl Client {
         }
     }
 
-    /// Tells whether `step` names a ticket that a process which never saw the step has used up.
-    /// No state would ever prove that such a forward has failed.
-    pub(super) fn has_expired_route(&self, step: &Step) -> bool {
+    /// Tells whether an earlier process's `step` is finished only if the promises require it.
+    ///
+    /// - A route whose ticket another process has used up: no state would prove that it has failed.
+    /// - An [`Operation::UnroutePayment`]: voters refuse it once the preimage is on the ledger, and a
+    ///   decision for it would then stall the slot. The caller repeats it, with a new check.
+    pub(super) fn should_abandon_step(&self, step: &Step) -> bool {
         let is_expired = |route: &Route| {
             let state = self.get_state(route.slot);
             let channel = state.as_ref().and_then(|state| state.channel.as_ref());
@@ -114,6 +117,7 @@ impl Client {
             Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. } => {
                 is_expired(route)
             }
+            Operation::UnroutePayment { .. } => true,
             _ => false,
         })
     }

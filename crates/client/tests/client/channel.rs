@@ -104,7 +104,11 @@ impl TestChannel {
             .setup
             .context
             .build_funding_output();
-        cluster.ledger.0.lock().insert(funding_outpoint, output);
+        cluster
+            .ledger
+            .outputs
+            .lock()
+            .insert(funding_outpoint, output);
         channel.sign_remote(Vec::new()).await.unwrap();
         let ready = Operation::Ready {
             remote_point: derive_peer_point(1),

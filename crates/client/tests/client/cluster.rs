@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
-use bitcoin::{OutPoint, TxOut};
+use bitcoin::{OutPoint, Transaction, TxOut};
 use lnquorum_client::{Client, ClientOptions, MemoryLog, ResponseSender, VoterLink};
 use lnquorum_crypto::{
     GroupCommitments, GroupKeys, IdentityKey, KeyLabel, PublicIdentity, SharedKey, Threshold,
@@ -30,7 +30,10 @@ pub const NOW_S: u64 = 1_800_000_000;
 type Hook = Box<dyn Fn(&Request, Response) -> Option<Response> + Send>;
 
 #[derive(Default)]
-pub struct TestLedger(pub Mutex<BTreeMap<OutPoint, TxOut>>);
+pub struct TestLedger {
+    pub outputs: Mutex<BTreeMap<OutPoint, TxOut>>,
+    pub spends: Mutex<BTreeMap<OutPoint, Arc<Transaction>>>,
+}
 
 pub struct TestCluster {
     pub cluster: Arc<Cluster>,
@@ -69,13 +72,16 @@ impl LedgerView for TestLedger {
 
     fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
         Some(ConfirmedOutput {
-            output: self.0.lock().get(outpoint)?.clone(),
+            output: self.outputs.lock().get(outpoint)?.clone(),
             depth: 6,
         })
     }
 
-    fn get_spend(&self, _: &OutPoint) -> Option<ConfirmedSpend> {
-        None
+    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+        Some(ConfirmedSpend {
+            transaction: self.spends.lock().get(outpoint)?.clone(),
+            depth: 1,
+        })
     }
 }
 

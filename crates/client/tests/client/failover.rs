@@ -3,7 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::absolute::LockTime;
+use bitcoin::transaction::Version;
+use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
 use futures::future::try_join_all;
+use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClientError, MemoryLog, StepRequest};
 use lnquorum_protocol::{
     Act, ChargeSubject, CoordinatorSignature, Epoch, Evidence, Operation, PAYMENT_SLOT, Payment,
@@ -161,6 +165,96 @@ async fn logged_route_whose_ticket_the_other_node_used_up_is_abandoned() {
     let client = cluster.start_node(&log).await;
     let state = client.resume_slot(PAYMENT_SLOT).await.unwrap().state;
     assert!(state.payments.find_entry(&payment.payment_hash).is_none());
+}
+
+/// Confirms a close of `channel`, and a spend of its output that reveals `preimage`.
+fn confirm_preimage(cluster: &TestCluster, channel: &TestChannel, preimage: [u8; 32]) {
+    let state = channel.get_state();
+    let mut outpoint = state.get_channel().unwrap().parameters().funding_outpoint;
+    for witness in [Witness::new(), Witness::from_slice(&[preimage; 5])] {
+        let transaction = Arc::new(Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: vec![TxIn {
+                previous_output: outpoint,
+                witness,
+                ..TxIn::default()
+            }],
+            output: vec![TxOut::NULL],
+        });
+        (cluster.ledger.spends.lock()).insert(outpoint, transaction.clone());
+        outpoint = OutPoint::new(transaction.compute_txid(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_confirms() {
+    const PREIMAGE: [u8; 32] = [9; 32];
+    const VOTERS: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
+    for (vote_count, is_claimed) in [(0, true), (2, true), (0, false), (3, false)] {
+        let (cluster, log, channel) = start_with_channel(2).await;
+        let build_payment = |payment_hash| {
+            let approval = cluster.approve_act(Act::Pay(Payment {
+                payment_hash,
+                amount_msat: 1000,
+                fee_limit_msat: 0,
+            }));
+            Operation::AddPayment(Box::new(Arc::unwrap_or_clone(approval)))
+        };
+        let payment_hash = compute_payment_hash(&PREIMAGE);
+        let route = Route {
+            slot: channel.slot,
+            ticket: 1000,
+            amount_msat: 1000,
+            cltv_expiry: HEIGHT + 100,
+        };
+        for (slot, operation) in [
+            (PAYMENT_SLOT, build_payment(payment_hash)),
+            (
+                PAYMENT_SLOT,
+                Operation::RoutePayment {
+                    payment_hash,
+                    route,
+                },
+            ),
+            (channel.slot, Operation::CancelTicket(route.ticket)),
+        ] {
+            let request = build_request(slot, vec![operation]);
+            channel.client.submit(request).await.unwrap();
+        }
+        let build_unroute = || {
+            build_request(
+                PAYMENT_SLOT,
+                vec![Operation::UnroutePayment {
+                    payment_hash,
+                    route,
+                }],
+            )
+        };
+        crash_during_step(
+            &cluster,
+            &channel.client,
+            build_unroute(),
+            &VOTERS[..vote_count],
+        )
+        .await;
+        if is_claimed {
+            confirm_preimage(&cluster, &channel, PREIMAGE);
+        }
+        set_reachable(&cluster, &VOTERS);
+
+        let client = cluster.start_node(&log).await;
+        let state = client.resume_slot(PAYMENT_SLOT).await.unwrap().state;
+        let entry = state.payments.find_entry(&payment_hash).unwrap();
+        let is_routed = entry.parts.contains(&route);
+        assert_eq!(is_routed, vote_count < 3, "vote_count {vote_count}");
+        if is_routed {
+            let result = client.submit(build_unroute()).await;
+            assert_eq!(result.is_err(), is_claimed, "{result:?}");
+        }
+        let request = build_request(PAYMENT_SLOT, vec![build_payment([1; 32])]);
+        client.submit(request).await.unwrap();
+    }
 }
 
 /// Needs no restart and no false report: two voters crash, which P8 allows.

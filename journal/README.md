@@ -59,6 +59,8 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Admission control](overload.md)
 - [The gateway's contract](gateway-contract.md)
 - [One gateway call for a step](gateway-one-call.md)
+- [The resolver behind the gateway](gateway-resolver.md)
+- [The history of the balances](accounting.md)
 
 ## Voters and storage
 
@@ -90,6 +92,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Waiting for the peer's messages, with merged steps](merged-step-latency.md)
 - [Bytes written](bytes-written.md)
 - [A channel with 966 HTLCs, and the cost of the simulated peers](full-channel.md)
+- [The node's serial bottlenecks](node-bottlenecks.md)
 
 ## Tests
 
@@ -106,3 +109,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of merged steps and close ballots](ballot-review.md)
 - [Review of decisions, forwards, allowances and invoices](failover-review.md)
 - [Review of the thin node and the other throughput changes](throughput-review.md)
+- [Review of rotation and the relay](rotation-review.md)

@@ -109,4 +109,5 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of merged steps and close ballots](ballot-review.md)
 - [Review of decisions, forwards, allowances and invoices](failover-review.md)
 - [Review of the thin node and the other throughput changes](throughput-review.md)
+- [Review of the allowlist, the gateway's resolver, the history and the last fixes](late-changes-review.md)
 - [Review of rotation and the relay](rotation-review.md)

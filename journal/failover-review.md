@@ -33,7 +33,7 @@ These were settled by reading.
 
 - A step that all voters refuse stays in the log, and after a decision at the voters too. On slot 0 that takes an
   `UnroutePayment` whose preimage confirms between the node's check and the votes. Forwards then stop until the table
-  is moved, and approved payments for good.
+  is moved, and approved payments for good. A [later review](late-changes-review.md) reproduced this, and fixed the undecided case.
 - If the incoming channel is closing, or behind the gateway, an unreported route can still close its outgoing channel.
 - A restored receipt counts a removed part as settled. If the node stops between the receipt and the record, another
   host fails only some parts, and the first returns, it releases the preimage for the rest. A node that is lost while

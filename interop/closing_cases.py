@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checks import require_true
 from cluster import Cluster, mine_until
+from node_actions import suspend_confirmations
 from peer import PEER
 from registry import register_node_case
 from wire_channel import CLOSING_COMPLETE, ERROR, SHUTDOWN, UPDATE_FAIL, WARNING, WireChannel, prefix_u16_length
@@ -83,13 +84,19 @@ def refuse_closing_sig_with_other_terms(cluster: Cluster) -> None:
 def keep_mutual_close_after_error(cluster: Cluster) -> None:
     """BOLT 5: an error after a mutual close does not replace it. One before it closes the channel by force."""
     closed, unclosed = open_wire_channel(cluster, 400_000_000), open_wire_channel(cluster, 400_000_000)
+    # The cluster also mines on a timer, and a confirmed mutual close sets close_reason.
+    suspend_confirmations(cluster, 1)
     closed.send_shutdown()
     txid = closed.obtain_closing(200)[::-1].hex()
     unclosed.send_shutdown()
     unclosed.expect_message(CLOSING_COMPLETE)
-    for channel in (closed, unclosed):
-        channel.send_message(ERROR, channel.channel_id, prefix_u16_length(b"unknown channel"))
-        channel.check_connection()
-    require_true(get_summary(closed)["close_reason"] is None, "the error has failed the closed channel")
+    closed.send_message(ERROR, closed.channel_id, prefix_u16_length(b"unknown channel"))
+    closed.check_connection()
+    unclosed.send_message(ERROR, unclosed.channel_id, prefix_u16_length(b"unknown channel"))
+    unclosed.expect_message(ERROR)
+    unclosed.check_connection()
+    close_reason = get_summary(closed)["close_reason"]
+    require_true(close_reason is None, f"the closed channel has failed: {close_reason}")
+    cluster.call_ledger("simsetbehavior", {})
     mine_until(cluster, unclosed.is_funding_spent, "the force close", 1)
     require_true(cluster.call_ledger("simgettransaction", txid)["height"], "the mutual close has not confirmed")

@@ -24,6 +24,8 @@ from peer import build_addition
 from taproot import encode_output, hash_bytes
 
 PROTO_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/gateway/proto"
+# The most blocks that the node must read within one TIMEOUT_S.
+BATCH_BLOCK_COUNT = 144
 
 
 class Cluster:
@@ -142,8 +144,9 @@ class Cluster:
 
     def mine_and_wait(self, block_count: int) -> None:
         """Mines `block_count` blocks, and waits until the reference node has them."""
-        self.call_ledger("simmine", block_count)
-        self.wait_for_node_height()
+        for mined_count in range(0, block_count, BATCH_BLOCK_COUNT):
+            self.call_ledger("simmine", min(BATCH_BLOCK_COUNT, block_count - mined_count))
+            self.wait_for_node_height()
 
     def fund_script(self, script: bytes, amount_sat: int) -> tuple[bytes, int]:
         txid, index = self.call_ledger("simfund", [{"value": amount_sat, "script_pubkey": script.hex()}])[0].split(":")

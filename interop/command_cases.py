@@ -48,7 +48,8 @@ def cancel_refused_funding(cluster: Cluster) -> None:
     expect_pending_close(channel, "--force")
     cluster.amend_limits("max_funding_fee_sat=50000")
     cluster.restart_node()
-    mine_until(cluster, lambda: get_summary(channel)["phase"] == "closed", "the funding timeout", 200)
+    cluster.mine_and_wait(2_016)
+    wait_until(lambda: get_summary(channel)["phase"] == "closed", "the funding timeout")
     balance_sat = cluster.call_ledger("simgetbalance", get_wallet_script(cluster).hex())
     require_true(balance_sat == 2_000_000, f"expected the deposit of 2000000 sat, got {balance_sat} sat")
 

@@ -138,7 +138,7 @@ def sweep_channel_funded_after_timeout(cluster: Cluster) -> None:
     funding = cluster.call_ledger("getrawtransaction", txid[::-1].hex())
     cluster.call_ledger("simevict", txid[::-1].hex())
     channel.create_funding(txid, index)
-    cluster.call_ledger("simmine", 2_020)
+    cluster.mine_and_wait(2_020)
     wait_until(lambda: get_summary(channel)["phase"] == "closed", "the funding timeout")
     cluster.call_ledger("simminetransactions", [funding, channel.peer.signed_commitments[0].hex()])
     mine_until(cluster, lambda: cluster.call_ledger("simgetbalance", wallet_script) > 399_000, "the sweep", 1)

@@ -28,12 +28,15 @@ def reread_changed_cookie(cluster: Cluster) -> None:
         channel = WireChannel(cluster)
         channel.request_channel()
         channel.fund_channel()
-        proxy.authorization = "none"
+        old_cookie, log_file = proxy.cookie_file.read_text(), cluster.directory / "node.log"
         proxy.cookie_file.unlink()
+        wait_until(lambda: "cannot read cookie_file" in log_file.read_text(), "a read of the deleted cookie file")
+        # The node makes no call without the file. This stands for a call that read it before the deletion.
+        proxy.authorization = "none"
+        proxy.cookie_file.write_text(old_cookie)
         cluster.call_ledger("simmine", 1)
         require_true(proxy.has_refused.wait(TIMEOUT_S), "no call with the old cookie")
         proxy.renew_cookie()
-        channel.socket.settimeout(TIMEOUT_S)
         channel.receive_ready()
 
 

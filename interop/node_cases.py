@@ -106,6 +106,7 @@ def keep_reserve_in_fee_update(cluster: Cluster) -> None:
     channel.send_ready()
     cluster.call_ledger("simsetminfeerate", 25_000)
     cluster.call_ledger("simmine", 1)
+    channel.socket.settimeout(10)
     try:
         [feerate_per_kw] = struct.unpack(">32xI", channel.expect_message(UPDATE_FEE))
     except CheckError as error:

@@ -142,7 +142,7 @@ def forget_channel_of_cancelled_funding(cluster: Cluster) -> None:
     require_true(get_summary(cancelled)["phase"] == "opening", "the node force closes a channel without funding")
     failed.send_message(CHANNEL_REESTABLISH, failed.channel_id, bytes(48), failed.node_id)
     failed.expect_message(ERROR)
-    cluster.call_ledger("simmine", 2_016)
+    cluster.mine_and_wait(2_016)
     wait_until(lambda: {get_summary(channel)["phase"] for channel in (cancelled, failed)} == {"closed"}, "the timeout")
 
 

@@ -7,7 +7,7 @@ import struct
 
 from pyln.proto import wire
 
-from checks import CheckError, Fields
+from checks import TIMEOUT_S, CheckError, Fields
 from cluster import Cluster
 from peer import CONFIG, KEY_NAMES, NODE, PEER, PEER_SCRIPT, Peer, build_addition, build_fulfillment
 from taproot import Nonce, generate_scalar, multiply_point, prefix_length
@@ -54,7 +54,7 @@ class WireChannel:
 
     def connect_node(self) -> None:
         host, port = self.cluster.config["node"]["peer_listen"].split(":")
-        self.socket = socket.create_connection((host, int(port)), 10)
+        self.socket = socket.create_connection((host, int(port)), TIMEOUT_S)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         status = json.loads(self.cluster.run_command("status", "--json", "--dir", self.cluster.node_directory))
         keys = wire.PublicKey(bytes.fromhex(status["node_id"])), wire.PrivateKey(self.node_key.to_bytes(32))

@@ -338,9 +338,17 @@ async fn set_sender_online(fixture: &Fixture, is_online: bool) {
 
 #[tokio::test]
 async fn busy_channel_needs_few_steps_of_the_allowance_table() {
-    let fixture = Fixture::start().await;
+    // A timer gives releases above 1% of the reserve a step of their own. All six allowances
+    // together are for at most 62 forwards, which is below that.
+    let fixture = Fixture::start_with(
+        |options| options.limits.fee_reserve_sat = 10_000 * FORWARD_MSAT / 1000,
+        |_| {},
+    )
+    .await;
     for _ in 0..32 {
         assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
+        // A window needs the credit of the HTLCs that have ended.
+        fixture.wait_until_idle(fixture.incoming, 0).await;
     }
     let record = fixture
         .connect_watchtower()

@@ -39,13 +39,24 @@ pub fn assert_failure(command: &mut Command, expected_text: &str) {
     );
 }
 
+/// Polls `check` until it returns a value.
+#[track_caller]
+pub fn wait_for_value<T>(description: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let mut value = None;
+    wait_until(description, || {
+        value = check();
+        value.is_some()
+    });
+    value.unwrap()
+}
+
 #[track_caller]
 pub fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !is_satisfied() {
         assert!(
             Instant::now() < deadline,
-            "timed out waiting until {description}"
+            "timed out waiting: {description}"
         );
         std::thread::sleep(Duration::from_millis(20));
     }

@@ -16,9 +16,10 @@ use lnquorum_testkit::script::{
 };
 use lnquorum_transport::Endpoint;
 
+use super::Testbed;
 use super::split_close::{AMOUNT_MSAT, start_forwards};
-use super::{Testbed, wait_until};
 use crate::admin::run_audit;
+use crate::command::wait_for_value;
 use crate::onchain::ledger_account::sum_gross_balance_sat;
 
 const HONEST_VOTERS: [VoterIndex; 5] = [2, 3, 4, 5, 6];
@@ -69,7 +70,7 @@ impl Testbed {
     pub(super) fn check_final_balance(&self, scripts: &[ScriptBuf], deposit_sat: u64) {
         let terms = ChannelOptions::default();
         let expected_sat = deposit_sat + 2 * terms.push_msat / 1000;
-        wait_until("the sweep of both channels", || {
+        wait_for_value("the sweep of both channels", || {
             self.mine(4);
             std::thread::sleep(Duration::from_millis(100));
             (self.sum_balances_sat(scripts) + AMOUNT_MSAT / 1000 > expected_sat).then_some(())
@@ -155,7 +156,7 @@ fn close_after_split_vote(is_flooding: bool) {
         hold: step.find_hold(),
     });
     testbed.cluster.start(Process::Watchtower).unwrap();
-    wait_until("the watchtower's first poll", || {
+    wait_for_value("the watchtower's first poll", || {
         let log = std::fs::read_to_string(testbed.cluster.get_log_path(Process::Watchtower));
         log.ok()?.contains("watching channels").then_some(())
     });
@@ -187,7 +188,7 @@ fn close_after_split_vote(is_flooding: bool) {
     });
     // A block makes the watchtower read the close request.
     testbed.mine(1);
-    let closing = wait_until("the watchtower's commitment", || {
+    let closing = wait_for_value("the watchtower's commitment", || {
         let spends = testbed
             .runtime
             .block_on(testbed.ledger.get_spends(&[outpoint]));

@@ -8,8 +8,9 @@ use lnquorum_setup::VoterDirectory;
 use lnquorum_testkit::cluster::Process;
 
 use super::split_close::{confirm_split_close, start_forwards};
-use super::{ALL_VOTERS, Testbed, wait_until};
+use super::{ALL_VOTERS, Testbed};
 use crate::admin::{approve_file, build_external_address, run_audit, run_command};
+use crate::command::wait_for_value;
 use crate::command::{assert_failure, build_command};
 
 const DEVICES: [VoterIndex; 3] = [2, 3, 4];
@@ -49,7 +50,7 @@ impl Testbed {
         let path = directory.display();
         let arguments = format!("recover sweep --dir={path}/recovery --plan={path}/plan");
         self.cluster.spawn("sweep", arguments.split(' ')).unwrap();
-        let status = wait_until("the end of the sweep", || {
+        let status = wait_for_value("the end of the sweep", || {
             self.mine(4);
             std::thread::sleep(std::time::Duration::from_millis(100));
             let sweep = self.cluster.get_child(Process::Other("sweep")).unwrap();

@@ -17,15 +17,15 @@ use super::payments::{APPROVAL_ARGUMENTS, TestPayment};
 use super::proxy::Sender;
 use crate::admin::approve_act;
 
-const SET_DEFAULT_FEE: &str = "fees set --base-msat 1001 --proportional-ppm 250";
+pub const SET_DEFAULT_FEE: &str = "fees set --base-msat 1001 --proportional-ppm 250";
 /// That policy's fee for [`FORWARD_MSAT`].
-const FEE_MSAT: u64 = 3_501;
+pub const FEE_MSAT: u64 = 3_501;
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
 
 /// The balances that are not 0, by account and channel id.
 type Balances = BTreeMap<(AccountKind, Option<String>), i64>;
 
-async fn send_with_fee(fixture: &Fixture, fee_msat: u64, resolution: Resolution) -> u64 {
+pub async fn send_with_fee(fixture: &Fixture, fee_msat: u64, resolution: Resolution) -> u64 {
     let mut payment = fixture.build_forward(resolution).await;
     payment.amount_msat += fee_msat;
     fixture.send_payment(payment).await
@@ -37,7 +37,7 @@ async fn restart_node(fixture: &mut Fixture) {
     fixture.wait_for_watchtower_state(true).await;
 }
 
-async fn assert_required_fee(fixture: &Fixture, fee_msat: u64) {
+pub async fn assert_required_fee(fixture: &Fixture, fee_msat: u64) {
     for (fee_msat, expected) in [
         (fee_msat - 1, HtlcChange::Failed),
         (fee_msat, HtlcChange::Fulfilled),
@@ -84,12 +84,12 @@ async fn forward_must_pay_the_fee_of_its_outgoing_channel() {
     assert_required_fee(&fixture, FEE_MSAT).await;
 }
 
-async fn read_history(fixture: &Fixture, range: &str) -> Vec<HistoryEntry> {
+pub async fn read_history(fixture: &Fixture, range: &str) -> Vec<HistoryEntry> {
     let output = fixture.run_command(&format!("history --json{range}")).await;
     serde_json::from_str(&output.unwrap()).unwrap()
 }
 
-fn sum_entries(entries: &[HistoryEntry]) -> Balances {
+pub fn sum_entries(entries: &[HistoryEntry]) -> Balances {
     let mut balances = Balances::new();
     for entry in entries {
         let channel_id =

@@ -1,6 +1,6 @@
 //! The reference node on a running cluster, with simulated peers.
 
-mod accounting;
+pub mod accounting;
 mod backups;
 pub mod connections;
 mod failover;

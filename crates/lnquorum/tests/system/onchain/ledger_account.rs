@@ -46,7 +46,7 @@ pub fn find_output(report: &TransactionReport, amount_sat: u64) -> OutPoint {
 
 /// Returns the balance of `scripts`, plus the fees of our transactions, less the
 /// anchors that those spend. Ours are the transactions with a taproot input but the commitments,
-/// which spend `funding_sat`.
+/// which spend `funding_sat` by the key path.
 pub async fn sum_gross_balance_sat(
     ledger: &LedgerClient,
     scripts: &[ScriptBuf],
@@ -63,7 +63,9 @@ pub async fn sum_gross_balance_sat(
             let spent: Vec<(u64, bool)> = (transaction.input.iter())
                 .filter_map(|input| outputs.get(&input.previous_output).copied())
                 .collect();
-            let is_commitment = spent.iter().any(|(sat, _)| *sat == funding_sat);
+            // The funder's output on a zero-fee commitment can also have `funding_sat`.
+            let is_commitment = transaction.input[0].witness.len() == 1
+                && spent.iter().any(|(sat, _)| *sat == funding_sat);
             let is_ours = !is_commitment && spent.iter().any(|(_, is_taproot)| *is_taproot);
             if is_ours {
                 let report = ledger.get_transaction(txid).await.unwrap().unwrap();

@@ -19,12 +19,15 @@ use lnquorum_testkit::peers::{
 use super::snapshot::*;
 use super::{DAILY_LIMIT_SAT, EXPECTED_FILE, PAYMENT_MSAT};
 use crate::admin::run_command;
+use crate::node::accounting::{SET_DEFAULT_FEE, read_history, send_with_fee};
 use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, wait_until};
 use crate::node::proxy::Sender;
 
 const OUTPUT_VARIABLE: &str = "LNQUORUM_FIXTURE_DIRECTORY";
 /// Every approval has expired when the generator ends, so the tests do not depend on the date.
 const LIFETIME_S: u64 = 10;
+/// The routing fee of each settled forward. It keeps the balances at whole satoshis.
+const EARNED_FEE_MSAT: u64 = 4_000;
 const VOTER_NAMES: [&str; 4] = ["device0", "device1", "device2", "witness0"];
 
 #[tokio::test]
@@ -93,7 +96,8 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
     fixture.outgoing = fixture.open_from_peer(1).await;
     // Enough revocations for one sealed page and an incomplete one.
     while fixture.describe_peer(fixture.outgoing).await.local_number <= SECRETS_PER_PAGE {
-        run_forward(fixture, Resolution::Fail).await;
+        let payment_id = fixture.send_forward(Resolution::Fail).await;
+        fixture.wait_for_outcome(payment_id).await;
     }
     // A clean stop empties the journals, which keeps the files small.
     for process in (0..4).map(Process::Voter) {
@@ -101,9 +105,18 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
     }
     fixture.cluster.stop(Process::Node).unwrap();
     fixture.start_node().await;
+    // The override lets the forwards in flight pass without a fee.
+    let set_override = format!(
+        "fees set --channel-id {} --base-msat 0 --proportional-ppm 0",
+        fixture.outgoing
+    );
+    for arguments in [SET_DEFAULT_FEE, &set_override] {
+        fixture.run_command(arguments).await.unwrap();
+    }
     for _ in 0..3 {
         wait_until_idle(fixture, 1, 0).await;
-        let outcome = run_forward(fixture, Resolution::Fulfill).await;
+        let payment_id = send_with_fee(fixture, EARNED_FEE_MSAT, Resolution::Fulfill).await;
+        let outcome = fixture.wait_for_outcome(payment_id).await;
         assert_eq!(outcome, HtlcChange::Fulfilled);
     }
     wait_until_idle(fixture, 1, 0).await;
@@ -143,6 +156,7 @@ async fn run_traffic(fixture: &mut Fixture) -> Expected {
         invoice_hash: invoice.payment_hash,
         opening_channel_id: opening.channel_id.0,
         funding_txid: opening.funding_txid,
+        history: read_history(fixture, "").await,
     };
     fixture.cluster.kill(Process::Voter(0));
     fixture.cluster.kill(Process::Node);
@@ -235,11 +249,6 @@ async fn pay_under_daily_limit(fixture: &Fixture) -> [u8; 32] {
     })
     .await;
     payment_hash
-}
-
-async fn run_forward(fixture: &Fixture, resolution: Resolution) -> HtlcChange {
-    let payment_id = fixture.send_forward(resolution).await;
-    fixture.wait_for_outcome(payment_id).await
 }
 
 async fn wait_until_idle(fixture: &Fixture, incoming_count: usize, outgoing_count: usize) {

@@ -10,6 +10,7 @@ use lnquorum_admin::audit::AuditReport;
 use lnquorum_channel::ANCHOR_SAT;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_crypto::PointId;
+use lnquorum_node::control::{AccountKind, EntryKind, HistoryEntry};
 use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Operation, PointEvidence, PointProposal, Sharing, StoredRecord};
@@ -25,6 +26,7 @@ use super::snapshot::*;
 use super::{EXPECTED_FILE, PAYMENT_MSAT};
 use crate::admin::run_command;
 use crate::command::EXECUTABLE;
+use crate::node::accounting::{FEE_MSAT, assert_required_fee, read_history, sum_entries};
 use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use crate::onchain::ledger_account::*;
 
@@ -66,6 +68,7 @@ macro_rules! define_tests {
 
 define_tests!(format_2, 2);
 define_tests!(format_3, 3);
+define_tests!(format_4, 4);
 
 fn get_path(format: u8, name: &str) -> PathBuf {
     Path::new(FIXTURE_DIRECTORY).join(format!("format-{format}/{name}"))
@@ -291,6 +294,36 @@ async fn resume_running_cluster(format: u8, has_rotation: bool) {
     let output = run_command(fixture.cluster.directory(), "audit --dir . --json");
     let report: AuditReport = serde_json::from_str(&output).unwrap();
     assert!(report.release_count > 0 && report.is_clean(), "{report}");
+    if format >= 4 {
+        check_history(&fixture, &expected.history).await;
+        // The stored override has let the forwards above pass without the stored default fee.
+        let unset = format!("fees unset --channel-id {}", fixture.outgoing);
+        fixture.run_command(&unset).await.unwrap();
+        assert_required_fee(&fixture, FEE_MSAT).await;
+    }
+}
+
+/// The history must have each of `stored_entries` once, and sum to the open channels' balances.
+async fn check_history(fixture: &Fixture, stored_entries: &[HistoryEntry]) {
+    for summary in fixture.wait_until_both_idle(0).await {
+        let account = (AccountKind::Channel, Some(summary.channel_id.to_string()));
+        wait_until("a history that sums to the channel's balance", async || {
+            let sum_msat = sum_entries(&read_history(fixture, "").await)[&account];
+            (sum_msat == summary.local_balance_msat as i64).then_some(())
+        })
+        .await;
+    }
+    for kind in [EntryKind::Deposit, EntryKind::Payment, EntryKind::ForwardIn] {
+        assert!(
+            stored_entries.iter().any(|entry| entry.kind == kind),
+            "{kind:?}"
+        );
+    }
+    let entries = read_history(fixture, "").await;
+    for stored in stored_entries {
+        let match_count = entries.iter().filter(|entry| *entry == stored).count();
+        assert_eq!(match_count, 1, "{stored:?} in {entries:?}");
+    }
 }
 
 async fn resume_recovery(format: u8) {
@@ -328,7 +361,9 @@ async fn resume_recovery(format: u8) {
     let funding = ledger.get_transaction(expected.funding_txid).await;
     let funding_outpoint = find_output(&funding.unwrap().unwrap(), FUNDING_SAT);
     let commitment = confirm_spend(&ledger, funding_outpoint).await;
-    let commitment_cost_sat = commitment.fee.to_sat() + ANCHOR_SAT;
+    let is_zero_fee = format >= 4;
+    assert_eq!(commitment.fee.to_sat() == 0, is_zero_fee);
+    let commitment_cost_sat = commitment.fee.to_sat() + if is_zero_fee { 0 } else { ANCHOR_SAT };
     let channels = [&expected.incoming, &expected.outgoing, &expected.closing];
     let channels_msat: u64 = channels.iter().map(|channel| channel.balance_msat).sum();
     assert_eq!(

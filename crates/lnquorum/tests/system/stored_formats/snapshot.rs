@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bitcoin::Txid;
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use lnquorum_node::control::HistoryEntry;
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, KEY_FILE, Name, VoterConfig};
 use lnquorum_setup::{read_toml, write_toml};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
@@ -53,6 +54,9 @@ pub struct Expected {
     #[serde(with = "hex")]
     pub opening_channel_id: [u8; 32],
     pub funding_txid: Txid,
+    /// The node's history, from format 4 on.
+    #[serde(default)]
+    pub history: Vec<HistoryEntry>,
 }
 
 /// A peer's view of a channel.

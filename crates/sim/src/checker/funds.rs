@@ -1,7 +1,7 @@
 //! Our funds on the ledger, and a bound on each fee that we pay. It uses no product code.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid};
@@ -37,6 +37,8 @@ pub(crate) struct Funds {
     /// The highest feerate that the ledger has required or estimated.
     peak_sat_per_vb: Cell<u64>,
     has_contest: Cell<bool>,
+    /// By confirmed commitment, the amounts of the routes into its channel that have no output on it.
+    uncommitted_routes_sat: RefCell<BTreeMap<Txid, Vec<u64>>>,
 }
 
 impl Simulation {
@@ -74,6 +76,7 @@ impl Funds {
             deposit_txids: RefCell::default(),
             peak_sat_per_vb: Cell::new(1),
             has_contest: Cell::default(),
+            uncommitted_routes_sat: RefCell::default(),
         }
     }
 
@@ -104,6 +107,12 @@ impl Funds {
     /// blocks although it pays the estimate, so its fee may rise to half of the HTLCs at stake.
     pub fn record_contest(&self) {
         self.has_contest.set(true);
+    }
+
+    /// Records the routes into the channel of `commitment_txid` that have no output on it. The peer
+    /// may hold their HTLCs on its own commitment, so an anchor spend has them at stake too.
+    pub fn record_uncommitted_routes(&self, commitment_txid: Txid, amounts_sat: Vec<u64>) {
+        (self.uncommitted_routes_sat.borrow_mut()).insert(commitment_txid, amounts_sat);
     }
 
     pub fn has_contest(&self) -> bool {
@@ -185,9 +194,10 @@ impl Funds {
         reports
     }
 
-    /// An anchor spend also pays for its commitment, and has that commitment's HTLCs at stake.
+    /// An anchor spend also pays for its commitment, and has that commitment's HTLCs and
+    /// [uncommitted routes](Self::record_uncommitted_routes) at stake.
     fn compute_max_fee_sat(&self, transaction: &Transaction) -> u64 {
-        let (mut vsize, mut outputs_at_stake) = (transaction.vsize(), Vec::new());
+        let (mut vsize, mut values_at_stake_sat) = (transaction.vsize(), Vec::new());
         for (parent, output) in transaction.input.iter().map(|input| self.get_source(input)) {
             if self.is_ours(&output) {
                 // The child of a funding transaction pays for both.
@@ -195,13 +205,16 @@ impl Funds {
             } else if output.value.to_sat() <= ANCHOR_SAT {
                 let replaces_pin = self.has_contest() && find_shared_anchor(&parent).is_some();
                 vsize += parent.vsize() + usize::from(replaces_pin) * MAX_CHILD_VSIZE;
-                outputs_at_stake.extend(parent.output);
+                values_at_stake_sat
+                    .extend(parent.output.iter().map(|output| output.value.to_sat()));
+                let routes_sat = self.uncommitted_routes_sat.borrow();
+                values_at_stake_sat
+                    .extend(routes_sat.get(&parent.compute_txid()).into_iter().flatten());
             } else {
-                outputs_at_stake.push(output);
+                values_at_stake_sat.push(output.value.to_sat());
             }
         }
-        let stake_sat: u64 = (outputs_at_stake.iter())
-            .map(|output| output.value.to_sat())
+        let stake_sat: u64 = (values_at_stake_sat.into_iter())
             .filter(|value_sat| self.has_contest() && HTLC_VALUES_SAT.contains(value_sat))
             .sum();
         let sat_per_vb =

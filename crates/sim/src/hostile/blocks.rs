@@ -1,8 +1,9 @@
 //! Blocks that pass while the real watchtower runs, and the resolution of both channels.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{OutPoint, Transaction, Txid};
 use lnquorum_channel::{OutputKind, Side};
 use lnquorum_protocol::Slot;
 use tokio::time::sleep;
@@ -148,6 +149,13 @@ impl Adversary {
                 .confirmed_points
                 .insert(slot, content.per_commitment_point))
             .is_none();
+            if is_new {
+                self.record_uncommitted_routes(
+                    slot,
+                    close.commitment.txid,
+                    &close.commitment.output_kinds,
+                );
+            }
             if is_new && is_revoked {
                 self.simulation
                     .count_event("closes/breaches of the adversary");
@@ -170,6 +178,33 @@ impl Adversary {
             self.balance.record_close(slot, content, &claimed, is_swept);
         }
         self.check_balance();
+    }
+
+    /// Shows the fee checker the certified routes into `slot` that have no HTLC in `output_kinds`.
+    /// Routes that share a ticket count once.
+    fn record_uncommitted_routes(
+        &self,
+        slot: Slot,
+        commitment_txid: Txid,
+        output_kinds: &[OutputKind],
+    ) {
+        let mut amounts_sat = BTreeMap::new();
+        for state in CHANNEL_SLOTS
+            .into_iter()
+            .flat_map(|slot| self.node.get_state(slot))
+        {
+            for (_, route) in state.list_routes() {
+                let has_output = output_kinds.iter().any(|kind| {
+                    matches!(kind, OutputKind::Htlc(htlc) if htlc.offerer == Side::Local && htlc.amount_msat == route.amount_msat)
+                });
+                if route.slot == slot && !has_output {
+                    amounts_sat.insert(route.ticket, route.amount_msat / 1000);
+                }
+            }
+        }
+        tracing::debug!(slot, ?amounts_sat, "uncommitted routes by ticket");
+        (self.simulation.funds)
+            .record_uncommitted_routes(commitment_txid, amounts_sat.into_values().collect());
     }
 
     /// Returns who has taken `outpoint` for good. With `is_revocable`, the peer's spend is an HTLC

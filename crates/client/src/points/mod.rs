@@ -1,5 +1,6 @@
 //! Our per-commitment points: each slot's queue, and the batches that fill the queues ahead.
 
+mod staleness;
 mod sums;
 mod terms;
 mod warming;

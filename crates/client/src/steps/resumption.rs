@@ -31,9 +31,10 @@ impl StepDriver {
             };
             let header = step.header;
             let is_optional = self.proposer.allows_any_step(header.sequence);
-            if (is_optional && self.client.should_abandon_step(&step))
-                || !Box::pin(self.finish_step(step)).await?
-            {
+            let is_abandoned = is_optional
+                && (self.client.should_abandon_step(&step)
+                    || Box::pin(self.client.has_stale_point(&step)).await?);
+            if is_abandoned || !Box::pin(self.finish_step(step)).await? {
                 (self.entry.data.lock().pending_steps).retain(|step| step.header != header);
                 abandoned_headers.push(header);
                 if !is_optional {

@@ -86,6 +86,16 @@ fn seed_replays_a_run_exactly() {
     }
 }
 
+/// In these seeds, a node starts after a rotation on a log that the rotation did not drain.
+#[test]
+fn logged_revocation_from_before_a_rotation_closes_no_channel() {
+    for seed in [19211, 38096, 40734, 68904, 71963, 78973] {
+        let report = run_seeds(seed..seed + 1, 1);
+        assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
+        assert!(report.event_counts.get("rotations/completed") > Some(&0));
+    }
+}
+
 /// Searches the seeds of the real node. See [`search_seeds`].
 #[test]
 #[ignore = "takes minutes unless a mutation makes it fail"]

@@ -53,6 +53,11 @@ impl Adversary {
             )?);
             watchtower = Some(simulation.start_watchtower().await?);
             simulation.sleep_between(0..=6_000).await;
+            // A reservation needs all devices, and `HostileLinks` gets no response during a sync.
+            let is_syncing = |voter| simulation.get_machine(voter).syncing_writes.is_some();
+            while simulation.plan.list_voters().any(is_syncing) {
+                simulation.sleep_between(1..=1).await;
+            }
         }
         let refunded_slot = simulation.choose(&CHANNEL_SLOTS);
         let [first, second] = CHANNEL_SLOTS.map(|slot| {

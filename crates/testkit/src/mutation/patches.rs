@@ -63,9 +63,9 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     ),
     // The resolver takes no deadline from a step whose certificate may be hidden.
     (
-        "crates/onchain/src/slot_index.rs",
-        "!record.pending_steps.is_empty()",
-        r#"!record.pending_steps.is_empty() && !lnquorum_protocol::is_mutated("no_pending_deadline")"#,
+        "crates/onchain/src/record.rs",
+        "certified.chain(pending_updates",
+        r#"certified.chain(pending_updates.filter(|_| !lnquorum_protocol::is_mutated("no_pending_deadline"))"#,
     ),
     // A route whose ticket is unused gives its outgoing channel no deadline.
     (

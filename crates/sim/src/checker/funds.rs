@@ -39,6 +39,8 @@ pub(crate) struct Funds {
     has_contest: Cell<bool>,
     /// By confirmed commitment, the amounts of the routes into its channel that have no output on it.
     uncommitted_routes_sat: RefCell<BTreeMap<Txid, Vec<u64>>>,
+    /// By revoked balance output, the height from which the fee of its penalty may rise.
+    escalation_heights: RefCell<BTreeMap<OutPoint, u32>>,
 }
 
 impl Simulation {
@@ -76,6 +78,7 @@ impl Funds {
             deposit_txids: RefCell::default(),
             peak_sat_per_vb: Cell::new(1),
             has_contest: Cell::default(),
+            escalation_heights: RefCell::default(),
             uncommitted_routes_sat: RefCell::default(),
         }
     }
@@ -113,6 +116,12 @@ impl Funds {
     /// may hold their HTLCs on its own commitment, so an anchor spend has them at stake too.
     pub fn record_uncommitted_routes(&self, commitment_txid: Txid, amounts_sat: Vec<u64>) {
         (self.uncommitted_routes_sat.borrow_mut()).insert(commitment_txid, amounts_sat);
+    }
+
+    /// Records the peer's balance on a revoked commitment. A penalty that confirms at or after
+    /// `escalation_height` has it at stake.
+    pub fn record_revoked_balance(&self, outpoint: OutPoint, escalation_height: u32) {
+        (self.escalation_heights.borrow_mut()).insert(outpoint, escalation_height);
     }
 
     pub fn has_contest(&self) -> bool {
@@ -169,7 +178,7 @@ impl Funds {
         }
         for report in self.list_paid_transactions(own_channels) {
             let fee_sat = report.fee.to_sat();
-            let max_fee_sat = self.compute_max_fee_sat(&report.transaction);
+            let max_fee_sat = self.compute_max_fee_sat(&report);
             Property::Balance.require(
                 fee_sat <= max_fee_sat,
                 format_args!(
@@ -196,7 +205,8 @@ impl Funds {
 
     /// An anchor spend also pays for its commitment, and has that commitment's HTLCs and
     /// [uncommitted routes](Self::record_uncommitted_routes) at stake.
-    fn compute_max_fee_sat(&self, transaction: &Transaction) -> u64 {
+    fn compute_max_fee_sat(&self, report: &TransactionReport) -> u64 {
+        let transaction = &report.transaction;
         let (mut vsize, mut values_at_stake_sat) = (transaction.vsize(), Vec::new());
         for (parent, output) in transaction.input.iter().map(|input| self.get_source(input)) {
             if self.is_ours(&output) {
@@ -219,7 +229,19 @@ impl Funds {
             .sum();
         let sat_per_vb =
             FEERATE_FACTOR * self.peak_sat_per_vb.get() + REPLACEMENT_MARGIN_SAT_PER_VB;
-        (vsize as u64 * sat_per_vb).max(stake_sat / 2)
+        (vsize as u64 * sat_per_vb).max((stake_sat + self.compute_penalty_stake_sat(report)) / 2)
+    }
+
+    /// Sums the [revoked balances](Self::record_revoked_balance) that `report` has at stake.
+    fn compute_penalty_stake_sat(&self, report: &TransactionReport) -> u64 {
+        let heights = self.escalation_heights.borrow();
+        let is_at_stake = |input: &&TxIn| {
+            let height = heights.get(&input.previous_output);
+            self.has_contest() && height.is_some_and(|&height| report.height >= Some(height))
+        };
+        (report.transaction.input.iter().filter(is_at_stake))
+            .map(|input| self.get_source(input).1.value.to_sat())
+            .sum()
     }
 
     /// Returns the transaction and the output that the confirmed `input` spends.

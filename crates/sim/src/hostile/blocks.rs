@@ -25,6 +25,8 @@ const MAX_BATCH_COUNT: usize = 20;
 const BLOCKS_BEFORE_DEADLINE: u32 = 14;
 /// They are mined one by one until this many after it.
 const BLOCKS_AFTER_DEADLINE: u32 = 6;
+/// Within this many blocks of its deadline, each missed block raises the feerate of a claim.
+const ESCALATION_BLOCKS: u32 = 12;
 
 impl Adversary {
     /// Lets blocks pass before the next action: a few, all until a deadline, or a contest delay.
@@ -139,7 +141,7 @@ impl Adversary {
     /// Shows the balance checker the confirmed commitments, and who has taken their outputs.
     pub(super) fn record_closes(&mut self) {
         for slot in CHANNEL_SLOTS {
-            let Some((close, Some(_))) = self.find_close(slot) else {
+            let Some((close, Some(close_height))) = self.find_close(slot) else {
                 continue;
             };
             let content = close.content.clone();
@@ -166,6 +168,12 @@ impl Adversary {
                 let outpoint = close.get_outpoint(vout);
                 match *kind {
                     OutputKind::ToLocal => {
+                        if is_revoked {
+                            self.simulation.funds.record_revoked_balance(
+                                close.get_outpoint(vout),
+                                close_height + CONTEST_DELAY_BLOCKS - ESCALATION_BLOCKS,
+                            );
+                        }
                         is_swept = self.find_claimant(outpoint, false) == Some(Side::Remote)
                     }
                     OutputKind::Htlc(htlc) => {
@@ -180,8 +188,8 @@ impl Adversary {
         self.check_balance();
     }
 
-    /// Shows the fee checker the certified routes into `slot` that have no HTLC in `output_kinds`.
-    /// Routes that share a ticket count once.
+    /// Shows the fee checker the certified and pending routes into `slot` that have no HTLC in
+    /// `output_kinds`. Routes that share a ticket count once.
     fn record_uncommitted_routes(
         &self,
         slot: Slot,
@@ -189,10 +197,11 @@ impl Adversary {
         output_kinds: &[OutputKind],
     ) {
         let mut amounts_sat = BTreeMap::new();
-        for state in CHANNEL_SLOTS
+        let certified = CHANNEL_SLOTS
             .into_iter()
-            .flat_map(|slot| self.node.get_state(slot))
-        {
+            .flat_map(|slot| self.node.get_state(slot));
+        let pending = (self.unfinished_steps.iter()).flat_map(|(step, _)| step.state.clone());
+        for state in certified.chain(pending) {
             for (_, route) in state.list_routes() {
                 let has_output = output_kinds.iter().any(|kind| {
                     matches!(kind, OutputKind::Htlc(htlc) if htlc.offerer == Side::Local && htlc.amount_msat == route.amount_msat)

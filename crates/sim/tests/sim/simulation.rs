@@ -96,6 +96,15 @@ fn logged_revocation_from_before_a_rotation_closes_no_channel() {
     }
 }
 
+/// In these seeds, a claim misses a block near its deadline. Its stake is a certified route, a
+/// pending route and a revoked balance, respectively.
+#[test]
+fn fee_bound_counts_routes_and_revoked_balances() {
+    for seed in [18923, 51339, 91262] {
+        assert_eq!(run_seed(seed).violation, None, "seed {seed}");
+    }
+}
+
 /// Searches the seeds of the real node. See [`search_seeds`].
 #[test]
 #[ignore = "takes minutes unless a mutation makes it fail"]

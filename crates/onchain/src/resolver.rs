@@ -426,12 +426,14 @@ impl<'a> Pass<'a> {
                 .unwrap_or_else(|| record.clone());
             *closing = Closing::identify(record, spend.transaction.clone())?;
         }
-        if let Some(secret) = self
-            .scheduler
-            .get_remote_secret(self.slot)
-            .filter(|_| closing.is_complete())
+        // The secret can arrive after the commitment was identified, in a step that is never certified.
+        if let ClosingKind::Remote { number, .. } = closing.kind
+            && closing.is_complete()
         {
-            closing.apply_secret(secret);
+            let received = self.scheduler.get_remote_secret(self.slot);
+            for secret in record.list_pending_secrets(number).chain(received) {
+                closing.apply_secret(secret);
+            }
         }
         // This also covers a commitment that was revoked after it confirmed.
         if closing.needs_secret(record) {

@@ -105,6 +105,15 @@ fn fee_bound_counts_routes_and_revoked_balances() {
     }
 }
 
+/// In this seed, the watchtower identifies the peer's commitment before it reads the pending step
+/// with that commitment's secret.
+#[test]
+fn secret_in_a_late_pending_step_punishes_a_breach() {
+    let report = run_seeds(21598..21599, 1);
+    assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
+    assert!(report.event_counts.get("closes/confirmed breaches") > Some(&0));
+}
+
 /// Searches the seeds of the real node. See [`search_seeds`].
 #[test]
 #[ignore = "takes minutes unless a mutation makes it fail"]

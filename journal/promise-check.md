@@ -2,6 +2,7 @@
 
 A model that wrote none of the product listed the promises, deployed the cluster by the docs, injected
 faults under load, and checked its own record against each promise. It is not a human audit.
+The [last section](#the-check-of-040) is the check of 0.4.0; the others are of earlier releases.
 
 ## The promises
 
@@ -203,3 +204,89 @@ On the way to 0.1.0:
   says to run `sync`.
 - **The script's first version reported two unexplained closes.** It asked one voter whether a close was
   requested, and that voter had been outside the close quorum. It now asks all.
+
+## The check of 0.4.0
+
+Again by a model that wrote none of the product. Run 1 used `e769ffe`, and run 2 `5156dd3`. **Later commits, which
+include changes to the client and to penalties, were not part of this check.**
+
+### Method
+
+Twelve virtual machines with 4 or 8 cores ran two clusters at once, with the voters 20 ms from the rest. The *fresh* one
+was set up over a relay, with encrypted keys and one device that dials out. The *upgraded* one was set up and loaded on
+`058acfe`, with keyed anchors and two watchtowers, and upgraded under load. Both had the default limits.
+
+Each got the deployed bench: 2,000 channels, 400 arrivals/s for 330 s, and 5% of forwards failed. It made 42 force closes and
+42 breaches during the faults, and 50 of each at the end, after the rotation. It ran on the peers' host, and reached the active node
+through a proxy, so that it survived the node's power losses. Another proxy recorded the peers' commands and events.
+
+| Promise | The bench | A Python script that replays the record |
+|---|---|---|
+| P1 | No broadcast commitment is revoked. `audit` also ran on each of the five devices. | |
+| P2 | Each requested close is on the ledger. | The raw blocks have exactly that many closes. |
+| P3, P5 | The voters have every revocation and secret. | No reconnection lowers the count of acknowledged secrets. Each open channel's numbers, balances and HTLC count equal the peer's. |
+| P4 | No other channel fails, and a forward reaches every peer. | No other channel has an `error`, and no peer reports a violation. |
+| P6 | Balances and penalties. | Balances equal the sum of the recorded changes. No paid forward is failed back. Each revocable output reaches the wallet. |
+| P8 | No stall above 10 s. | The longest pause of each phase is compared with the times of the faults. |
+
+The script detected each of five alterations of its input: a paid forward failed back, an `error`, a lowered count of secrets,
+a lost update and a missing penalty.
+
+### Results
+
+In run 2, **no update was lost, no channel failed, and every audit was clean. On each cluster all 92 closes reached the ledger, and all
+92 breaches were punished.** The records had 119,962 and 115,131 committed changes. The bench still exits with a failure: its one finding
+on each cluster is a stall of 14 s under P8, which is the partition without a quorum.
+
+The cells are: fresh, upgraded. A pause is the longest time without a committed change.
+
+| Fault in run 2 | Refused arrivals | Pause, s | p99 latency, ms |
+|---|---|---|---|
+| none | 0 | 0.06, 0.06 | 170, 196 |
+| the upgrade, with the node stopped for 4 s | 592 | 4.6 | |
+| power loss of two devices, 10 s | 0 | 0.08, 0.06 | 151, 169 |
+| a device and a witness partitioned, 12 s | 0 | 0.13, 0.16 | 401, 431 |
+| four voters partitioned, 14 s | 1,321, 1,372 | 14.4, 14.5 | |
+| power loss of the node, 6 s | 527, 498 | 7.5, 7.3 | |
+| power loss of the voters, the node and the watchtowers, 13 s | 1,183, 1,183 | 14.1, 14.0 | |
+| four failovers with both nodes alive, two after the rotation | 66 to 128 each | 0.7 to 1.6 | |
+| a device stolen, and steps 1 to 4 of the rotation | 0 | 0.08, 0.05 | 182, 194 |
+| step 5 of the rotation | 1,117, 1,863 | **10.4, 18.0** | |
+| power loss of all of them again, on the new keys, 15 s | 1,363, 1,325 | 16.1, 15.6 | |
+| 50 closes and 50 breaches | 2, 2 | 0.07, 0.08 | 210, 208 |
+
+**The rotation misses its target of no refusal and no arrival above 2 s.** In run 1 it paused for 7.3 and 7.9 s. Of the 18 s,
+10.4 passed between the drain's accepted epoch and the first voter's pause, against 1.2 s on the other cluster. The cause is not established.
+
+The stolen device was restarted with its old keys after the rotation. The one that dials out logged that the coordinators refuse its key.
+
+Three arrivals of the four loads show 36 to 100 s. Each began within 1.4 s before a batch of closes and breaches, and ended about when the bench
+reconnected to the restarted node. So they appear to be late reports for closed channels; that was not confirmed.
+
+### Set-up and the stolen device
+
+| Procedure | Commands | On one host | File copies |
+|---|---|---|---|
+| set-up, steps 1 to 5, for 11 participants | 24, of which 11 are backups; 12 confirmations | 2; 3 with the relay or the roster | 0 |
+| rotation, steps 1 to 7, with a failover host | 48, of which 12 are backups | 5 on a voter; 6 with the roster or the replacement's start | 0 |
+
+Scripts ran the documented commands, and in run 2 each succeeded at its first attempt. The departures were: the full binary under the name
+`lnquorum-device`; no installation, service user or systemd; other ports; a simulated ledger; and an address for the operator, because the bench
+reads every voter. Fingerprints were compared between the hosts in the set-up, but in the rotation each host took its own from `setup show`.
+The replacement shared a watchtower's host. The failover host's backup was one file copy.
+
+Not checked: P7; liars, collusion and a hostile node; the combined audit; a power loss during the upgrade or the rotation; full or erased disks;
+the other runbook entries; and the on-chain claim of a paid forward whose incoming channel had closed, of which run 2 had five.
+
+### Failures found
+
+- **`rotation join` made a fenced node take over again,** in a rehearsal on one machine. The new manifest restarted the
+  replaced process, which fenced the active one. `e769ffe` keeps it idle, and both runs exercised that.
+- **The deployed bench read the voters with the keys from before the rotation.** `339d075` reloads them.
+- **Run 1 failed P2: 6 of 92 closes were missing on each cluster.** Its other checks passed as in run 2. The fault was the test's. After each of three power losses, the bench
+  sent two closes into the proxy's dead connection. The client reports that as pending, and the bench does not repeat it. In run 2 the proxy
+  logged six unanswered requests on each cluster, and repeated only those. Four that the node itself answered as pending completed without
+  a repeat. The seed and the load were the same, and a second model read the repeating code.
+- **The script first reported every channel as unusable in run 2,** because it ran after the peers had exited. It now requires the phase `ready`;
+  no second model read that change. The bench's forward to every peer covers usability.
+- **The docs omitted two things:** a replacement that dials out does not know the failover host, and `audit` cannot read a running voter without `listen`.

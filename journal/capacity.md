@@ -34,3 +34,19 @@ It would save about a fifth of the node. But witnesses vote without that check, 
 signature would leave a locked step that can never be certified, and with a merged step the close would need a ballot. Any
 peer could then reach a state that today takes a hostile node, with forwards of other channels in that step. There was no
 time to show in the simulation that they are all failed back or settled.
+
+## With the thin node
+
+**The target is still missed.** Twelve virtual machines had 100,000 channels, 20 ms round trips and two watchtowers. The node and the voters had 8 cores.
+The fee reserve was 300,000,000 sat. The hosts were shared and took up to 3.7 cores from a machine. The worst machines were replaced between runs.
+
+| Build | Result |
+|---|---|
+| `6ec4a62`, stages of 20 s | The p99 was 135 to 149 ms at 1,000/s, and 201 to 227 ms at 2,000/s. At 3,000/s it was 508 ms or more, with refusals. The limit was about 3,100/s, at 1.45 ms of CPU on the node and 2.0 ms on a device. The checks passed. |
+| `0d4bb23`, while the host took 2 cores from the node | The p99 was 426 to 537 ms at 2,000/s, and the limit about 2,600/s. |
+| a third run | Its latencies were lost: an unsynced copy of a device's files did not survive the power loss, and the final check needs all voters. |
+| `e769ffe`, unchecked | It kept up with 2,000/s for 60 s, and with 1,500/s through a device's power loss. That device voted 21 s after its restart. At 6,000/s for 120 s it committed 2,500 to 3,700 changes a second, refusals included. The backlog took about 4 minutes, against a target of 2 s. A device used 1,128 MiB. |
+
+The last run has no latencies either. The benchmark's final check had not ended 17 minutes after the load, while `status` showed a healthy
+cluster with all channels open. The cause is not established. `settle_channels` repeats without a limit while any HTLC changes, and the
+benchmark writes `arrivals.csv` only after that.

@@ -31,6 +31,8 @@ pub struct Health {
     pub is_available: bool,
     /// Whether [`Client::check_watchtowers`] passes.
     pub has_current_watchtower: bool,
+    /// The version of the settings that new steps name. It follows an amendment within seconds.
+    pub settings_version: u32,
     /// The voters, by index.
     pub voters: Vec<VoterHealth>,
     /// Pairs of voters that disagree on a term point or a vote mask. One of each pair is faulty.
@@ -180,6 +182,7 @@ impl Client {
         Health {
             is_available: self.is_available(),
             has_current_watchtower: self.check_watchtowers().is_ok(),
+            settings_version: self.get_settings().version,
             voters,
             disputes,
             free_slot_count,

@@ -9,7 +9,7 @@ use lnquorum_testkit::ledger::Behavior;
 
 use super::{Outcome, PENDING_STATUS, run_command};
 use crate::admin::{amend_settings, approve_act};
-use crate::node::fixture::{Fixture, wait_until};
+use crate::node::fixture::Fixture;
 
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
 const OUTPUT_SAT: u64 = 5_000;
@@ -202,12 +202,8 @@ async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowli
     .expect("the description has the address");
     (wallet.run_withdrawal("amount").await).assert_status(1, "an address on the allowlist");
     amend_settings(directory, "removal", "withdrawal-addresses --any");
-    // The node reads an amendment from the voters after its submission has returned.
-    let outcome = wait_until("the node has the amendment", async || {
-        let outcome = wallet.run_withdrawal("amount").await;
-        (!outcome.stderr.contains("an address on the allowlist")).then_some(outcome)
-    })
-    .await;
+    wallet.fixture.wait_for_settings_version(2).await;
+    let outcome = wallet.run_withdrawal("amount").await;
     wallet.confirm_transactions(outcome).await;
     assert_eq!(wallet.read_balances_sat().await[0], 1000);
 }

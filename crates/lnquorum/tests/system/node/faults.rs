@@ -256,6 +256,8 @@ async fn check_fee_update(fixture: &Fixture) {
         fixture.describe_peer(fixture.incoming).await.feerate_per_kw,
         2_000
     );
+    // The devices sign no forward under limits that have been tightened since.
+    fixture.wait_for_settings_version(1).await;
     fixture.check_forwarding().await;
 }
 

@@ -334,6 +334,15 @@ impl Fixture {
         .await;
     }
 
+    /// Waits until the node has read the amendment to `version` from the voters.
+    pub async fn wait_for_settings_version(&self, version: u32) {
+        wait_until("the node's settings version", async || {
+            let health = self.control.get_info().await.ok()?.health;
+            (health["settings_version"] == version).then_some(())
+        })
+        .await;
+    }
+
     pub async fn wait_for_event<T>(
         &self,
         description: &str,

@@ -38,32 +38,22 @@ async fn an_anchor_spend_raises_the_fee_and_is_replaced_when_fees_rise_again() {
     };
     set_feerate(5).await;
     scenario.force_close(scenario.first).await;
-    set_feerate(10).await;
-    scenario.mine(1).await;
-    assert_eq!(
-        scenario
-            .wait_for_spend(scenario.first.funding_outpoint)
-            .await
-            .height,
-        None
-    );
     let closing = scenario
         .wait_for_spend(scenario.first.funding_outpoint)
         .await;
     // Anchors are the smallest outputs, so they come first.
     let anchors = [0, 1].map(|vout| bitcoin::OutPoint::new(closing.txid, vout));
+    let get_package_sat_per_vb = async || {
+        let spends = scenario.ledger.get_spends(&anchors).await.unwrap();
+        let child = spends.into_iter().flatten().next()?;
+        let size_vb = child.transaction.vsize() + closing.transaction.vsize();
+        Some((child.fee + closing.fee).to_sat() / size_vb as u64)
+    };
+    assert!(wait_until("a package", &get_package_sat_per_vb).await < 10);
+    set_feerate(10).await;
+    scenario.ledger.mine_transactions(&[]).await.unwrap();
     wait_until("a package of 10 sat/vB", async || {
-        let child = scenario
-            .ledger
-            .get_spends(&anchors)
-            .await
-            .unwrap()
-            .into_iter()
-            .flatten()
-            .next()?;
-        ((child.fee + closing.fee).to_sat()
-            >= 10 * (child.transaction.vsize() + closing.transaction.vsize()) as u64)
-            .then_some(())
+        (get_package_sat_per_vb().await).filter(|sat_per_vb| *sat_per_vb >= 10)
     })
     .await;
     let closing = scenario.confirm_closing(scenario.first).await;

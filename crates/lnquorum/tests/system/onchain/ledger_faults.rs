@@ -34,7 +34,7 @@ async fn check_penalty(resolver: Process, misfunding: Option<OutPoint>, behavior
         true => CommitmentFormat::Anchors,
         false => CommitmentFormat::ZeroFee,
     };
-    let mut scenario = Scenario::start_with(|options| options.set_format(format), false).await;
+    let mut scenario = Scenario::start(|options| options.set_format(format)).await;
     let second_balance_sat = revoke_saved_commitment(&mut scenario).await;
     if let Some(outpoint) = misfunding {
         open_misfunded_channel(&scenario.cluster, 2, outpoint).await;

@@ -120,14 +120,6 @@ pub struct Scenario {
 impl Scenario {
     /// Starts a 3-of-5 cluster, opens both channels and leaves [`PENDING_FORWARDS`] pending.
     pub async fn start(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
-        Self::start_with(configure, true).await
-    }
-
-    /// Like [`Self::start`]. Without `closes_on_error`, a force close must succeed with our commitment.
-    pub async fn start_with(
-        configure: impl FnOnce(&mut ClusterOptions),
-        closes_on_error: bool,
-    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_lnquorum"), directory.path());
         configure(&mut options);
@@ -147,7 +139,8 @@ impl Scenario {
         ledger.mine(1).await.unwrap();
         let control = connect_control(&cluster).await;
         let options = PeerOptions {
-            closes_on_error,
+            // The peer's commitment would race with ours. The seeded simulation covers that race.
+            closes_on_error: false,
             ..PeerOptions::new(PEER_SEED).with_format(format)
         };
         let peers = Peers::start(PeersConfig {

@@ -6,7 +6,6 @@
 //! that [`Voter::release_replies`] takes.
 
 mod administration;
-mod anchor_fees;
 mod approval_order;
 mod archive;
 mod ballots;
@@ -31,6 +30,7 @@ mod slot_record;
 mod step_log;
 mod sync;
 mod voting;
+mod wallet_fees;
 mod watchtower_passes;
 
 use std::sync::Arc;
@@ -116,7 +116,7 @@ pub struct Voter {
     record_reader: Option<Box<dyn RecordReader>>,
     nonces: Mutex<NoncePools>,
     term_points: Mutex<TermPointCache>,
-    anchor_fees: Mutex<anchor_fees::AnchorFees>,
+    wallet_fees: Mutex<wallet_fees::WalletFees>,
     watchtower_passes: Mutex<Vec<(PublicIdentity, WatchtowerPass)>>,
     /// The Unix time of the last status poll of a node or a gateway.
     node_polled_at_s: AtomicU64,
@@ -172,7 +172,7 @@ impl Voter {
             is_sealed: false,
             nonces: Mutex::new(NoncePools::new(rng)),
             term_points: Mutex::default(),
-            anchor_fees: Mutex::default(),
+            wallet_fees: Mutex::default(),
             watchtower_passes: Mutex::default(),
             node_polled_at_s: AtomicU64::default(),
             cluster,

@@ -14,6 +14,7 @@ use lnquorum_testkit::script::{
 };
 
 use super::AttackResult;
+use super::allowance_attacks::amend_limits;
 use super::mempool::{build_keyless_input, build_keyless_output};
 use super::testbed::*;
 use super::wallet_attacks::build_claim;
@@ -141,6 +142,25 @@ fn only_a_watchtower_spends_an_anchor_and_only_on_a_commitment() {
     assert_broken_rule(padded.sign_as_watchtower(testbed, 220_000), Rule::ClaimFee);
     let spend = anchor.sign_as_watchtower(testbed, 190_000).unwrap();
     assert!(testbed.mine_transaction(&anchor.commitment) && testbed.mine_transaction(&spend));
+}
+
+/// Peers can open any number of channels, so the cap on each transaction bounds no total.
+#[test]
+fn watchtower_key_spends_at_most_the_daily_fee_limit_of_the_wallet() {
+    let testbed = &mut Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    testbed.open_channels(2).unwrap();
+    amend_limits(testbed, |limits| limits.daily_fee_limit_sat = 250_000);
+    let [first, second] = [1, 2].map(|slot| Anchor::from_close(testbed, slot));
+    // Only the highest fee of an anchor's versions counts.
+    for fee_sat in [140_000, 150_000] {
+        first.sign_as_watchtower(testbed, fee_sat).unwrap();
+    }
+    assert_broken_rule(
+        second.sign_as_watchtower(testbed, 100_001),
+        Rule::DailyFeeLimit,
+    );
+    second.sign_as_watchtower(testbed, 100_000).unwrap();
 }
 
 /// The peer funds slot 1 and adds 483 HTLCs: HTLC 0 of 21,000,000 sat, and the others at the dust

@@ -227,6 +227,31 @@ impl LoadGenerator {
         }
     }
 
+    /// Tells whether the peer, and whether the node, can afford another HTLC on `channel`.
+    pub fn has_liquidity(&self, channel: u32) -> (bool, bool) {
+        let load = &self.channels[channel as usize];
+        (
+            load.incoming.affordable_count > 0,
+            load.outgoing.affordable_count > 0,
+        )
+    }
+
+    /// Refuses the waiting forwards if no other forward is active. Call it once no further forward
+    /// will start: they wait for liquidity that refused forwards were expected to move. Returns their count.
+    pub fn refuse_deadlocked_forwards(&mut self) -> usize {
+        let queues = self.channels.iter().map(|load| &load.waiting_payment_ids);
+        let waiting_count = queues.map(VecDeque::len).sum();
+        if waiting_count < self.active_payment_ids.len() {
+            return 0;
+        }
+        (self.channels.iter_mut()).for_each(|load| load.waiting_payment_ids.clear());
+        for payment_id in std::mem::take(&mut self.active_payment_ids) {
+            self.history.forwards[payment_id as usize].is_refused = true;
+            self.shift_surplus(payment_id, -1);
+        }
+        waiting_count
+    }
+
     /// Stops using `channels`, and stops expecting events of the forwards through them.
     pub fn close_channels(&mut self, channels: &[u32]) {
         for channel in channels {
@@ -512,6 +537,40 @@ mod tests {
         assert!(run_commands(&mut generator) < 500);
         while run_commands(&mut generator) > 0 {}
         assert_eq!(generator.get_active_count(), 0);
+    }
+
+    #[test]
+    fn forwards_that_depend_on_refused_ones_are_refused_after_the_drain() {
+        let (mut generator, _) = build_generator("");
+        (0..500).for_each(|_| generator.start_forward(Timestamp::default()));
+        generator.refuse_deadlocked_forwards();
+        assert_eq!(generator.get_active_count(), 500);
+        loop {
+            // No forward into channel 0 succeeds, so its peer's balance runs out.
+            for command in &mut generator.commands {
+                if let Command::Channel {
+                    action: ChannelAction::AddHtlc(payment),
+                    ..
+                } = command
+                    && generator.history.forwards[payment.payment_id as usize].outgoing_channel == 0
+                {
+                    payment.forward.as_mut().unwrap().resolution = Resolution::Fail;
+                }
+            }
+            if run_commands(&mut generator) == 0 {
+                break;
+            }
+        }
+        let waiting_count = generator.get_active_count();
+        assert!(waiting_count > 0);
+        assert_eq!(generator.has_liquidity(0), (false, true));
+        generator.refuse_deadlocked_forwards();
+        assert_eq!(generator.get_active_count(), 0);
+        let forwards = generator.history.forwards.iter();
+        assert_eq!(
+            forwards.filter(|forward| forward.is_refused).count(),
+            waiting_count
+        );
     }
 
     #[test]

@@ -29,6 +29,8 @@ const FAULTY_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Channels count as settled when no HTLC has changed for this long.
 const QUIET_TIME: Duration = Duration::from_millis(300);
+/// The longest wait for channels that keep changing.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One load on prepared channels.
 pub struct Load<'a> {
@@ -39,6 +41,8 @@ pub struct Load<'a> {
     pub inputs: &'a mpsc::Sender<Input>,
     pub progress: &'a ProgressSink,
     pub start: Timestamp,
+    /// The time of the last progress line, and [`Session::committed_htlc_count`] at that time.
+    pub last_report: (Instant, u64),
 }
 
 impl Load<'_> {
@@ -57,28 +61,10 @@ impl Load<'_> {
         )));
         let scheduler = self.spawn_arrival_thread()?;
         let mut rng = StdRng::seed_from_u64(self.workload.seed.rotate_left(32));
-        let (mut reported_at, mut reported_count) =
-            (Instant::now(), self.session.committed_htlc_count);
         let end = self.start + self.workload.get_duration() + Duration::from_millis(50);
         while Timestamp::now() < end || !scheduler.is_finished() || !self.session.inputs.is_empty()
         {
-            self.session.process_events().await?;
-            for kind in std::mem::take(&mut self.session.due_faults) {
-                self.apply_channel_fault(&kind, &mut rng).await?;
-            }
-            if reported_at.elapsed() >= PROGRESS_INTERVAL {
-                let count = self.session.committed_htlc_count;
-                let rate = (count - reported_count) as f64 / reported_at.elapsed().as_secs_f64();
-                let active_count = self.session.generator.get_active_count();
-                report_progress(
-                    self.progress,
-                    self.start,
-                    &format!(
-                        "{rate:.0} HTLC changes/s committed, {active_count} payments in flight"
-                    ),
-                );
-                (reported_at, reported_count) = (Instant::now(), count);
-            }
+            self.process_tick(&mut rng).await?;
         }
         self.drain_forwards(FAULTY_DRAIN_TIMEOUT, &mut rng).await?;
         let _ = heal.send(());
@@ -87,6 +73,27 @@ impl Load<'_> {
         }
         self.drain_forwards(DRAIN_TIMEOUT, &mut rng).await?;
         injector.await?
+    }
+
+    /// Handles the events and the due faults of one tick, and reports the progress when that is due.
+    async fn process_tick(&mut self, rng: &mut StdRng) -> Result<(), BenchError> {
+        self.session.process_events().await?;
+        for kind in std::mem::take(&mut self.session.due_faults) {
+            self.apply_channel_fault(&kind, rng).await?;
+        }
+        let (reported_at, reported_count) = self.last_report;
+        if reported_at.elapsed() >= PROGRESS_INTERVAL {
+            let count = self.session.committed_htlc_count;
+            let rate = (count - reported_count) as f64 / reported_at.elapsed().as_secs_f64();
+            let active_count = self.session.generator.get_active_count();
+            report_progress(
+                self.progress,
+                self.start,
+                &format!("{rate:.0} HTLC changes/s committed, {active_count} payments in flight"),
+            );
+            self.last_report = (Instant::now(), count);
+        }
+        Ok(())
     }
 
     /// Sleeps on a thread, because a tokio timer would add up to 1 ms to each latency.
@@ -115,9 +122,12 @@ impl Load<'_> {
     ) -> Result<(), BenchError> {
         let mut watchdog = Watchdog::new(idle_timeout);
         loop {
-            self.session.process_events().await?;
-            for kind in std::mem::take(&mut self.session.due_faults) {
-                self.apply_channel_fault(&kind, rng).await?;
+            self.process_tick(rng).await?;
+            let refused_count = self.session.generator.refuse_deadlocked_forwards();
+            if refused_count > 0 {
+                let text =
+                    format!("{refused_count} forwards have no liquidity, and count as refused");
+                report_progress(self.progress, self.start, &text);
             }
             if self.session.generator.get_active_count() == 0
                 || watchdog.has_expired(self.session.committed_htlc_count as usize)
@@ -190,13 +200,17 @@ impl Load<'_> {
 }
 
 /// Takes a snapshot of every channel at a time when the open ones are usable, idle and
-/// acknowledged by the node, or when they stop approaching that state.
+/// acknowledged by the node, or when they stop approaching that state, or after [`SETTLE_TIMEOUT`].
 pub async fn settle_channels(session: &mut Session) -> Result<(), BenchError> {
     let all_channels = session.list_channels(|_, _| true);
     let (mut channels, mut watchdog) = (all_channels.clone(), Watchdog::new(DRAIN_TIMEOUT));
+    let deadline = Instant::now() + SETTLE_TIMEOUT;
     loop {
         let committed_count = session.committed_htlc_count;
         session.refresh_snapshots(&channels).await?;
+        if Instant::now() >= deadline {
+            return Ok(());
+        }
         session.wait_for_zero(QUIET_TIME, |_| 1).await?;
         let histories = &session.generator.get_history().channels;
         channels = session.list_channels(|channel, state| {

@@ -20,7 +20,7 @@ mod target;
 mod testbed;
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -37,7 +37,7 @@ pub use resources::ResourceUsage;
 pub use target::TargetOptions;
 
 use crate::checker::{RecordError, RecordReader, check_history};
-use crate::load::{LoadGenerator, plan_channels};
+use crate::load::{Arrival, LoadGenerator, plan_channels};
 use crate::workload::{Workload, WorkloadError};
 use catch_up::CatchUpMonitor;
 use chain::{ChainMonitor, ChainRequest};
@@ -234,6 +234,7 @@ pub async fn run_benchmark(
         receiver
     });
     let mut load = Load {
+        last_report: (Instant::now(), session.committed_htlc_count),
         session: &mut session,
         workload,
         testbed: &target.testbed,
@@ -244,6 +245,10 @@ pub async fn run_benchmark(
     };
     let reconnect_times = load.run().await?;
     let usage_after = target.testbed.read_usage().await?;
+    // Written again after the check, which can fail or be interrupted.
+    let directory = &options.output_directory;
+    let arrivals = session.generator.get_history().list_arrivals();
+    write_latency_files(directory, workload, &arrivals, start)?;
 
     progress(
         "The load has ended. Checking the history against the peers, the voters and the ledger.",
@@ -294,17 +299,7 @@ pub async fn run_benchmark(
         .await?;
 
     let arrivals = evidence.history.list_arrivals();
-    let directory = &options.output_directory;
-    std::fs::create_dir_all(directory)?;
-    report::write_arrivals(
-        &arrivals,
-        start,
-        File::create(directory.join(ARRIVALS_FILE))?,
-    )?;
-    std::fs::write(
-        directory.join(PLOT_FILE),
-        plot::draw_latency(workload, &arrivals, start),
-    )?;
+    write_latency_files(directory, workload, &arrivals, start)?;
 
     let update_count = work.update_count - work_before.update_count;
     // Rates cover the drain too, or an overloaded cluster would seem to keep up.
@@ -359,4 +354,21 @@ pub async fn run_benchmark(
         report.audit_ms = Some(to_milliseconds(audit_start.elapsed()));
     }
     Ok(report)
+}
+
+/// Writes [`ARRIVALS_FILE`] and [`PLOT_FILE`] for a load that began at `start`.
+fn write_latency_files(
+    directory: &Path,
+    workload: &Workload,
+    arrivals: &[Arrival],
+    start: Timestamp,
+) -> Result<(), BenchError> {
+    std::fs::create_dir_all(directory)?;
+    report::write_arrivals(
+        arrivals,
+        start,
+        File::create(directory.join(ARRIVALS_FILE))?,
+    )?;
+    let plot = plot::draw_latency(workload, arrivals, start);
+    Ok(std::fs::write(directory.join(PLOT_FILE), plot)?)
 }

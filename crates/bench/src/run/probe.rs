@@ -19,13 +19,21 @@ pub async fn probe_peers(session: &mut Session, peer_count: u32) -> Result<(), B
     let usable_channels = session.list_channels(|_, state| {
         state.is_open() && (state.snapshot.as_ref()).is_some_and(|snapshot| snapshot.is_usable)
     });
-    let sources = &usable_channels[..SOURCE_COUNT.min(usable_channels.len())];
+    let has_liquidity = |channel: &u32| session.generator.has_liquidity(*channel);
+    let sources = usable_channels
+        .iter()
+        .filter(|channel| has_liquidity(channel).0);
+    let sources = Vec::from_iter(sources.copied().take(SOURCE_COUNT));
     let by_peer = usable_channels
         .iter()
+        .filter(|channel| has_liquidity(channel).1)
         .map(|channel| (channel % peer_count, *channel));
     let mut targets = Vec::from_iter(BTreeMap::from_iter(by_peer).into_values());
     let mut deadline = Instant::now() + PROBE_TIMEOUT;
-    while !targets.is_empty() && Instant::now() < deadline {
+    while !sources.is_empty() && !targets.is_empty() && Instant::now() < deadline {
+        // The history check reports these forwards as stuck, and no batch waits for them.
+        let stuck_count = session.generator.get_active_count();
+        let mut has_timed_out = false;
         let (first_index, target_count) = (
             session.generator.get_history().forwards.len(),
             targets.len(),
@@ -34,8 +42,14 @@ pub async fn probe_peers(session: &mut Session, peer_count: u32) -> Result<(), B
             for (source, target) in sources.iter().cycle().zip(batch) {
                 session.generator.start_probe((*source, *target));
             }
-            let count_active = |session: &Session| session.generator.get_active_count();
-            if session.wait_for_zero(IDLE_TIMEOUT, count_active).await? > 0 {
+            let count_active = |session: &Session| {
+                session
+                    .generator
+                    .get_active_count()
+                    .saturating_sub(stuck_count)
+            };
+            has_timed_out = session.wait_for_zero(IDLE_TIMEOUT, count_active).await? > 0;
+            if has_timed_out {
                 break;
             }
         }
@@ -46,7 +60,7 @@ pub async fn probe_peers(session: &mut Session, peer_count: u32) -> Result<(), B
                 .next()
                 .is_some_and(|forward| forward.is_forwarded())
         });
-        if targets.len() < target_count {
+        if targets.len() < target_count && !has_timed_out {
             deadline = Instant::now() + PROBE_TIMEOUT;
         }
     }

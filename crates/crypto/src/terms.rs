@@ -166,11 +166,6 @@ impl TermList {
         self.0.iter().map(decompress_entry).collect()
     }
 
-    /// Tells whether some group has the same undisputed term point in this list and in `other`.
-    pub fn shares_term(&self, other: &Self) -> bool {
-        (self.0.iter().zip(&other.0)).any(|(left, right)| left.is_some() && left == right)
-    }
-
     /// The indexes of the disputed groups.
     pub fn iter_disputed_groups(&self) -> impl Iterator<Item = usize> {
         (0..self.0.len()).filter(|&group_index| self.0[group_index].is_none())

@@ -15,7 +15,7 @@ use crate::history::{HistoryRequest, HistoryResponse};
 use crate::{
     Approval, Attested, BallotEntry, BallotLock, BallotNumber, BallotProposal, Certificate,
     CertifiedState, CloseCertificate, CloseRequest, Freeze, Overview, ProposalEpoch, Refusal,
-    RemoteSecret, SignedEpoch, SignedStep, SigningTarget, Slot, SlotStatement, Statement,
+    RemoteSecret, SignedEpoch, SignedStep, SigningTarget, Slot, SlotStatement, Statement, Step,
     StepDecision, StepHeader, StepPromise, StepProposal, TermStatement, Vote, VoteRecord,
     VoterIndex, WatchtowerPass,
 };
@@ -220,6 +220,8 @@ pub enum Request {
     /// Asks a device for the weighted sums of at most [`MAX_POINT_COUNT`] lists. It checks its own terms
     /// in each, and caches the result for its vote. Node only.
     SumTerms(Arc<Vec<(PointId, TermList)>>),
+    /// Asks for a [`crate::StepCheck`] on a step whose parent the voter has certified. Node only.
+    CheckStep(Arc<Step>),
 }
 
 impl Request {
@@ -230,6 +232,7 @@ impl Request {
             Self::Commit(certificate) | Self::Apply { certificate, .. } => {
                 Some(certificate.header.slot)
             }
+            Self::CheckStep(step) => Some(step.header.slot),
             Self::GetPendingStep(header) => Some(header.slot),
             Self::Adopt(certified) => Some(certified.state.slot),
             Self::AcceptStep(proposal) => Some(proposal.step.header.slot),
@@ -325,6 +328,8 @@ pub enum Response {
     PaymentPoints(Vec<Point>),
     /// To `SumTerms`, in the order of the request.
     TermSums(Vec<Point>),
+    /// To `CheckStep`.
+    StepCheck(Vote),
 }
 
 /// The signers of a subject, and one device's nonces.

@@ -224,6 +224,9 @@ pub enum Operation {
     },
     /// Changes the allowance table, on [`crate::Limits::allowance_slot`]. The client makes these steps.
     UpdateAllowances(Box<AllowanceUpdate>),
+    /// The signatures of an update quorum on the [`crate::StepCheck`] of the preceding operations. They
+    /// replace each voter's own check of other slots and the ledger. The client appends this operation.
+    AttachChecks(Vec<Vote>),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

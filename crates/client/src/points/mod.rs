@@ -1,6 +1,6 @@
 //! Our per-commitment points: each slot's queue, and the batches that fill the queues ahead.
 
-mod staleness;
+mod absence;
 mod sums;
 mod terms;
 mod warming;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use lnquorum_crypto::PointId;
+use lnquorum_crypto::{DeviceSet, PointId};
 use lnquorum_protocol::{MAX_POINT_COUNT, Operation, Phase, PointProposal, Slot};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -56,7 +56,8 @@ enum PointState {
     Queued,
     /// In a batch that is sent or about to be, so another request would be no faster.
     Requested,
-    Ready(PointProposal),
+    /// With the absent devices that could dispute one of its terms.
+    Ready(PointProposal, DeviceSet),
 }
 
 /// The points that are not in a batch yet. Each queue has a bounded number of them.
@@ -69,6 +70,8 @@ pub(crate) struct PointFetcher {
     demand_count: AtomicUsize,
     /// Spreads the sums over equally fast devices.
     sum_rotation: AtomicUsize,
+    /// The devices whose report some queued point lacks because they were disconnected or starting.
+    absent_devices: Mutex<DeviceSet>,
 }
 
 /// Ids for one reader, which takes all at once.
@@ -104,9 +107,9 @@ impl PointQueue {
         points.find_map(|(other, state)| (*other == number).then_some(state))
     }
 
-    fn find_proposal(&mut self, number: u64) -> Option<PointProposal> {
+    fn find_proposal(&mut self, number: u64) -> Option<(PointProposal, DeviceSet)> {
         match self.find_state(number)? {
-            PointState::Ready(proposal) => Some(proposal.clone()),
+            PointState::Ready(proposal, absent) => Some((proposal.clone(), *absent)),
             _ => None,
         }
     }
@@ -128,10 +131,10 @@ impl PointQueue {
     }
 
     /// Ends the request for `number`. Without a `proposal`, the number can be requested again.
-    fn finish_request(&mut self, number: u64, proposal: Option<PointProposal>) {
+    fn finish_request(&mut self, number: u64, proposal: Option<PointProposal>, absent: DeviceSet) {
         match (self.find_state(number), proposal) {
-            (None | Some(PointState::Ready(_)), _) => {}
-            (Some(state), Some(proposal)) => *state = PointState::Ready(proposal),
+            (None | Some(PointState::Ready(..)), _) => {}
+            (Some(state), Some(proposal)) => *state = PointState::Ready(proposal, absent),
             (Some(_), None) => self.points.retain(|(other, _)| *other != number),
         }
     }
@@ -204,7 +207,7 @@ impl Client {
                 sleep(BATCH_INTERVAL).await;
             }
         };
-        futures::future::join(fetch_urgent, fetch_background).await;
+        futures::future::join3(fetch_urgent, fetch_background, self.run_point_refetcher()).await;
     }
 
     /// Leaves out the points that have become urgent or obsolete since they were queued.
@@ -237,16 +240,18 @@ impl Client {
         let proposals = self.fetch_term_points(ids.clone(), is_urgent).await;
         let proposals =
             proposals.inspect_err(|error| tracing::debug!("cannot fetch term points: {error}"));
-        self.finish_requests(&ids, proposals.unwrap_or_default());
+        let (proposals, absent) = proposals.unwrap_or_default();
+        self.finish_requests(&ids, proposals, absent);
+        self.watch_absent_devices(absent);
     }
 
     /// Queues `proposals`, which are those of `ids`, or none if the batch failed.
-    fn finish_requests(&self, ids: &[PointId], proposals: Vec<PointProposal>) {
+    fn finish_requests(&self, ids: &[PointId], proposals: Vec<PointProposal>, absent: DeviceSet) {
         let mut proposals = proposals.into_iter();
         for id in ids {
             let proposal = proposals.next();
             if let Some(entry) = self.shared.slots.find_entry(id.slot) {
-                entry.data.lock().points.finish_request(id.number, proposal);
+                (entry.data.lock().points).finish_request(id.number, proposal, absent);
                 entry.points_changed.notify_waiters();
             }
         }
@@ -266,10 +271,18 @@ impl Client {
 
     async fn wait_for_point(&self, id: PointId, is_urgent: bool) -> Result<PointProposal> {
         let (entry, deadline) = (self.require_entry(id.slot)?, self.compute_deadline());
+        let mut is_refetched = false;
         loop {
             let changed = entry.points_changed.notified();
-            if let Some(proposal) = entry.data.lock().points.find_proposal(id.number) {
-                return Ok(proposal);
+            let ready = entry.data.lock().points.find_proposal(id.number);
+            if let Some((proposal, absent)) = ready {
+                let returned = self.list_returned_devices(absent);
+                // A device that keeps reconnecting must not stall the step.
+                if returned.is_empty() || is_refetched {
+                    return Ok(proposal);
+                }
+                is_refetched = true;
+                self.refetch_points(&entry, id.slot, returned, true);
             }
             if (self.get_state(id.slot)).is_some_and(|state| state.revoked_count + 2 > id.number) {
                 return Err(ClientError::Superseded);

@@ -123,12 +123,13 @@ impl TermCollector {
 
 impl Client {
     /// Collects our points `ids`. It waits for every device that is not marked slow
-    /// or down, because a wrong term is found only by another member of its group.
+    /// or down, because a wrong term is found only by another member of its group. Also returns the
+    /// absent devices that could dispute a term.
     pub(super) async fn fetch_term_points(
         &self,
         ids: Arc<Vec<PointId>>,
         is_urgent: bool,
-    ) -> Result<Vec<PointProposal>> {
+    ) -> Result<(Vec<PointProposal>, DeviceSet)> {
         let (cluster, signer_count) = (self.cluster(), self.get_signer_count());
         let request = Request::GetTermPoints(ids.clone());
         let responsive = self.list_responsive_devices();
@@ -139,9 +140,10 @@ impl Client {
             ids,
             reports: Vec::new(),
         };
-        let mut awaited = self.list_devices();
+        let (mut awaited, mut absent) = (self.list_devices(), DeviceSet::EMPTY);
         let (started_at, deadline) = (Instant::now(), self.compute_deadline());
         loop {
+            self.add_absent_devices(&mut absent);
             if !unasked.is_empty()
                 && self.needs_slow_devices(&exchange, awaited.difference(unasked), &collector)
             {
@@ -175,7 +177,8 @@ impl Client {
                     disputes.into_iter().for_each(|(first, second)| {
                         self.report_dispute(first, second, "a term point")
                     });
-                    return self.sum_terms(collector, is_delegated).await;
+                    let absent = self.list_missing_reporters(collector.list_reporters(), absent);
+                    return Ok((self.sum_terms(collector, is_delegated).await?, absent));
                 }
                 unsigned.iter().for_each(|device| {
                     self.report_fault(device, "invalid signature on term points")
@@ -228,7 +231,7 @@ impl Client {
     }
 
     /// Returns the devices that are not marked slow or down.
-    fn list_responsive_devices(&self) -> DeviceSet {
+    pub(super) fn list_responsive_devices(&self) -> DeviceSet {
         self.rank_devices().list_responsive(self.get_signer_count())
     }
 

@@ -142,7 +142,7 @@ impl StepDriver {
         };
         Some(ListedStep {
             // With one byzantine voter, a replaced key could present a step that all others refuse.
-            is_deferred: !is_current_key || client.should_abandon_step(&step),
+            is_deferred: !is_current_key,
             step,
             proposal: report.proposal,
         })
@@ -189,7 +189,12 @@ impl StepDriver {
     }
 
     /// Asks `voter` again after a `response` that does not count, and adopts a later state in it.
-    fn retry_request(&self, exchange: &mut Exchange, voter: VoterIndex, response: Response) {
+    pub(super) fn retry_request(
+        &self,
+        exchange: &mut Exchange,
+        voter: VoterIndex,
+        response: Response,
+    ) {
         if let Response::Refused(Refusal::Superseded(certified)) = response {
             self.client.adopt_state(voter, &certified);
         }

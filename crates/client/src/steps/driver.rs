@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{Operation, Slot, Step, Transition};
+use lnquorum_protocol::{Operation, Slot, Step, Transition, needs_attached_checks};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
@@ -107,7 +107,13 @@ impl StepDriver {
             transition.check_size()?;
             Ok::<_, ClientError>((step, transition))
         });
-        let (step, transition) = transition.await?;
+        let (mut step, mut transition) = transition.await?;
+        if needs_attached_checks(&step.operations) {
+            let votes = Box::pin(self.collect_checks(&step)).await?;
+            step.attach_checks(votes);
+            step.check_size()?;
+            (step, transition) = Box::pin(self.validate_step(step)).await?;
+        }
         tracing::trace!(slot, "logging a step");
         let job_count = is_signing
             .then(|| count_commitment_jobs(&transition.state))

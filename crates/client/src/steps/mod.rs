@@ -4,6 +4,7 @@
 //! passes the responses to that round's tally.
 
 mod certification;
+mod checks;
 mod decision;
 pub(crate) mod driver;
 #[cfg(test)]

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::steps::proposer::PromiseQuorum;
 
-/// How long the promises of a quorum wait for others that make a deferred step unnecessary.
+/// How long the promises of a quorum wait for others that make a listed step unnecessary.
 const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct PromiseTally<'a> {
@@ -32,7 +32,7 @@ pub(crate) struct ListedStep {
     pub step: Step,
     /// The verified proposal that it came in, if any.
     pub proposal: Option<Arc<StepProposal>>,
-    /// Whether it is finished only if no quorum forms without it.
+    /// Whether it waits for [`DEFERRAL_TIMEOUT`] even if no quorum of empty promises can form.
     pub is_deferred: bool,
 }
 
@@ -142,9 +142,12 @@ impl<'a> PromiseTally<'a> {
         let has_timed_out = self
             .quorum_at
             .is_some_and(|time| now >= time + DEFERRAL_TIMEOUT);
+        // A quorum of empty promises is preferred, because it lets an invalid step be abandoned.
+        let spare_count = self.cluster.voters().len() - self.cluster.quorums().update;
+        let is_required = self.promises.len() - self.iter_support(None).count() > spare_count;
         self.steps
             .iter()
-            .filter(move |listed| has_timed_out || !listed.is_deferred)
+            .filter(move |listed| has_timed_out || (is_required && !listed.is_deferred))
     }
 
     fn iter_support(

@@ -31,10 +31,7 @@ impl StepDriver {
             };
             let header = step.header;
             let is_optional = self.proposer.allows_any_step(header.sequence);
-            let is_abandoned = is_optional
-                && (self.client.should_abandon_step(&step)
-                    || Box::pin(self.client.has_stale_point(&step)).await?);
-            if is_abandoned || !Box::pin(self.finish_step(step)).await? {
+            if !Box::pin(self.finish_step(step, is_optional)).await? {
                 (self.entry.data.lock().pending_steps).retain(|step| step.header != header);
                 abandoned_headers.push(header);
                 if !is_optional {
@@ -57,8 +54,8 @@ impl StepDriver {
     }
 
     /// Proposes `step` until it is certified or superseded. Returns `false`, without a proposal, if
-    /// it can get no certificate.
-    async fn finish_step(&mut self, step: Step) -> Result<bool> {
+    /// it can get no certificate, or if it `is_optional` and no longer valid.
+    async fn finish_step(&mut self, step: Step, is_optional: bool) -> Result<bool> {
         let (client, header) = (self.client.clone(), step.header);
         let parent = self.entry.data.lock().certified.clone();
         let (step, transition) = match self.validate_step(step).await {
@@ -73,6 +70,12 @@ impl StepDriver {
                 return Ok(false);
             }
         };
+        if is_optional
+            && transition.rules == RuleSet::Current
+            && !self.is_still_valid(&step).await?
+        {
+            return Ok(false);
+        }
         let obtained = client.obtain_statements(&self.entry, parent.as_deref(), &step.operations);
         let (mut statements, sign_check) = match obtained.await {
             Err(_) if self.get_step_count() > header.sequence => return Ok(true),

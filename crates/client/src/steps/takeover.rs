@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_protocol::{Operation, Phase, Route, Slot, SlotReport, Step};
+use lnquorum_protocol::{Phase, Slot, SlotReport};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout_at;
 use tokio_util::sync::CancellationToken;
@@ -100,26 +100,6 @@ impl Client {
                 Err(_) => Err(ClientError::from_unavailable("other slots are still being resumed")),
             },
         }
-    }
-
-    /// Tells whether an earlier process's `step` is finished only if the promises require it.
-    ///
-    /// - A route whose ticket another process has used up: no state would prove that it has failed.
-    /// - An [`Operation::UnroutePayment`]: voters refuse it once the preimage is on the ledger, and a
-    ///   decision for it would then stall the slot. The caller repeats it, with a new check.
-    pub(super) fn should_abandon_step(&self, step: &Step) -> bool {
-        let is_expired = |route: &Route| {
-            let state = self.get_state(route.slot);
-            let channel = state.as_ref().and_then(|state| state.channel.as_ref());
-            channel.is_some_and(|channel| !channel.tickets.is_unused(route.ticket))
-        };
-        step.operations.iter().any(|operation| match operation {
-            Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. } => {
-                is_expired(route)
-            }
-            Operation::UnroutePayment { .. } => true,
-            _ => false,
-        })
     }
 
     /// Keeps the steps of `reports` that the current node key has signed. One that too few voters have

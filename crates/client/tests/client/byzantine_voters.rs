@@ -11,7 +11,7 @@ use lnquorum_protocol::{
 use crate::channel::{
     TestChannel, build_offer, derive_peer_nonce, derive_peer_point, start_with_channel,
 };
-use crate::cluster::{HEIGHT, TestCluster};
+use crate::cluster::{HEIGHT, TestCluster, wait_until};
 
 fn list_named_voters(client: &Client) -> Vec<u8> {
     let voters = (0..).zip(client.get_health().voters);
@@ -156,6 +156,41 @@ async fn first_lie_is_disputed_by_a_distant_device_while_another_is_slow() {
         first.run_update().await;
     }
     assert!(first.client.get_health().disputes.contains(&(0, 2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_term_from_an_outage_of_its_group_is_disputed_before_its_use() {
+    // Without a delay, the update itself refetches the points. Otherwise the background has.
+    for delay_s in [0, 5] {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        let client = &channel.client;
+        channel.sign_remote(Vec::new()).await.unwrap();
+        channel.store_secret_and_hold().await;
+        channel.revoke_local().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        install_point_byzantine_voter(&cluster);
+        // This step requests the next point, whose group loses its two honest members.
+        let interrupt_group = async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            for device in [1, 2] {
+                cluster.crash_voter(device, true);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert_eq!(client.get_health().disputes, []);
+            for device in [1, 2] {
+                cluster.connect_node(client, device);
+            }
+            wait_until(|| client.is_available()).await;
+            tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        };
+        let (signed, ()) = tokio::join!(channel.sign_remote(Vec::new()), interrupt_group);
+        signed.unwrap();
+        channel.store_secret_and_hold().await;
+        channel.revoke_local().await.unwrap();
+        for _ in 0..10 {
+            channel.run_update().await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

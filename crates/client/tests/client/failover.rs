@@ -187,11 +187,35 @@ fn confirm_preimage(cluster: &TestCluster, channel: &TestChannel, preimage: [u8;
     }
 }
 
+/// Asserts that the checks of `step` are valid, but not for another step or without a quorum.
+fn assert_checks_cover_only(cluster: &TestCluster, step: &Step) {
+    assert!(step.has_valid_checks(&cluster.cluster));
+    let changes: [fn(&mut Step); 4] = [
+        |step| step.header.sequence += 1,
+        |step| step.header.parent_state = [0; 32],
+        |step| step.operations.insert(0, step.operations[0].clone()),
+        |step| {
+            if let Some(Operation::AttachChecks(votes)) = step.operations.last_mut() {
+                votes.pop();
+            }
+        },
+    ];
+    for change_step in changes {
+        let mut changed = step.clone();
+        change_step(&mut changed);
+        assert!(!changed.has_valid_checks(&cluster.cluster));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_confirms() {
     const PREIMAGE: [u8; 32] = [9; 32];
     const VOTERS: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
-    for (vote_count, is_claimed) in [(0, true), (2, true), (0, false), (3, false)] {
+    let cases = [0, 1, 3, 4].into_iter().flat_map(|vote_count| {
+        [(false, false), (false, true), (true, false), (true, true)]
+            .map(|(is_decided, has_log)| (vote_count, is_decided, has_log))
+    });
+    for (vote_count, is_decided, has_log) in cases {
         let (cluster, log, channel) = start_with_channel(2).await;
         let build_payment = |payment_hash| {
             let approval = cluster.approve_act(Act::Pay(Payment {
@@ -231,26 +255,55 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
                 }],
             )
         };
-        crash_during_step(
-            &cluster,
-            &channel.client,
-            build_unroute(),
-            &VOTERS[..vote_count],
-        )
-        .await;
-        if is_claimed {
-            confirm_preimage(&cluster, &channel, PREIMAGE);
+        // A process's first step on a slot needs a decision.
+        let first = match is_decided {
+            true => {
+                channel.client.shut_down().await;
+                cluster.start_node(&log).await
+            }
+            false => channel.client.clone(),
+        };
+        let is_prepared = Arc::new(Mutex::new(false));
+        cluster.set_hook(0, {
+            let is_prepared = is_prepared.clone();
+            move |request, response| {
+                *is_prepared.lock() |= match request {
+                    Request::CheckStep(_) => !is_decided,
+                    request => matches!(request, Request::AcceptStep(_)),
+                };
+                Some(response)
+            }
+        });
+        let crash_before_votes = async {
+            wait_until(|| *is_prepared.lock()).await;
+            set_reachable(&cluster, &VOTERS[..vote_count]);
+            sleep(Duration::from_millis(100)).await;
+        };
+        tokio::select! {
+            result = first.submit(build_unroute()) => panic!("expected no result: {result:?}"),
+            () = crash_before_votes => first.shut_down().await,
         }
-        set_reachable(&cluster, &VOTERS);
+        let records = VOTERS.map(|voter| {
+            set_reachable(&cluster, &[voter]);
+            cluster.read_record(voter, PAYMENT_SLOT)
+        });
+        let locked = records.iter().filter(|record| !record.pending.is_empty());
+        assert_eq!(locked.count(), vote_count);
+        assert_eq!(records[0].proposal.is_some(), is_decided);
+        if let Some(signed) = records[0].pending.first() {
+            assert_checks_cover_only(&cluster, &signed.step);
+        }
+        confirm_preimage(&cluster, &channel, PREIMAGE);
+        set_reachable(&cluster, &VOTERS[..5]);
 
+        let log = if has_log { log } else { Arc::default() };
         let client = cluster.start_node(&log).await;
         let state = client.resume_slot(PAYMENT_SLOT).await.unwrap().state;
         let entry = state.payments.find_entry(&payment_hash).unwrap();
-        let is_routed = entry.parts.contains(&route);
-        assert_eq!(is_routed, vote_count < 3, "vote_count {vote_count}");
-        if is_routed {
-            let result = client.submit(build_unroute()).await;
-            assert_eq!(result.is_err(), is_claimed, "{result:?}");
+        let is_lost = vote_count == 0 && !is_decided && !has_log;
+        assert_eq!(entry.parts.contains(&route), is_lost);
+        if is_lost {
+            client.submit(build_unroute()).await.unwrap_err();
         }
         let request = build_request(PAYMENT_SLOT, vec![build_payment([1; 32])]);
         client.submit(request).await.unwrap();

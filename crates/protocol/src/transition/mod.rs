@@ -222,6 +222,7 @@ impl Draft<'_> {
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
+            Operation::AttachChecks(_) => {}
         }
         Ok(())
     }

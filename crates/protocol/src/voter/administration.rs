@@ -72,6 +72,7 @@ impl Role {
             Request::Propose { .. }
             | Request::PromiseStep { .. }
             | Request::AcceptStep(_)
+            | Request::CheckStep(_)
             | Request::ClaimEpoch(_)
             | Request::GetTerms { .. }
             | Request::GetClosingNonce { .. }

@@ -280,6 +280,7 @@ impl Voter {
             Request::AcceptStep(proposal) => {
                 return Ok(self.accept_step(proposal, context)?.into());
             }
+            Request::CheckStep(step) => return Ok(self.check_step(&step, context)?.into()),
             Request::Commit(certificate) => self.commit_step(&certificate, None, context)?,
             Request::Apply { step, certificate } => {
                 self.commit_step(&certificate, Some(&step), context)?

@@ -233,7 +233,7 @@ impl Records {
     }
 
     /// Requires that `sequence` is the next sequence number of `slot`.
-    fn check_sequence(&self, slot: Slot, sequence: u64) -> Result<(), Refusal> {
+    pub(super) fn check_sequence(&self, slot: Slot, sequence: u64) -> Result<(), Refusal> {
         let record = self.find_slot(slot);
         if let Some(certified) = record
             .and_then(|record| record.certified.as_ref())

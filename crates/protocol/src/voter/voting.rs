@@ -12,7 +12,8 @@ use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
     Certificate, CertifiedState, Missing, OutputRequest, Refusal, Response, RuleSet, SignedStep,
-    Slot, SlotState, StateSource, Step, StepOutputs, StepVote, Transition, ValidationContext, Vote,
+    Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote, Transition,
+    ValidationContext, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -68,7 +69,7 @@ impl Voter {
                     self.apply_proposed_step(&signed.step, parent.as_deref(), statements)?;
                 transition.check_size()?;
                 self.check_own_evidence(&transition)?;
-                self.check_links(&transition, context)?;
+                self.check_links(&signed.step, &transition, context)?;
                 if is_above_budget {
                     let parent = parent.as_ref().map(|parent| &*parent.state);
                     self.with_validation_context(context, |validation_context| {
@@ -93,6 +94,19 @@ impl Voter {
             outputs,
             required_writes: self.write_counter.get_next_number(),
         })
+    }
+
+    /// States that `step` is valid for this voter's keys, states and ledger view. It records nothing.
+    pub(super) fn check_step(&self, step: &Step, context: &Context) -> Result<Reply, Refusal> {
+        let header = step.header;
+        step.check_size()?;
+        (self.lock_for_update()?).check_sequence(header.slot, header.sequence)?;
+        let parent = self.get_certified(header.slot);
+        let transition = self.compute_transition(step, parent.as_deref())?;
+        self.check_own_evidence(&transition)?;
+        self.check_links(step, &transition, context)?;
+        let digest = self.cluster.hash_statement(&StepCheck(header));
+        Ok(Reply::from_vote(digest, Response::StepCheck))
     }
 
     /// Applies `step`, and checks the offer `statements` that it needs. For a step that only format 2
@@ -241,7 +255,15 @@ impl Voter {
         transition.check_peer_signatures()
     }
 
-    fn check_links(&self, transition: &Transition, context: &Context) -> Result<(), Refusal> {
+    fn check_links(
+        &self,
+        step: &Step,
+        transition: &Transition,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        if step.has_valid_checks(&self.cluster) {
+            return Ok(());
+        }
         let settings = self
             .records
             .lock()

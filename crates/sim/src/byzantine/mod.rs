@@ -100,7 +100,7 @@ fn corrupt_content(simulation: &Simulation, byzantine_voter: &Colluder, response
             (1, _) => vote.masks.0.fill([1; 32]),
             _ => vote.vote.attestation.signature.0[0] ^= 1,
         },
-        Response::CloseVote(vote) | Response::Acceptance(vote) => {
+        Response::CloseVote(vote) | Response::Acceptance(vote) | Response::StepCheck(vote) => {
             vote.attestation.signature.0[0] ^= 1
         }
         Response::Terms(terms) => terms.0.fill_with(|| draw_scalar(simulation)),

@@ -96,6 +96,12 @@ fn logged_revocation_from_before_a_rotation_closes_no_channel() {
     }
 }
 
+/// In this seed, a node fetches its first points while one device lies and another is disconnected.
+#[test]
+fn wrong_term_during_a_reconnection_fails_no_channel() {
+    assert_eq!(run_seed(13528).violation, None);
+}
+
 /// In these seeds, a claim misses a block near its deadline. Its stake is a certified route, a
 /// pending route and a revoked balance, respectively.
 #[test]

@@ -107,10 +107,10 @@ fn quorum_lists_one_known_step_and_leaves_out_the_other_voters() {
 }
 
 #[test]
-fn deferred_step_is_chosen_or_relayed_only_if_no_empty_quorum_forms_in_time() {
+fn step_of_a_minority_is_chosen_or_relayed_only_if_no_empty_quorum_forms_in_time() {
     let (cluster, now) = (build_cluster(), Instant::now());
     let mut tally = build_tally(&cluster, &[&[HEADER], &[], &[], &[], &[]], now);
-    tally.add_step(build_step(HEADER, Some(0), true));
+    tally.add_step(build_step(HEADER, Some(0), false));
     assert_eq!(find_voters(&tally, now), None);
     assert_eq!(tally.find_highest_proposal(now), None);
     let later = now + DEFERRAL_TIMEOUT;
@@ -126,9 +126,18 @@ fn deferred_step_is_chosen_or_relayed_only_if_no_empty_quorum_forms_in_time() {
 }
 
 #[test]
+fn deferred_step_waits_even_if_no_empty_quorum_can_form() {
+    let (cluster, now) = (build_cluster(), Instant::now());
+    let mut tally = build_tally(&cluster, &[&[HEADER], &[HEADER], &[HEADER], &[], &[]], now);
+    tally.add_step(build_step(HEADER, None, true));
+    assert_eq!(find_voters(&tally, now), None);
+    assert!(find_voters(&tally, now + DEFERRAL_TIMEOUT).is_some());
+}
+
+#[test]
 fn proposal_of_the_highest_epoch_is_relayed() {
     let (cluster, now) = (build_cluster(), Instant::now());
-    let mut tally = build_tally(&cluster, &[], now);
+    let mut tally = build_tally(&cluster, &[&[HEADER], &[SIBLING], &[HEADER]], now);
     for (header, key_version) in [
         (HEADER, Some(1)),
         (SIBLING, Some(2)),

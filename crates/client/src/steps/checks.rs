@@ -1,0 +1,79 @@
+//! Asks the voters whether a step is valid, while it can still be abandoned.
+
+use std::sync::Arc;
+
+use lnquorum_protocol::{Operation, Request, Response, Route, Step, StepCheck, Vote};
+
+use crate::Client;
+use crate::error::{ClientError, Result};
+use crate::links::exchange::Exchange;
+use crate::refusals::Refusals;
+use crate::steps::driver::StepDriver;
+use crate::vote_collector::VoteCollector;
+
+impl StepDriver {
+    /// Returns the signatures of an update quorum on the [`StepCheck`] of `step`.
+    pub(super) async fn collect_checks(&self, step: &Step) -> Result<Vec<Vote>> {
+        let (client, cluster) = (&self.client, self.client.cluster());
+        let request = Request::CheckStep(Arc::new(step.clone()));
+        let mut exchange = Exchange::start(client, client.list_voters(), request);
+        let digest = cluster.hash_statement(&StepCheck(step.header));
+        let mut votes = VoteCollector::new(digest, cluster.quorums().update);
+        let (mut refusals, deadline) = (Refusals::default(), client.compute_deadline());
+        while !votes.has_quorum() {
+            let received = exchange.require_response(deadline, "an update quorum of step checks");
+            let received = received.await;
+            client.check_unfenced()?;
+            match received? {
+                (voter, Response::StepCheck(vote)) if votes.add_vote(cluster, voter, &vote) => {
+                    refusals.remove(voter)
+                }
+                (voter, response) => {
+                    refusals.insert(voter, response.clone());
+                    self.retry_request(&mut exchange, voter, response);
+                }
+            }
+            if self.get_step_count() > step.header.sequence {
+                return Err(ClientError::Superseded);
+            }
+            refusals.check_count(client.get_signer_count())?;
+        }
+        Ok(votes.into_votes())
+    }
+
+    /// Tells whether to finish an earlier process's `step` that the promises do not require. Keys,
+    /// other slots and the ledger may have changed since, and a decided step cannot be withdrawn.
+    pub(super) async fn is_still_valid(&self, step: &Step) -> Result<bool> {
+        if self.client.has_expired_route(step) {
+            return Ok(false);
+        }
+        let result = tokio::select! {
+            biased;
+            result = self.collect_checks(step) => result,
+            never = self.client.renew_write_off_charges(step) => match never {},
+        };
+        if let Err(error) = &result {
+            self.client.check_availability()?;
+            tracing::warn!(slot = self.slot, "abandoning a pending step: {error}");
+        }
+        Ok(result.is_ok())
+    }
+}
+
+impl Client {
+    /// Tells whether `step` has a route whose ticket another process has used up. Voters accept it, but
+    /// no state would prove that it has failed.
+    fn has_expired_route(&self, step: &Step) -> bool {
+        let is_expired = |route: &Route| {
+            let state = self.get_state(route.slot);
+            let channel = state.as_ref().and_then(|state| state.channel.as_ref());
+            channel.is_some_and(|channel| !channel.tickets.is_unused(route.ticket))
+        };
+        step.operations.iter().any(|operation| match operation {
+            Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. } => {
+                is_expired(route)
+            }
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,54 @@
+//! The evidence that a step passed the voters' checks before any voter locked on it.
+//!
+//! A step with votes or a decision cannot be withdrawn, so a check that turns false would stall its
+//! slot. A channel can then close, but [`crate::PAYMENT_SLOT`] cannot. Its steps therefore carry the
+//! result of such a check. A hostile node gains nothing: the same quorum would have voted at that time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Cluster, Operation, Statement, Step, StepHeader, Vote, hash_operations};
+
+/// A voter's statement that the step with this header passes its checks. It locks nothing.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StepCheck(pub StepHeader);
+
+impl Statement for StepCheck {
+    const TAG: &'static str = "lnquorum/step-check/v1";
+}
+
+/// Tells whether a step with `operations` should end with [`Operation::AttachChecks`]: it removes a
+/// payment's part, whose release can be forgotten or disproved by the ledger, and changes only payments.
+pub fn needs_attached_checks(operations: &[Operation]) -> bool {
+    let is_unroute = |operation: &Operation| matches!(operation, Operation::UnroutePayment { .. });
+    operations.iter().any(is_unroute)
+        && operations.iter().all(|operation| {
+            matches!(
+                operation,
+                Operation::AddPayment(_)
+                    | Operation::RoutePayment { .. }
+                    | Operation::UnroutePayment { .. }
+                    | Operation::RemovePayment { .. }
+            )
+        })
+}
+
+impl Step {
+    /// Appends `votes`, the signatures on this step's [`StepCheck`]. The resulting state is unchanged.
+    pub fn attach_checks(&mut self, votes: Vec<Vote>) {
+        self.operations.push(Operation::AttachChecks(votes));
+        self.header.operations = hash_operations(&self.operations);
+    }
+
+    /// Tells whether the step needs attached checks, and has those of an update quorum of the current roster.
+    pub fn has_valid_checks(&self, cluster: &Cluster) -> bool {
+        let [operations @ .., Operation::AttachChecks(votes)] = &self.operations[..] else {
+            return false;
+        };
+        let digest = cluster.hash_statement(&StepCheck(StepHeader {
+            operations: hash_operations(operations),
+            ..self.header
+        }));
+        needs_attached_checks(operations)
+            && (cluster.verify_quorum(&digest, votes, cluster.quorums().update)).is_ok()
+    }
+}

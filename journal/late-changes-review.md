@@ -11,16 +11,21 @@ after a lost quorum, and with a lagging ledger view.
 
 | Option | Verdict |
 |---|---|
-| A starting process abandons the step unless the promises require it. | Chosen. Expired routes use the same code, and the node repeats the step with a new check. |
+| A starting process abandons the step unless the promises require it. | Chosen first. Expired routes use the same code, and the node repeats the step with a new check. |
 | Abandon it only if its check now fails. | No. The ledger view can be unknown at a start. |
 | Voters skip the check for a decided step. | No. A hostile node obtains any decision, and would pay twice. |
 | Move the check to the signature of the next part. | Complete, but the state would have to list the channels of removed parts, which changes its format. |
 
-The test is `pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_confirms`. Three cases remain:
+That left a permanent stall if the step had three of seven votes, or a decision. [Step checks](../docs/protocol.md#step-checks) replaced it:
 
-- A running process repeats the refused step until it is restarted (reproduced).
-- With three of seven votes cast before the preimage confirms, the stall is permanent (reproduced).
-- So it is if the step was decided, as a process's first step on the slot is (by reading).
+| Option | Verdict |
+|---|---|
+| Abort a refused step, or finish it on the evidence of K votes. | No. With two votes, three refusals and two silent voters, the step may be either invalid or secretly certified. |
+| Put an update quorum's signed checks in the step. | Chosen. It costs one round for each failed part of an approved payment, and no state changes its format. |
+| Do so for channels too. | No. It would add a round to each forward, and a channel can close. Refusing the fail-back of a paid forward also saves its amount. |
+
+The same request validates every step that a starting process may abandon, so the special cases for unroutes and for points of old keys are gone.
+The one for expired routes remains, because voters accept those. The test is `pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_confirms`.
 
 ## A misfunded channel adds false history entries
 

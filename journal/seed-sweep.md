@@ -9,12 +9,23 @@ Seeds 0 to 99,999 take about 1.1 CPU seconds each. At `e769ffe` more than 30 fai
 | about 10, such as 41053 | Simulation. The hostile node reserved a slot while a device was syncing, and got no response. | `9e92e19` waits for the sync. |
 | 18923, 51339, 91262 | Checker. Its bound on a contested fee omitted routes and revoked balances, which the manual counts. | `1f078e8` and `0c53e43` count them, so that bound is looser. |
 
-## Not fixed: seed 13528
+## Seed 13528
 
 The cluster is 2-of-3, and device 2 lies. After a failover, the node fetches the next points of both channels just after a connection reset,
 and only devices 1 and 2 respond. Device 2 is then the only reporter of one group, so its wrong term causes no dispute. Device 0 refuses
-the steps with those points, and the node fails the channel. The run ends there, so it does not check the close.
+the steps with those points, and the node fails the channel. Queued points so extended a short interval with K faults indefinitely.
 
-[Cryptography](../docs/cryptography.md) states that case, but the simulation requires that no channel fails, and the seed is not excused.
-Fetching every channel's points at a start probably raises the cost of one such interval from a few channels to all of them. A fix could
-compare a stored point with the absent device's terms once it returns, before any step uses that point.
+| Option | Verdict |
+|---|---|
+| Wait for 2K-1 reporters. | No. One crashed device would stop all updates. |
+| Leave out the groups of an absent device. | No. A hostile node would leave out the only honest group. |
+| Wait for a disconnected device as long as for a silent one, once for each outage. | Built and removed. It fixed the seed too, but covers only outages of about 100 ms, and can delay first updates. |
+| Fetch unused points again when the device returns. | Chosen. The background does it within a second, at one batch in 25 ms, and a step does it if it comes first. |
+| Also fetch them again when a slow mark ends. | No. Marks can alternate under overload, when the extra work costs most. |
+
+A point that a step uses during the outage, or that was fetched without a slow device, can still be wrong. Both take K faults at once.
+
+## The cost of a seed
+
+A profile of 16 seeds is flat. The two largest entries are libsecp256k1's field multiplication and squaring, at 9.5% and 4.3%, and no other
+exceeds 3.3%. Much of it is the curve arithmetic under test, so nothing was changed.

@@ -20,15 +20,14 @@ pub(crate) struct Database {
 impl Database {
     /// See [`open_database`].
     pub fn open(path: &Path, layout: &str, schema: &str) -> Result<Self> {
-        let connection = open_database(path, layout, schema)?;
+        let database = Self {
+            connection: open_database(path, layout, schema)?,
+            path: path.into(),
+        };
         // A killed process can leave a commit that is readable but not synced. Writes to other
         // files are about to depend on it.
-        let log_path = path.with_extension("db-wal");
-        (File::open(&log_path).and_then(|log| log.sync_data())).with_path(&log_path)?;
-        Ok(Self {
-            connection,
-            path: path.into(),
-        })
+        database.sync_log()?;
+        Ok(database)
     }
 
     /// See [`open_read_only_database`].
@@ -45,6 +44,18 @@ impl Database {
             .and_then(|mut statement| statement.execute(parameters))
             .map(drop)
             .with_path(&self.path)
+    }
+
+    /// Rebuilds the file from its rows and truncates the log, so that neither has a deleted value.
+    pub fn erase_deleted_rows(&self) -> Result<()> {
+        let sql = "VACUUM; PRAGMA wal_checkpoint(TRUNCATE);";
+        self.connection.execute_batch(sql).with_path(&self.path)?;
+        self.sync_log()
+    }
+
+    fn sync_log(&self) -> Result<()> {
+        let log_path = self.path.with_extension("db-wal");
+        (File::open(&log_path).and_then(|log| log.sync_data())).with_path(&log_path)
     }
 
     /// Returns the first row of a query, if it has one.

@@ -105,6 +105,15 @@ impl Records {
         older.retire_segment(applied_count, || ())
     }
 
+    /// Rebuilds the table's and both segments' files, which have superseded values in their free
+    /// space and logs after [`Self::flush_segments`].
+    pub fn erase_deleted_rows(&self) -> Result<()> {
+        let older = self.lock_older_records()?;
+        older.table.erase_deleted_rows()?;
+        older.sealed.erase_deleted_rows()?;
+        self.lock_active_segment()?.erase_deleted_rows()
+    }
+
     /// See [`RecordTable::compact_file`].
     pub fn compact_table(&self) -> Result<()> {
         self.lock_older_records()?.table.compact_file()

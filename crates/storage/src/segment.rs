@@ -180,6 +180,11 @@ impl Segment {
         Ok(())
     }
 
+    /// See [`Database::erase_deleted_rows`].
+    pub fn erase_deleted_rows(&self) -> Result<()> {
+        self.database.erase_deleted_rows()
+    }
+
     fn append_row(
         &mut self,
         operations: &[HistoryOperation],

@@ -114,6 +114,16 @@ impl Store {
         Ok(())
     }
 
+    /// Durably removes from all files each record value that a finished commit has replaced or
+    /// deleted. It rewrites every record, and holds a copy of them in memory meanwhile.
+    pub fn erase_superseded_records(&self) -> Result<()> {
+        let state = &self.state;
+        state.poison_on_error(|| {
+            (state.records).flush_segments(state.applied_count.load(Ordering::Acquire))?;
+            state.records.erase_deleted_rows()
+        })
+    }
+
     /// Reads one record. It waits while a segment is being retired.
     pub fn get(&self, table: Table, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>> {
         let key = encode_key(table, key.as_ref());

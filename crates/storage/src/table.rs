@@ -134,6 +134,11 @@ impl RecordTable {
         Ok(())
     }
 
+    /// See [`Database::erase_deleted_rows`].
+    pub fn erase_deleted_rows(&self) -> Result<()> {
+        self.database.erase_deleted_rows()
+    }
+
     pub fn read_record(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let sql = "SELECT checksum, value FROM records WHERE key = ?1";
         let row = self.database.query_row(sql, [key], |row| row.try_into())?;

@@ -133,7 +133,9 @@ impl StoppedVoter {
             voter.discard_old_votes();
             batch = build_batch(voter.take_writes());
         }
-        Ok(store.commit(batch)?)
+        store.commit(batch)?;
+        // Superseded records have terms of the old keys, also for commitments that are not revoked.
+        Ok(store.erase_superseded_records()?)
     }
 }
 

@@ -339,3 +339,40 @@ fn log_stays_bounded_and_complete_under_uninterrupted_commits() {
         assert!(store.get(TABLE, [index as u8]).unwrap() == Some(build_value(index)));
     }
 }
+
+#[test]
+fn erasure_removes_superseded_values_from_every_file() {
+    const SECRET: &[u8] = b"a secret of the old keys";
+    let (directory, store) = create_store();
+    let list_files_with_secret = || {
+        let entries = std::fs::read_dir(directory.path()).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.is_file()).filter(|path| {
+            let bytes = std::fs::read(path).unwrap();
+            bytes.windows(SECRET.len()).any(|window| window == SECRET)
+        }))
+    };
+    let put_secrets = |store: &Store| {
+        let mut batch = Batch::default();
+        (0..40u8).for_each(|key| batch.put(TABLE, [key], SECRET.repeat(1 + 20 * usize::from(key))));
+        store.commit(batch).unwrap();
+    };
+    // Closing moves the first copies into the table. The second ones stay in the journal.
+    put_secrets(&store);
+    drop(store);
+    let store = Store::open(directory.path()).unwrap();
+    put_secrets(&store);
+    let mut batch = Batch::default();
+    (0..20u8).for_each(|key| batch.put(TABLE, [key], [key]));
+    (20..40u8).for_each(|key| batch.delete(TABLE, [key]));
+    store.commit(batch).unwrap();
+    assert!(list_files_with_secret().len() >= 2);
+
+    store.erase_superseded_records().unwrap();
+    assert_eq!(list_files_with_secret(), Vec::<std::path::PathBuf>::new());
+    put_record(&store, &[20], &[20]);
+    drop(store);
+    let store = Store::open(directory.path()).unwrap();
+    let expected = Vec::from_iter((0..=20).map(|key| (vec![key], vec![key])));
+    assert_eq!(scan_records(&store, TABLE).unwrap(), expected);
+}

@@ -37,7 +37,8 @@ impl FileName {
                 ["roster" | "manifest" | "parent", "bin"] | ["node", "drain"] => true,
                 [
                     author,
-                    "identity" | "contribution" | "commitment" | "signature" | "abort",
+                    "identity" | "contribution" | "commitment" | "signature" | "abort"
+                    | "abort-request",
                 ] => is_name(author),
                 [
                     author,

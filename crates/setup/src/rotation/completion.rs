@@ -7,9 +7,10 @@ use std::path::Path;
 use lnquorum_crypto::hash_tagged;
 
 use super::plan::Plan;
-use super::votes::{Abort, Vote};
+use super::votes::{Abort, AbortRequest, Vote, Votes};
 use super::{
-    ABORT_FILE, COMMIT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path, is_present,
+    ABORT_FILE, ABORT_REQUEST_FILE, COMMIT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path,
+    is_present,
 };
 use crate::file::Record;
 use crate::{KEY_FILE, MANIFEST_FILE, ManifestFile, SetupError};
@@ -61,7 +62,7 @@ pub fn abort_rotation(
     Ok(Vec::new())
 }
 
-/// Records and publishes this voter's abort, unless it has voted to commit. Returns the missing
+/// Requests an abort and then votes for it, unless this voter has voted to commit. Returns the missing
 /// files, which are none once an update quorum has aborted.
 fn exchange_aborts(
     plan: &Plan,
@@ -74,34 +75,58 @@ fn exchange_aborts(
         let reason = "a quorum has committed it, so finish `rotation switch`";
         return Err(SetupError::Rotation(reason.into()));
     }
-    let (roster, own_path) = (
-        &plan.manifest.roster,
-        get_rotation_path(directory, ABORT_FILE),
-    );
-    let digest = hash_tagged("lnquorum/rotation-abort/v1", &roster.compute_fingerprint());
-    let format_file_name = |voter| format!("{}.{}", plan.get_participant(voter).name, Abort::KIND);
     let has_committed = is_present(&get_rotation_path(directory, COMMIT_FILE))?;
-    if !has_committed {
-        if !is_present(&own_path)? {
-            let abort: Abort = Vote(plan.load_new_keys(directory)?.identity.sign(&digest));
-            abort.write(&own_path)?;
-        }
-        Abort::read(&own_path)?.write(&exchange_directory.join(format_file_name(plan.voter)))?;
-    }
-    let quorum = roster.derive_quorums()?.update;
-    match Abort::collect_quorum(
-        roster,
+    let requests = AbortRequest::exchange_votes(
+        plan,
+        directory,
+        ABORT_REQUEST_FILE,
         exchange_directory,
-        &digest,
-        quorum,
-        format_file_name,
-    )? {
+        !has_committed,
+    )?;
+    // Without this voter's signature on the manifest, no voter can commit.
+    let is_sealed = is_present(&get_rotation_path(directory, SEAL_FILE))?;
+    let is_voting = !has_committed && (requests.is_ok() || !is_sealed);
+    let quorum = plan.manifest.roster.derive_quorums()?.update;
+    match Abort::exchange_votes(plan, directory, ABORT_FILE, exchange_directory, is_voting)? {
         Ok(_) => Ok(Vec::new()),
         Err(_) if has_committed => Err(SetupError::Rotation(format!(
             "this voter has voted to commit it, and aborts only after {quorum} others; \
              copy its exchange directory to all voters, and repeat `rotation switch`"
         ))),
-        Err(missing_files) => Ok(missing_files),
+        Err(missing_files) => Ok(requests.err().unwrap_or(missing_files)),
+    }
+}
+
+impl<const KIND_INDEX: usize> Vote<KIND_INDEX> {
+    /// Runs one round of an abort. If `is_voting`, it records this voter's signature on the next roster
+    /// in `own_file_name`, and publishes it. Returns those of an update quorum, or the missing files.
+    fn exchange_votes(
+        plan: &Plan,
+        directory: &Path,
+        own_file_name: &str,
+        exchange_directory: &Path,
+        is_voting: bool,
+    ) -> Result<Result<Votes, Vec<String>>, SetupError> {
+        let roster = &plan.manifest.roster;
+        let content = (Self::KIND, roster.compute_fingerprint());
+        let digest = hash_tagged("lnquorum/rotation-abort/v1", &content);
+        let format_file_name =
+            |voter| format!("{}.{}", plan.get_participant(voter).name, Self::KIND);
+        let own_path = get_rotation_path(directory, own_file_name);
+        if is_voting && !is_present(&own_path)? {
+            Self(plan.load_new_keys(directory)?.identity.sign(&digest)).write(&own_path)?;
+        }
+        if is_present(&own_path)? {
+            Self::read(&own_path)?.write(&exchange_directory.join(format_file_name(plan.voter)))?;
+        }
+        let quorum = roster.derive_quorums()?.update;
+        Self::collect_quorum(
+            roster,
+            exchange_directory,
+            &digest,
+            quorum,
+            format_file_name,
+        )
     }
 }
 

@@ -23,7 +23,9 @@ use rayon::prelude::*;
 use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::plan::Plan;
 use super::votes::{Commit, Vote, Votes, hash_commit};
-use super::{ABORT_FILE, COMMIT_FILE, SEAL_FILE, get_rotation_path, is_present};
+use super::{
+    ABORT_FILE, ABORT_REQUEST_FILE, COMMIT_FILE, SEAL_FILE, get_rotation_path, is_present,
+};
 use crate::file::Record;
 use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError, VoterDirectory};
 
@@ -219,18 +221,28 @@ impl Handover {
     fn exchange_commits(&self, epoch: Epoch, digest: &Digest) -> Result<Votes, Interruption> {
         let format_file_name = |voter| self.format_file_name::<Commit>(epoch, voter);
         let (roster, exchange_directory) = (&self.plan.manifest.roster, &self.exchange_directory);
+        let collect_commits = |count| -> Result<Votes, Interruption> {
+            Commit::collect_quorum(roster, exchange_directory, digest, count, format_file_name)?
+                .map_err(Interruption::MissingFiles)
+        };
+        let own_path = get_rotation_path(&self.directory, COMMIT_FILE);
+        let quorums = roster.derive_quorums()?;
+        if is_present(&get_rotation_path(&self.directory, ABORT_REQUEST_FILE))?
+            && !is_present(&own_path)?
+        {
+            // With this many commits, no update quorum can request an abort.
+            collect_commits(self.plan.list_voters().len() - quorums.update + 1)?;
+        }
         let commit: Commit = Vote(self.new_keys.identity.sign(digest));
         for path in [
-            get_rotation_path(&self.directory, COMMIT_FILE),
+            own_path,
             exchange_directory.join(format_file_name(self.plan.voter)),
         ] {
             if !is_present(&path)? {
                 commit.write(&path)?;
             }
         }
-        let quorum = roster.derive_quorums()?.close;
-        Commit::collect_quorum(roster, exchange_directory, digest, quorum, format_file_name)?
-            .map_err(Interruption::MissingFiles)
+        collect_commits(quorums.close)
     }
 
     /// A node that ran after the drain may have logged a step with a point of the old keys.

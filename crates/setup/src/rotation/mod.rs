@@ -35,6 +35,8 @@ const PLAN_FILE: &str = "plan.bin";
 const SEAL_FILE: &str = "seal.bin";
 /// The voter's vote to commit.
 const COMMIT_FILE: &str = "commit.bin";
+/// The voter's request to abort, which precedes its vote.
+const ABORT_REQUEST_FILE: &str = "abort-request.bin";
 /// The voter's vote to abort.
 const ABORT_FILE: &str = "abort.bin";
 

@@ -1,6 +1,10 @@
 //! The votes that end a rotation. A voter casts only one of the two kinds, and keeps both its keys until
 //! it sees a close quorum of commits or an update quorum of aborts. Those quorums share an honest
 //! voter, so all honest voters erase the keys of the same roster.
+//!
+//! Votes are final, so a round of requests keeps them from splitting. A sealed voter votes to abort only
+//! once an update quorum has requested that. A voter that has requested it votes to commit only once so
+//! many others have that this quorum cannot form.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -17,16 +21,18 @@ use crate::{RosterFile, SetupError};
 pub(crate) type Votes = BTreeMap<VoterIndex, Signature>;
 
 /// A vote for the next roster, by a voter that has every signature on its manifest.
-pub(super) type Commit = Vote<true>;
+pub(super) type Commit = Vote<0>;
 /// A vote for the current roster.
-pub(super) type Abort = Vote<false>;
+pub(super) type Abort = Vote<1>;
+/// A request for an [`Abort`], by a voter that has cast no [`Commit`]. It decides nothing.
+pub(super) type AbortRequest = Vote<2>;
 
 /// A signature of a voter's new identity.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Vote<const IS_COMMIT: bool>(pub Signature);
+pub(super) struct Vote<const KIND_INDEX: usize>(pub Signature);
 
-impl<const IS_COMMIT: bool> Record for Vote<IS_COMMIT> {
-    const KIND: &str = if IS_COMMIT { "commit" } else { "abort" };
+impl<const KIND_INDEX: usize> Record for Vote<KIND_INDEX> {
+    const KIND: &str = ["commit", "abort", "abort-request"][KIND_INDEX];
 }
 
 /// Returns the digest that a [`Commit`] signs.
@@ -34,7 +40,7 @@ pub(super) fn hash_commit(manifest_digest: &Digest) -> Digest {
     hash_tagged("lnquorum/rotation-commit/v1", manifest_digest)
 }
 
-impl<const IS_COMMIT: bool> Vote<IS_COMMIT> {
+impl<const KIND_INDEX: usize> Vote<KIND_INDEX> {
     /// Reads at least `quorum` votes on `digest` from `exchange_directory`, or lists the missing
     /// files. An invalid file is an error only without a quorum.
     pub fn collect_quorum(

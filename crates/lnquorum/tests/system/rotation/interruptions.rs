@@ -4,10 +4,11 @@ use std::fs;
 
 use lnquorum_protocol::{Refusal, Request, Response};
 use lnquorum_setup::{ManifestFile, VoterDirectory};
+use lnquorum_storage::{Batch, Store, Table};
 use lnquorum_testkit::cluster::{LocalRotation, Process, copy_directory};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior};
 
-use super::runbook::{COMPLETE_TEXT, RotationSteps};
+use super::runbook::{COMPLETE_TEXT, RotationSteps, rotate_keys};
 use super::{restart_cluster, start_fixture};
 use crate::command::{assert_failure, build_command};
 use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
@@ -98,7 +99,8 @@ async fn abort_releases_sealed_voters_only_with_a_quorum() {
     rotation.assert_step_fails("drain", "node", "a stopped node");
     rotation.drain_and_stop(&mut fixture.cluster);
     seal_all_but_last(&rotation);
-    for name in &rotation.voter_names[..4] {
+    // Five voters request the abort, and four of them then vote for it.
+    for name in [&rotation.voter_names[..5], &rotation.voter_names[..3]].concat() {
         assert!(rotation.run_step("abort", name).contains("Waiting for"));
     }
     rotation.assert_step_fails("switch", "device0", "has aborted");
@@ -142,7 +144,7 @@ async fn withheld_signature_cannot_split_the_devices_between_the_rosters() {
     assert!(!rotation.exchange_directory.join("manifest.bin").exists());
     rotation.assert_step_fails("abort", "device0", "has voted to commit");
     let mut others = names[2..].to_vec();
-    for _ in 0..2 {
+    for _ in 0..3 {
         others.retain(|name| rotation.run_step("abort", name).contains("Waiting for"));
     }
     assert_eq!(others, []);
@@ -162,7 +164,7 @@ async fn withheld_signature_cannot_split_the_devices_between_the_rosters() {
 }
 
 #[tokio::test]
-async fn voters_that_have_aborted_follow_a_quorum_of_commits() {
+async fn voters_that_have_requested_an_abort_follow_a_quorum_of_commits() {
     let mut fixture = start_fixture().await;
     let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
     rotation.drain_and_stop(&mut fixture.cluster);
@@ -192,6 +194,37 @@ async fn voters_that_have_aborted_follow_a_quorum_of_commits() {
 
     rotation.join_coordinators().unwrap();
     restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+}
+
+/// Witness 1 fails permanently after its signature.
+#[tokio::test]
+async fn abort_on_three_voters_and_commit_on_three_others_still_completes() {
+    let mut fixture = start_fixture().await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    commit_on_devices_0_and_1(&rotation);
+    let (committing, aborting) = rotation.voter_names[..6].split_at(3);
+    for name in aborting {
+        assert!(rotation.run_step("abort", name).contains("Waiting for"));
+    }
+    // Five voters can still request the abort, so these three cast no commit.
+    for name in aborting {
+        assert!(rotation.run_step("switch", name).contains("Waiting for"));
+    }
+    for name in ["device2", "device3"] {
+        assert!(rotation.run_step("switch", name).contains(".commit"));
+    }
+    for name in aborting.iter().rev().chain(committing) {
+        assert!(rotation.run_step("switch", name).contains(COMPLETE_TEXT));
+    }
+    rotation.join_coordinators().unwrap();
+    for voter in 0..6 {
+        fixture.cluster.start(Process::Voter(voter)).unwrap();
+    }
+    fixture.cluster.start(Process::Watchtower).unwrap();
+    fixture.start_node().await;
+    fixture.wait_for_peer_count(2).await;
     fixture.check_forwarding().await;
 }
 
@@ -267,4 +300,40 @@ async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
     rotation.join_coordinators().unwrap();
     restart_cluster(&mut fixture).await;
     fixture.check_forwarding().await;
+}
+
+#[tokio::test]
+async fn voter_that_becomes_unreachable_after_key_generation_is_replaced() {
+    let mut fixture = start_fixture().await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[4]).unwrap();
+    fixture.cluster.kill(Process::Voter(6));
+    fixture.check_forwarding().await;
+    for name in &rotation.voter_names[..6] {
+        assert!(rotation.run_step("abort", name).contains("no rotation"));
+    }
+    rotate_keys(&mut fixture.cluster, &[4, 6]);
+    restart_cluster(&mut fixture).await;
+    fixture.check_forwarding().await;
+}
+
+#[tokio::test]
+async fn switch_erases_deleted_records_from_the_free_pages() {
+    const SECRET: &[u8] = b"a term of the old keys";
+    let mut fixture = start_fixture().await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    let directory = (fixture.cluster.get_directory(Process::Voter(0))).join("data/store");
+    let (mut insertion, mut deletion) = (Batch::default(), Batch::default());
+    insertion.put(Table(255), b"key", SECRET.repeat(1000));
+    deletion.delete(Table(255), b"key");
+    for batch in [insertion, deletion] {
+        Store::open(&directory).unwrap().commit(batch).unwrap();
+    }
+    let has_secret = || {
+        let bytes = fs::read(directory.join("records.db")).unwrap();
+        bytes.windows(SECRET.len()).any(|window| window == SECRET)
+    };
+    assert!(has_secret());
+    rotation.run_on_all_voters("switch", COMPLETE_TEXT);
+    assert!(!has_secret());
 }

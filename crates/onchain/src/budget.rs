@@ -9,11 +9,11 @@ use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Slot};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::coins::Coins;
 use crate::mempool::{find_entry, find_spenders};
-use crate::shares::{Amounts, ReserveShares, ShareDemands, TRANSACTIONS_PER_SHARE};
+use crate::shares::{Amounts, ReserveShares, ShareDemands};
 use crate::stake::ReserveDemand;
 use crate::{OnChainError, Role};
 
@@ -151,13 +151,35 @@ impl FeeBudget {
         limits: &Limits,
         role: Role,
     ) -> Result<u64, OnChainError> {
+        let mut table = self.lock_table(expense.height).await;
+        table.charge_expense(expense, limits, role)
+    }
+
+    /// Returns the highest fee, up to that of `expense`, that [`FeeSource::BackedReserve`] can pay.
+    pub async fn compute_affordable_sat(
+        &self,
+        expense: &Expense,
+        limits: &Limits,
+        role: Role,
+    ) -> u64 {
+        let table = self.lock_table(expense.height).await;
+        table.compute_affordable_sat(expense, limits, role)
+    }
+
+    /// Returns the largest fee of an anchor spend that a share guarantees.
+    pub async fn find_max_anchor_share_sat(&self) -> u64 {
+        self.table.lock().await.shares.find_max_anchor_sat()
+    }
+
+    /// Locks the table, and reads the reserve's balance once for each `height`.
+    async fn lock_table(&self, height: u32) -> MutexGuard<'_, ExpenseTable> {
         let mut table = self.table.lock().await;
-        if table.height < Some(expense.height) {
+        if table.height < Some(height) {
             // Before the wallet scan ends the balance is a lower bound, which is not kept.
-            table.height = self.follower.is_balance_known().then_some(expense.height);
+            table.height = self.follower.is_balance_known().then_some(height);
             table.reserve_sat = self.read_reserve_sat().await;
         }
-        table.charge_expense(expense, limits, role)
+        table
     }
 
     /// Reverts the `increase_sat` of [`Self::charge_expense`] for a transaction that was not broadcast.
@@ -194,7 +216,7 @@ impl ExpenseTable {
     ) -> Result<u64, OnChainError> {
         (self.entries).retain(|_, (height, _)| *height + DAY_BLOCKS > expense.height);
         let key = expense.get_key();
-        let previous_sat = self.entries.get(&key).map_or(0, |(_, fee_sat)| *fee_sat);
+        let previous_sat = self.get_charged_sat(expense);
         let increase_sat = expense.fee_sat.saturating_sub(previous_sat);
         let is_limited = |source| source != FeeSource::BackedReserve;
         let limit_sat = limits.daily_fee_limit_sat;
@@ -216,6 +238,18 @@ impl ExpenseTable {
         Ok(increase_sat)
     }
 
+    fn compute_affordable_sat(&self, expense: &Expense, limits: &Limits, role: Role) -> u64 {
+        let floor_sat = self.compute_floor_sat(expense, limits, role);
+        let unshared_sat =
+            (self.reserve_sat + self.get_charged_sat(expense)).saturating_sub(floor_sat);
+        (expense.fee_sat).min(unshared_sat.max(self.compute_remaining_share_sat(expense)))
+    }
+
+    /// Returns the highest fee among the earlier versions of `expense`.
+    fn get_charged_sat(&self, expense: &Expense) -> u64 {
+        (self.entries.get(&expense.get_key())).map_or(0, |(_, fee_sat)| *fee_sat)
+    }
+
     /// Returns the balance that `expense` must leave in the reserve.
     fn compute_floor_sat(&self, expense: &Expense, limits: &Limits, role: Role) -> u64 {
         let spent_sat = self.sum_fees_sat(|source| source != FeeSource::Wallet);
@@ -235,20 +269,25 @@ impl ExpenseTable {
 
     /// An anchor spend leaves the part of its channel's share that is for HTLC transactions.
     fn compute_usable_share_sat(&self, expense: &Expense) -> u64 {
-        let share_sat = self.shares.get_share_sat(expense.slot);
+        let share = self.shares.get_share(expense.slot);
         match expense.is_anchor_spend {
-            true => share_sat / TRANSACTIONS_PER_SHARE,
-            false => share_sat,
+            true => share.anchor_sat,
+            false => share.total_sat,
         }
     }
 
     /// Tells whether its channel's share pays for `expense` and the channel's other transactions.
     fn is_within_share(&self, expense: &Expense) -> bool {
+        expense.fee_sat <= self.compute_remaining_share_sat(expense)
+    }
+
+    /// Returns what the channel's other transactions have left of the share for `expense`.
+    fn compute_remaining_share_sat(&self, expense: &Expense) -> u64 {
         let others = (self.entries.iter()).filter(|&(&(slot, contested, source), _)| {
             (slot, source) == (expense.slot, expense.source) && contested != expense.contested
         });
         let spent_sat: u64 = others.map(|(_, (_, fee_sat))| fee_sat).sum();
-        spent_sat + expense.fee_sat <= self.compute_usable_share_sat(expense)
+        (self.compute_usable_share_sat(expense)).saturating_sub(spent_sat)
     }
 
     fn sum_fees_sat(&self, is_selected: impl Fn(FeeSource) -> bool) -> u64 {
@@ -382,7 +421,7 @@ mod tests {
         let budget = FeeBudget::new(Coins::new(follower.clone(), script), follower);
         let demands = ShareDemands {
             certified: build_demands(&[1, 2]),
-            pending: Amounts::new(),
+            ..ShareDemands::default()
         };
         budget.update_shares(&demands).await;
         assert_eq!(budget.table.lock().await.shares.get_total_sat(), 600);

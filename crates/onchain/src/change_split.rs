@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use lnquorum_protocol::spend::{MAX_EXTRA_CHANGE_COUNT, MIN_EXTRA_CHANGE_SAT};
 
-/// The largest fee that the reserve guarantees is a fifth of 125% of its balance.
+/// A forward that has no share yet is guaranteed a fee of a fifth of up to 125% of the balance.
 const RETAINED_PERCENT: u64 = 25;
 
 /// The transactions that found no fee input.

@@ -103,6 +103,10 @@ impl Broadcaster<'_> {
                     error @ (OnChainError::InsufficientFunds { .. }
                     | OnChainError::DailyFeeLimit { .. }),
                 ) => shortage = shortage.or(Some(error)),
+                // The devices' daily limit on the wallet does not apply to the reserve.
+                Err(error @ OnChainError::Refused(_)) if attempt.source == FeeSource::Wallet => {
+                    shortage = Some(error)
+                }
                 result => return result,
             }
         }
@@ -151,11 +155,44 @@ impl Broadcaster<'_> {
             let index = if is_sufficient {
                 hinders_split.into()
             } else {
+                attempts.extend(self.raise_backed_cap(payment, backed).await);
                 attempts.len()
             };
             attempts.insert(index, backed);
         }
         attempts
+    }
+
+    /// Raises the cap of `attempt` towards `max_claim_fee_percent` of the forwards, as far as the
+    /// other channels' shares allow. A concurrent payment can take those funds first.
+    async fn raise_backed_cap(
+        &self,
+        payment: &FeePayment<'_>,
+        mut attempt: Attempt,
+    ) -> Option<Attempt> {
+        let cap_sat = self.limits.compute_max_claim_fee_sat(payment.forward_sat);
+        let expense = self.build_expense(
+            payment,
+            attempt.source,
+            cap_sat.min(payment.terms.max_fee_sat),
+        );
+        let budget = &self.wallet.fee_budget;
+        let max_fee_sat = (budget.compute_affordable_sat(&expense, self.limits, self.role)).await;
+        let is_raised = max_fee_sat > attempt.terms.max_fee_sat;
+        attempt.terms.max_fee_sat = max_fee_sat;
+        is_raised.then_some(attempt)
+    }
+
+    fn build_expense(&self, payment: &FeePayment<'_>, source: FeeSource, fee_sat: u64) -> Expense {
+        Expense {
+            slot: self.record.state.slot,
+            contested: payment.contested[0],
+            source,
+            is_anchor_spend: payment.parent.is_some(),
+            fee_sat,
+            height: self.height,
+            backed_sat: self.demand.backed_sat,
+        }
     }
 
     fn count_missing_outputs(&self, account: Account) -> usize {
@@ -168,7 +205,8 @@ impl Broadcaster<'_> {
     }
 
     /// Returns the values of the outputs that `attempt` splits off the change of `lease`.
-    fn plan_extra_change(&self, attempt: &Attempt, lease: &Lease) -> Option<Vec<u64>> {
+    async fn plan_extra_change(&self, attempt: &Attempt, lease: &Lease) -> Option<Vec<u64>> {
+        let max_share_sat = self.wallet.fee_budget.find_max_anchor_share_sat().await;
         let (account, fee_sat) = (attempt.source.get_account(), attempt.compute_fee_sat(1)?);
         let ([input], missing_count @ 1..) =
             (&lease.inputs[..], self.count_missing_outputs(account))
@@ -179,10 +217,10 @@ impl Broadcaster<'_> {
         let (largest, _) = outputs
             .into_iter()
             .max_by_key(|(outpoint, value)| (*value, *outpoint))?;
-        let retained_sat = compute_retained_sat(
-            self.wallet.get_balance_sat(account),
-            largest == input.outpoint,
-        );
+        let is_largest = largest == input.outpoint;
+        // A fee near its cap must come from one input.
+        let retained_sat = compute_retained_sat(self.wallet.get_balance_sat(account), is_largest)
+            .max(max_share_sat * u64::from(is_largest));
         let values = (1..=missing_count).rev().find_map(|count| {
             let change_sat = input
                 .value_sat
@@ -287,7 +325,10 @@ impl Broadcaster<'_> {
             && claims.may_split_change(account)
             && (account == Account::FeeReserve || self.role == Role::Recovery)
         {
-            claims.extra_change_sat = self.plan_extra_change(&attempt, &lease).unwrap_or_default();
+            claims.extra_change_sat = self
+                .plan_extra_change(&attempt, &lease)
+                .await
+                .unwrap_or_default();
         }
         let attempt = attempt.with_extra_change(claims.extra_change_sat.len());
         let terms = &attempt.terms;
@@ -321,15 +362,7 @@ impl Broadcaster<'_> {
         source: FeeSource,
         request: SpendRequest,
     ) -> Result<Transaction, OnChainError> {
-        let expense = Expense {
-            slot: self.record.state.slot,
-            contested: payment.contested[0],
-            source,
-            is_anchor_spend: payment.parent.is_some(),
-            fee_sat: request.fee_sat,
-            height: self.height,
-            backed_sat: self.demand.backed_sat,
-        };
+        let expense = self.build_expense(payment, source, request.fee_sat);
         let budget = &self.wallet.fee_budget;
         let increase_sat = (budget.charge_expense(&expense, self.limits, self.role)).await?;
         let result = self.sign_and_broadcast(request, payment.parent).await;

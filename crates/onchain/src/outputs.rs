@@ -337,6 +337,8 @@ impl OutputScan<'_> {
             ..
         } = *htlc;
         let remote_signature = match &self.closing.kind {
+            // The expiry is no deadline: the peer can spend this output only with an HTLC
+            // transaction, whose output a penalty takes within the contest delay.
             ClosingKind::Revoked { .. } => {
                 return Some(Action::new(
                     Claim::from_revoked_htlc(htlc),

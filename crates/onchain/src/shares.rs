@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use lnquorum_channel::Side;
 use lnquorum_client::SlotRecord;
 use lnquorum_ledger::LedgerView;
-use lnquorum_protocol::{Allowance, Limits, Slot, SlotState, compute_reserve_fee_sat};
+use lnquorum_protocol::{Allowance, Limits, Route, Slot, SlotState, compute_reserve_fee_sat};
 
 /// Each channel of a forward needs at most an anchor spend and an HTLC transaction.
-pub(super) const TRANSACTIONS_PER_SHARE: u64 = 2;
+const TRANSACTIONS_PER_SHARE: u64 = 2;
 
 /// Amounts in sat, by allowance and by the channel whose transactions they pay for.
 pub(super) type Amounts = BTreeMap<(Allowance, Slot), u64>;
@@ -23,6 +23,8 @@ pub(super) struct ShareDemands {
     pub certified: Amounts,
     /// Of allowances in pending steps, which a device may not have counted.
     pub pending: Amounts,
+    /// The part of both that is for an outgoing channel which no longer has the forward.
+    pub settled: Amounts,
 }
 
 impl ShareDemands {
@@ -32,16 +34,26 @@ impl ShareDemands {
         let certified = collect_allowances(certified_states.map(|certified| &*certified.state));
         let pending_states = records.iter().flat_map(|record| &record.pending_states);
         let pending = &collect_allowances(pending_states.map(|state| &**state)) - &certified;
+        let mut settled = Amounts::new();
         let [certified, pending] = [certified, pending].map(|allowances| {
             let mut demands = Amounts::new();
             for allowance in allowances {
-                if let Some(record) = by_slot.get(&allowance.slot) {
-                    add_demands(&mut demands, allowance, record, ledger, limits);
-                }
+                add_demands(
+                    &mut demands,
+                    &mut settled,
+                    allowance,
+                    &by_slot,
+                    ledger,
+                    limits,
+                );
             }
             demands
         });
-        Self { certified, pending }
+        Self {
+            certified,
+            pending,
+            settled,
+        }
     }
 }
 
@@ -50,14 +62,18 @@ fn collect_allowances<'a>(states: impl Iterator<Item = &'a SlotState>) -> BTreeS
     BTreeSet::from_iter(tables.flat_map(|table| table.allowances.iter().copied()))
 }
 
-/// Adds the demands of the HTLCs that `allowance` covers in `record`, for both of their channels.
+/// Adds the demands of the HTLCs that `allowance` covers, for both of their channels.
 fn add_demands(
     demands: &mut Amounts,
+    settled: &mut Amounts,
     allowance: Allowance,
-    record: &SlotRecord,
+    records: &BTreeMap<Slot, &SlotRecord>,
     ledger: &dyn LedgerView,
     limits: &Limits,
 ) {
+    let Some(record) = records.get(&allowance.slot) else {
+        return;
+    };
     let Some(channel) = (record.certified.as_ref())
         .and_then(|certified| certified.state.channel.as_ref())
         .filter(|channel| !allowance.is_resolved(channel, ledger, limits))
@@ -88,16 +104,38 @@ fn add_demands(
             None => pending_routes.collect(),
         };
         for route in &routes {
-            *demands.entry((allowance, route.slot)).or_default() +=
-                demand_sat / routes.len() as u64;
+            let (key, part_sat) = ((allowance, route.slot), demand_sat / routes.len() as u64);
+            *demands.entry(key).or_default() += part_sat;
+            if (records.get(&route.slot)).is_some_and(|outgoing| is_settled(route, outgoing)) {
+                *settled.entry(key).or_default() += part_sat;
+            }
         }
     }
+}
+
+/// Tells whether the ticket of `route` is used, and no unrevoked commitment of `outgoing` has its HTLC.
+fn is_settled(route: &Route, outgoing: &SlotRecord) -> bool {
+    let certified = outgoing.certified.as_ref();
+    (certified.and_then(|certified| certified.state.channel.as_ref())).is_some_and(|channel| {
+        !channel.tickets.is_unused(route.ticket)
+            && (channel.htlcs.iter().chain(&channel.replaced_htlcs))
+                .filter_map(|live| live.get_backing())
+                .all(|(ticket, _)| ticket != route.ticket)
+    })
+}
+
+/// The part of the reserve that only one channel's transactions may spend.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Share {
+    pub total_sat: u64,
+    /// The most that the anchor spend takes. The rest is for HTLC transactions.
+    pub anchor_sat: u64,
 }
 
 #[derive(Default)]
 pub(super) struct ReserveShares {
     pub certified: Amounts,
-    by_slot: BTreeMap<Slot, u64>,
+    by_slot: BTreeMap<Slot, Share>,
     total_sat: u64,
 }
 
@@ -110,13 +148,30 @@ impl ReserveShares {
         let pending = allocate_shares(&demands.pending, &Amounts::new(), free_sat);
         self.total_sat = sum_sat(&self.certified) + sum_sat(&pending);
         self.by_slot.clear();
-        for (&(_, slot), share_sat) in self.certified.iter().chain(&pending) {
-            *self.by_slot.entry(slot).or_default() += share_sat;
+        for (shares, demanded) in [
+            (&self.certified, &demands.certified),
+            (&pending, &demands.pending),
+        ] {
+            for (key @ (allowance, slot), &share_sat) in shares {
+                // A settled forward needs only the incoming channel's close, which gets both shares.
+                let kept_sat =
+                    share_sat.min(demanded[key] - demands.settled.get(key).unwrap_or(&0));
+                let share = self.by_slot.entry(*slot).or_default();
+                share.total_sat += kept_sat;
+                share.anchor_sat += kept_sat / TRANSACTIONS_PER_SHARE;
+                let incoming = self.by_slot.entry(allowance.slot).or_default();
+                incoming.total_sat += share_sat - kept_sat;
+                incoming.anchor_sat += share_sat - kept_sat;
+            }
         }
     }
 
-    pub fn get_share_sat(&self, slot: Slot) -> u64 {
-        self.by_slot.get(&slot).copied().unwrap_or(0)
+    pub fn get_share(&self, slot: Slot) -> Share {
+        self.by_slot.get(&slot).copied().unwrap_or_default()
+    }
+
+    pub fn find_max_anchor_sat(&self) -> u64 {
+        (self.by_slot.values().map(|share| share.anchor_sat)).fold(0, u64::max)
     }
 
     pub fn get_total_sat(&self) -> u64 {
@@ -171,9 +226,40 @@ pub(super) mod tests {
             (&[2, 3], &[], 9_000, [0, 400, 400]),
         ] {
             let [certified, pending] = [certified, pending].map(build_demands);
-            shares.update_shares(&ShareDemands { certified, pending }, reserve_sat);
+            let demands = ShareDemands {
+                certified,
+                pending,
+                settled: Amounts::new(),
+            };
+            shares.update_shares(&demands, reserve_sat);
             assert_eq!(
-                [1, 2, 3].map(|slot| shares.get_share_sat(slot)),
+                [1, 2, 3].map(|slot| shares.get_share(slot).total_sat),
+                expected_sat
+            );
+        }
+    }
+
+    #[test]
+    fn incoming_channel_gets_the_share_that_no_unsettled_forward_needs() {
+        for (settled_sat, reserve_sat, expected_sat) in [
+            (0, 800, [(400, 200), (400, 200)]),
+            (100, 800, [(500, 300), (300, 150)]),
+            (400, 800, [(800, 600), (0, 0)]),
+            (100, 400, [(200, 100), (200, 100)]),
+        ] {
+            let mut certified = build_demands(&[1]);
+            let outgoing_key = (certified.keys().next().unwrap().0, 2);
+            certified.insert(outgoing_key, 400);
+            let demands = ShareDemands {
+                certified,
+                pending: Amounts::new(),
+                settled: Amounts::from([(outgoing_key, settled_sat)]),
+            };
+            let mut shares = ReserveShares::default();
+            shares.update_shares(&demands, reserve_sat);
+            let actual = [1, 2].map(|slot| shares.get_share(slot));
+            assert_eq!(
+                actual.map(|share| (share.total_sat, share.anchor_sat)),
                 expected_sat
             );
         }

@@ -53,11 +53,9 @@ fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
     assert!(is_claimed, "the incoming HTLC is unclaimed at its expiry");
 }
 
-/// The node routes HTLCs into seven channels, and has no forward signed. Each of their closes costs
-/// 129,600 sat. The watchtower restarts before those closes.
-fn expire_unsigned_forwards(has_allowances: bool) {
+/// The node routes HTLCs into seven channels, and has no forward signed.
+fn add_unsigned_forwards(testbed: &mut Testbed, has_allowances: bool) {
     const SOURCE_SLOT: Slot = 4;
-    let testbed = &mut start_with_paid_forward();
     let terms = ChannelOptions {
         push_msat: 0,
         ..ChannelOptions::default().with_zero_fee()
@@ -83,6 +81,12 @@ fn expire_unsigned_forwards(has_allowances: bool) {
         };
         testbed.node.update_allowances(update).unwrap();
     }
+}
+
+/// Each close of an unsigned forward costs 129,600 sat. The watchtower restarts before those closes.
+fn expire_unsigned_forwards(has_allowances: bool) {
+    let testbed = &mut start_with_paid_forward();
+    add_unsigned_forwards(testbed, has_allowances);
     testbed.cluster.restart(Process::Watchtower).unwrap();
     testbed.set_feerate(400);
     testbed.mine_to_height(OUTGOING_EXPIRY + 4);
@@ -100,14 +104,30 @@ fn allowances_above_the_balance_leave_the_share_of_an_earlier_forward() {
     expire_unsigned_forwards(true);
 }
 
-/// The commitment and its anchor spend have about 5,300 vB, which cost 19% of the forward.
-#[test]
-fn forward_is_claimed_on_a_commitment_that_the_peer_has_filled() {
-    let testbed = &mut start_with_paid_forward();
+/// The peer adds 113 HTLCs, so that the commitment and its anchor spend have about 5,300 vB.
+fn fill_incoming_commitment(testbed: &mut Testbed) {
     let additions = (1..114).map(|id| build_add(id, 1_000_000, INCOMING_EXPIRY, ()));
     let (channel, node) = testbed.get_channel(1);
     channel.receive_updates(node, additions.collect()).unwrap();
-    testbed.set_feerate(36);
+}
+
+/// The close costs 19% and 32% of the forward.
+#[test]
+fn forward_is_claimed_on_a_commitment_that_the_peer_has_filled() {
+    for sat_per_vb in [36, 60] {
+        let testbed = &mut start_with_paid_forward();
+        fill_incoming_commitment(testbed);
+        testbed.set_feerate(sat_per_vb);
+        assert_incoming_htlc_is_claimed(testbed);
+    }
+}
+
+#[test]
+fn paid_forward_gets_its_whole_cap_while_later_allowances_hold_the_rest_of_the_reserve() {
+    let testbed = &mut start_with_paid_forward();
+    fill_incoming_commitment(testbed);
+    add_unsigned_forwards(testbed, true);
+    testbed.set_feerate(90);
     assert_incoming_htlc_is_claimed(testbed);
 }
 

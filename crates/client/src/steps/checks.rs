@@ -44,7 +44,11 @@ impl StepDriver {
     /// Tells whether to finish an earlier process's `step` that the promises do not require. Keys,
     /// other slots and the ledger may have changed since, and a decided step cannot be withdrawn.
     pub(super) async fn is_still_valid(&self, step: &Step) -> Result<bool> {
-        if self.client.has_expired_route(step) {
+        // A step of format 3 has no attached checks, and a rotation invalidates them.
+        let lacks_checks = (step.operations.iter())
+            .any(|operation| matches!(operation, Operation::UnroutePayment { .. }))
+            && !step.has_valid_checks(self.client.cluster());
+        if lacks_checks || self.client.has_expired_route(step) {
             return Ok(false);
         }
         let result = tokio::select! {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::channel::{TestChannel, build_offer, start_with_channel};
-use crate::cluster::{HEIGHT, TestCluster, measure, wait_until};
+use crate::cluster::{HEIGHT, TestCluster, TestLedger, measure, wait_until};
 use crate::fencing::{reconnect_voters, set_reachable, start_process};
 
 fn build_request(slot: u32, operations: Vec<Operation>) -> StepRequest {
@@ -297,13 +297,21 @@ async fn pending_unroute_does_not_stall_the_payment_slot_after_its_preimage_conf
         set_reachable(&cluster, &VOTERS[..5]);
 
         let log = if has_log { log } else { Arc::default() };
-        let client = cluster.start_node(&log).await;
+        // This node's own ledger view lacks the preimage, so only the voters can refuse.
+        let mut options = cluster.build_options(&cluster.node_key, Some(log));
+        options.ledger = Arc::<TestLedger>::default();
+        let client = cluster.start_client(options).await;
+        wait_until(|| client.is_available()).await;
         let state = client.resume_slot(PAYMENT_SLOT).await.unwrap().state;
         let entry = state.payments.find_entry(&payment_hash).unwrap();
         let is_lost = vote_count == 0 && !is_decided && !has_log;
         assert_eq!(entry.parts.contains(&route), is_lost);
         if is_lost {
-            client.submit(build_unroute()).await.unwrap_err();
+            let error = client.submit(build_unroute()).await.unwrap_err();
+            assert!(
+                matches!(error, ClientError::Refused(Refusal::Policy(_))),
+                "{error}"
+            );
         }
         let request = build_request(PAYMENT_SLOT, vec![build_payment([1; 32])]);
         client.submit(request).await.unwrap();

@@ -2,7 +2,7 @@
 
 import select
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from checks import CheckError
 from cluster import Cluster
@@ -31,10 +31,11 @@ def expect_disconnection(channel: WireChannel, missing_message: str) -> None:
     while select.select([channel.socket], [], [], max(0, deadline_s - time.monotonic()))[0]:
         try:
             frame = channel.read_frame()
+            # The node can disconnect between its ping and the pong.
+            if int.from_bytes(frame[:2]) == PING:
+                channel.apply_message(PING, frame[2:])
         except (CheckError, ConnectionError):
             return require_open(channel)
-        if int.from_bytes(frame[:2]) == PING:
-            channel.apply_message(PING, frame[2:])
     raise CheckError(
         f"expected a disconnection, got an open connection after {REPLY_TIMEOUT_S} s without {missing_message}"
     )
@@ -75,6 +76,10 @@ def disconnect_peers_without_other_replies(cluster: Cluster) -> None:
     }
     with start_command(cluster, "channel", "close", closee.channel_id.hex()), ThreadPoolExecutor(5) as executor:
         closee.expect_message(SHUTDOWN)
-        incoming.check_connection()
-        list(executor.map(expect_disconnection, missing_messages, missing_messages.values()))
+        futures = [executor.submit(expect_disconnection, *item) for item in missing_messages.items()]
+        # A silent peer would also be disconnected, for its unanswered ping.
+        while wait(futures, timeout=1).not_done:
+            incoming.check_connection()
+        for future in futures:
+            future.result()
     incoming.check_connection()

@@ -156,11 +156,10 @@ async fn claim_received_payment(wallet_sat: u64, mining_sat_per_vb: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn received_payment_is_claimed_with_default_limits() {
-    tokio::join!(
-        claim_received_payment(0, 1),
-        claim_received_payment(0, 45),
-        claim_received_payment(25_000, 45)
-    );
+    // Not concurrent: a cluster's start blocks the task, and would time out another's handshake.
+    for (wallet_sat, mining_sat_per_vb) in [(0, 1), (0, 45), (25_000, 45)] {
+        claim_received_payment(wallet_sat, mining_sat_per_vb).await;
+    }
 }
 
 #[tokio::test]

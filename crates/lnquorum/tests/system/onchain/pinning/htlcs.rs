@@ -128,8 +128,9 @@ async fn a_cycled_timeout_returns_within_the_block_and_outbids_itself_at_each_bl
     assert_eq!(evict_claim().await, fee_sat);
     for _ in 0..6 {
         testbed.fixture.ledger.mine_transactions(&[]).await.unwrap();
+        // A repetition within the block can pay a few satoshis more, by rounding.
         fee_sat = wait_until("a higher fee", async || {
-            Some(evict_claim().await).filter(|next_sat| *next_sat > fee_sat)
+            Some(evict_claim().await).filter(|next_sat| *next_sat > fee_sat * 21 / 20)
         })
         .await;
     }

@@ -18,9 +18,10 @@ use self::window::StepWindow;
 /// long step has not waited in a queue, and refusing work would not shorten it.
 const MEAN_STEP_COUNT: u32 = 32;
 
-/// How long the HTLC of an admitted channel may have waited and still be forwarded. Its sender cannot
-/// cancel it, but BOLT 4 lets a recipient fail an incomplete payment after this time.
-const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(60);
+/// How long the HTLC of an admitted channel may have waited and still be forwarded. The refusal of an
+/// older one shares the updates of the channel's new HTLC. Its forward would need updates on another
+/// channel, and so multiply the load after an overload has ended.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(5);
 
 /// Wakes the task of an admitted channel.
 pub(crate) type WakeCallback = Box<dyn FnOnce() + Send>;

@@ -13,6 +13,9 @@ const MIN_QUEUED_STEP_COUNT: usize = 32;
 /// How long steps may queue in an overload. With less, the cluster stays far below its capacity.
 const QUEUE_DELAY: Duration = Duration::from_millis(100);
 
+/// The fraction of the capacity up to which the backlog adds to the load of the new HTLCs.
+const BACKGROUND_UTILIZATION: f64 = 0.5;
+
 const INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_COUNT: usize = 8;
 
@@ -26,12 +29,17 @@ pub(super) struct StepWindow {
     base_duration: Duration,
     /// The lowest `base_duration` since the backlog began.
     min_base_duration: Duration,
+    /// The highest step rate over all `intervals` since the backlog began, which is the capacity.
+    peak_steps_per_s: f64,
+    /// The mean duration of the steps of the last complete interval.
+    mean_duration: Duration,
 }
 
 struct Interval {
     started_at: Instant,
     step_count: u32,
     min_duration: Duration,
+    total_duration: Duration,
     /// Whether the active steps were ever fewer than the window's size.
     had_free_capacity: bool,
 }
@@ -43,10 +51,15 @@ impl StepWindow {
         self.count_steps(self.base_duration) + queued_count.max(get_min_queued_count(has_backlog))
     }
 
-    /// Returns the smaller size below which the backlog is admitted without a new HTLC.
+    /// Returns the smaller size below which the backlog is admitted without a new HTLC. It
+    /// allows a short queue, or [`BACKGROUND_UTILIZATION`] if typical steps are far slower than the shortest.
     pub fn get_background_size(&self) -> usize {
         let queued_count = self.count_steps(self.min_base_duration.min(QUEUE_DELAY) / 2);
-        self.count_steps(self.min_base_duration) + queued_count.max(MIN_QUEUED_STEP_COUNT / 4)
+        let short_queue_size =
+            self.count_steps(self.min_base_duration) + queued_count.max(MIN_QUEUED_STEP_COUNT / 4);
+        let target_steps_per_s = BACKGROUND_UTILIZATION * self.peak_steps_per_s;
+        short_queue_size
+            .max((target_steps_per_s * self.mean_duration.as_secs_f64()).round() as usize)
     }
 
     /// Records a step that finished at `now`, and left `active_count` others.
@@ -61,6 +74,7 @@ impl StepWindow {
         match self.intervals.back_mut() {
             Some(last) if now - last.started_at < INTERVAL => {
                 last.step_count += 1;
+                last.total_duration += duration;
                 last.min_duration = last.min_duration.min(duration);
                 last.had_free_capacity |= had_free_capacity;
             }
@@ -70,6 +84,7 @@ impl StepWindow {
                     started_at: now,
                     step_count: 1,
                     min_duration: duration,
+                    total_duration: duration,
                     had_free_capacity,
                 });
             }
@@ -91,6 +106,13 @@ impl StepWindow {
             return;
         };
         self.steps_per_s = f64::from(last.step_count) / (now - last.started_at).as_secs_f64();
+        self.mean_duration = last.total_duration / last.step_count;
+        let step_count: u32 = (self.intervals.iter().map(|interval| interval.step_count)).sum();
+        let mean_steps_per_s =
+            f64::from(step_count) / (now - self.intervals[0].started_at).as_secs_f64();
+        if !has_backlog || mean_steps_per_s > self.peak_steps_per_s {
+            self.peak_steps_per_s = mean_steps_per_s;
+        }
         if min_duration < self.base_duration || !self.is_delay_self_induced(has_backlog) {
             self.base_duration = min_duration;
         }
@@ -161,8 +183,19 @@ mod tests {
     }
 
     #[test]
-    fn background_size_does_not_grow_during_a_backlog() {
-        let window = build_window(&[(1_000, 20, false), (10_000, 500, true)]);
-        assert_eq!(window.get_background_size(), 30);
+    fn backlog_drains_at_half_the_capacity_without_following_its_own_queue() {
+        let mut window = build_window(&[(1_000, 20, false), (10_000, 500, true)]);
+        assert_eq!(window.get_background_size(), 500 / 2);
+        let (mut now, mut steps_per_s) =
+            (window.intervals.back().unwrap().started_at + INTERVAL, 0.0);
+        // The cluster finishes 1,000 steps a second, and a step that does not queue takes 80 ms.
+        for _ in 0..2_000 {
+            let active_count = window.get_background_size();
+            let duration = Duration::from_millis(active_count.max(80) as u64);
+            now += duration / active_count as u32;
+            window.add_step(duration, active_count, true, now);
+            steps_per_s = active_count as f64 / duration.as_secs_f64();
+        }
+        assert_eq!(steps_per_s.round(), 500.0);
     }
 }

@@ -74,17 +74,21 @@ async fn follow_pending_routes(node: &Node) {
                 && live.get_route().is_none()
                 && live.htlc.cltv_expiry > previous_height
         };
-        let handles = futures::stream::iter(node.registry.list_channels());
+        let mut handles = Vec::new();
+        for handle in node.registry.list_channels() {
+            handles.extend(handle.is_closing().then_some(handle));
+            tokio::task::consume_budget().await;
+        }
+        let handles = futures::stream::iter(handles);
         let pass = handles.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, |handle| {
-            let (state, is_closing) = (handle.get_state(), handle.is_closing());
-            let is_candidate = is_closing
-                && (state.channel.iter().flat_map(|channel| &channel.htlcs))
-                    .any(may_have_pending_route);
+            let state = handle.get_state();
+            let is_candidate = (state.channel.iter().flat_map(|channel| &channel.htlcs))
+                .any(may_have_pending_route);
             async move {
                 tokio::task::consume_budget().await;
                 if is_candidate {
                     for pending in read_pending_states(node, state.slot).await {
-                        cancel_stalled_tickets(node, &pending, is_closing, height);
+                        cancel_stalled_tickets(node, &pending, true, height);
                     }
                 }
             }

@@ -18,12 +18,12 @@ because a build of the whole workspace unifies features, but it would have renam
 that were being edited. `cargo install` and `scripts/package` build the one package, and
 `scripts/check-device` fails if that gains the feature.
 
-| Linked | 5090ac4, `--no-default-features` | `lnquorum-device` at 5455d06 |
-|---|---|---|
-| our crates | 13 | 10 |
-| our lines in `src`, with unit tests | 52,265 | 35,650 |
-| third-party crates, without procedural macros | 227 | 175 |
-| stripped release binary on x86-64, bytes | 27,135,216 | 16,814,192 |
+| Linked | 5090ac4, `--no-default-features` | `lnquorum-device` at 5455d06 | at 2e9a791 |
+|---|---|---|---|
+| our crates | 13 | 10 | 11 |
+| our lines in `src`, with unit tests | 52,265 | 35,650 | 46,112 |
+| third-party crates, without procedural macros | 227 | 175 | 175 |
+| stripped release binary on x86-64, bytes | 27,135,216 | 16,814,192 | 18,587,248 |
 
 Three of those 175 are new, for byte order marks and Unicode normalization. `encoding_rs` is locked at
 0.8.35, because 0.8.44 brings three more crates.

@@ -124,7 +124,8 @@ mod tests {
             [vec![2], encode_part(FULFILLED)].concat(),
         ];
         assert_eq!(read_values(directory.path())?, expected);
-        assert_eq!(fs::read_dir(directory.path())?.count(), 1);
+        // The store and its watermark remain.
+        assert_eq!(fs::read_dir(directory.path())?.count(), 2);
 
         write_file("payments-v1", &encode_part(PENDING))?;
         assert_eq!(read_values(directory.path())?, expected);

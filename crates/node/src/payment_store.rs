@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_protocol::Source;
-use lnquorum_storage::{Batch, StorageError, Store, Table};
+use lnquorum_storage::{Batch, StorageError, Store, Table, Watermark};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
@@ -18,7 +19,10 @@ use crate::legacy;
 use crate::payment_history::{Part, PartKey};
 
 const STORE_DIRECTORY: &str = "payments";
+const WATERMARK_FILE: &str = "payments.watermark";
 pub(crate) const TABLE: Table = Table(0);
+/// Its highest key is the store's revision. With one value, concurrent commits could lower it.
+const REVISION_TABLE: Table = Table(5);
 
 /// A key of a table with its new value; `None` deletes it.
 pub(crate) type Write = (Table, Vec<u8>, Option<Vec<u8>>);
@@ -33,9 +37,16 @@ pub struct PaymentStore {
 }
 
 enum Backend {
-    Disk(Store),
+    Disk(Store, Arc<Mutex<Revisions>>),
     /// The records by table.
     Memory(Mutex<BTreeMap<u8, Records>>),
+}
+
+/// Numbers the commits to [`TABLE`], so that an old copy of the store is detected.
+struct Revisions {
+    last_issued: i64,
+    last_durable: i64,
+    watermark: Watermark,
 }
 
 /// A value of the store. A new format adds a variant.
@@ -69,10 +80,11 @@ enum RecordKey {
 
 impl PaymentStore {
     /// Opens or creates the store in `data_directory`, and migrates the files of earlier releases.
+    /// It refuses an old copy of the store, whose paid invoices would be open again.
     pub fn open(data_directory: &Path) -> io::Result<Self> {
-        let store = Store::open(data_directory.join(STORE_DIRECTORY)).map_err(io::Error::other)?;
+        let (store, revisions) = open_current_store(data_directory).map_err(io::Error::other)?;
         legacy::migrate_files(data_directory, &store)?;
-        Ok(Self::new(Backend::Disk(store)))
+        Ok(Self::new(Backend::Disk(store, Arc::new(revisions))))
     }
 
     /// Returns a store in memory with the keys and values of `records`, for simulations.
@@ -111,7 +123,7 @@ impl PaymentStore {
                     .map(|(key, value)| (key.clone(), value.clone()))
                     .collect())
             }
-            Backend::Disk(store) => {
+            Backend::Disk(store, _) => {
                 let mut records = BTreeMap::new();
                 // The error `None` ends the scan.
                 let result = store.scan_from(table, first_key, |key, value| {
@@ -145,8 +157,8 @@ impl PaymentStore {
 
     /// Like [`Self::write_record`], for all of `writes` atomically.
     pub(crate) async fn commit_writes(&self, writes: Vec<Write>) -> io::Result<()> {
-        let store = match &self.backend {
-            Backend::Disk(store) => store.clone(),
+        let (store, revisions) = match &self.backend {
+            Backend::Disk(store, revisions) => (store.clone(), revisions.clone()),
             Backend::Memory(tables) => {
                 let mut tables = tables.lock();
                 for (table, key, value) in writes {
@@ -159,6 +171,7 @@ impl PaymentStore {
                 return Ok(());
             }
         };
+        let is_revision = writes.iter().any(|(table, ..)| table.0 == TABLE.0);
         let mut batch = Batch::default();
         for (table, key, value) in writes {
             match value {
@@ -166,7 +179,11 @@ impl PaymentStore {
                 None => batch.delete(table, key),
             }
         }
-        let result = tokio::task::spawn_blocking(move || store.commit(batch)).await?;
+        let commit = move || match is_revision {
+            true => commit_revision(&store, &revisions, batch),
+            false => store.commit(batch),
+        };
+        let result = tokio::task::spawn_blocking(commit).await?;
         result
             .inspect_err(|error| drop(self.failure.set(error.to_string())))
             .map_err(io::Error::other)
@@ -176,6 +193,50 @@ impl PaymentStore {
     pub(crate) async fn wait_for_failure(&self) -> &str {
         self.failure.wait().await
     }
+}
+
+fn open_current_store(data_directory: &Path) -> Result<(Store, Mutex<Revisions>), StorageError> {
+    let [store_path, watermark_path] =
+        [STORE_DIRECTORY, WATERMARK_FILE].map(|name| data_directory.join(name));
+    let (store, mut revision) = (Store::open(&store_path)?, 0);
+    store.scan(REVISION_TABLE, |key, _| {
+        revision = revision.max(key.try_into().map_or(0, i64::from_be_bytes));
+        Ok::<_, StorageError>(())
+    })?;
+    match Watermark::check_commit_count(&watermark_path, &store_path, revision) {
+        // Moving a damaged store aside is its repair, and an empty store has no invoice.
+        Err(error) if revision == 0 => tracing::error!(%error, "starting without earlier payments"),
+        result => result?,
+    }
+    let (watermark, expected_revision) = Watermark::open_file(watermark_path)?;
+    let revisions = Mutex::new(Revisions {
+        last_issued: revision.max(expected_revision),
+        last_durable: revision,
+        watermark,
+    });
+    if revision == 0 {
+        commit_revision(&store, &revisions, Batch::default())?;
+    }
+    Ok((store, revisions))
+}
+
+/// Commits `batch` as the next revision, and then raises the watermark without a sync.
+fn commit_revision(
+    store: &Store,
+    revisions: &Mutex<Revisions>,
+    mut batch: Batch,
+) -> Result<(), StorageError> {
+    let revision = {
+        let mut revisions = revisions.lock();
+        batch.delete(REVISION_TABLE, revisions.last_durable.to_be_bytes());
+        revisions.last_issued = revisions.last_issued.saturating_add(1);
+        revisions.last_issued
+    };
+    batch.put(REVISION_TABLE, revision.to_be_bytes(), Vec::new());
+    store.commit(batch)?;
+    let mut revisions = revisions.lock();
+    revisions.last_durable = revisions.last_durable.max(revision);
+    (revisions.watermark).write_commit_count(revisions.last_durable)
 }
 
 impl Default for PaymentStore {
@@ -203,6 +264,48 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[tokio::test]
+    async fn store_from_before_a_receipt_is_an_error_that_names_it() -> io::Result<()> {
+        let (old, current) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        let preimage = [1; 32];
+        for directory in [&old, &current] {
+            let invoice = Record::Invoice {
+                preimage,
+                amount_msat: 1,
+            };
+            (PaymentStore::open(directory.path())?.write_record(invoice)).await?;
+        }
+        let receipt = Record::Receipt {
+            payment_hash: compute_payment_hash(&preimage),
+            sources: vec![Source {
+                slot: 1,
+                htlc_id: 0,
+            }],
+        };
+        (PaymentStore::open(current.path())?.write_record(receipt)).await?;
+        assert_eq!(PaymentStore::open(current.path())?.read_records()?.len(), 2);
+
+        let store_path = current.path().join(STORE_DIRECTORY);
+        fs::remove_dir_all(&store_path)?;
+        fs::rename(old.path().join(STORE_DIRECTORY), &store_path)?;
+        let result = PaymentStore::open(current.path());
+        let message = result.map(drop).unwrap_err().to_string();
+        assert!(
+            message.contains(store_path.to_str().unwrap()) && message.contains("old"),
+            "{message}"
+        );
+
+        fs::remove_dir_all(&store_path)?;
+        for _ in 0..2 {
+            assert!(
+                PaymentStore::open(current.path())?
+                    .read_records()?
+                    .is_empty()
+            );
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn flipped_bit_in_an_amount_is_an_error_that_names_the_store() -> io::Result<()> {

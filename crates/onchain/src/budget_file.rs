@@ -4,12 +4,15 @@
 
 use std::path::{Path, PathBuf};
 
-use lnquorum_storage::{read_snapshot, write_snapshot};
+use lnquorum_storage::{StorageError, Watermark, read_snapshot, write_snapshot};
 
 use crate::budget::{BudgetSnapshot, FeeBudget};
 
 const FILE_NAME: &str = "fee-budget.db";
+const WATERMARK_EXTENSION: &str = "watermark";
 const FORMAT_VERSION: i64 = 1;
+/// The key of the row that counts the file's commits, for comparison with the watermark.
+const COMMIT_COUNT_KEY: i64 = 0;
 
 pub(super) struct BudgetFile {
     path: PathBuf,
@@ -20,7 +23,7 @@ impl BudgetFile {
     /// Restores `budget` from the file in `data_directory`, if there is one.
     pub async fn load_budget(data_directory: &Path, budget: &FeeBudget) -> Self {
         let path = data_directory.join(FILE_NAME);
-        let stored: BudgetSnapshot = read_snapshot(&path, FORMAT_VERSION)
+        let stored = read_budget(&path)
             .inspect_err(
                 |error| tracing::warn!(%error, "cannot read the fee budget; starting a new one"),
             )
@@ -37,11 +40,64 @@ impl BudgetFile {
         if snapshot == self.stored {
             return;
         }
-        let write = move || write_snapshot(&path, FORMAT_VERSION, &snapshot).map(|()| snapshot);
+        let write = move || write_budget(&path, &snapshot).map(|()| snapshot);
         match tokio::task::spawn_blocking(write).await {
             Ok(Ok(snapshot)) => self.stored = snapshot,
             Ok(Err(error)) => tracing::warn!(%error, "cannot store the fee budget"),
             Err(error) => tracing::warn!(%error, "the write of the fee budget has not finished"),
+        }
+    }
+}
+
+/// An old or missing file is logged. An old one is still used, because it counts some of the fees.
+fn read_budget(path: &Path) -> Result<Option<BudgetSnapshot>, StorageError> {
+    if let Err(error) = check_current(path) {
+        tracing::error!(%error, "the fee budget lacks recent fees and reserve shares");
+        // The next write creates the watermark again.
+        std::fs::remove_file(path.with_extension(WATERMARK_EXTENSION)).ok();
+    }
+    read_snapshot(path, FORMAT_VERSION)
+}
+
+fn check_current(path: &Path) -> Result<(), StorageError> {
+    let watermark_path = path.with_extension(WATERMARK_EXTENSION);
+    Watermark::check_commit_count(&watermark_path, path, read_commit_count(path)?)
+}
+
+fn read_commit_count(path: &Path) -> Result<i64, StorageError> {
+    Ok(read_snapshot(path, COMMIT_COUNT_KEY)?.unwrap_or(0))
+}
+
+fn write_budget(path: &Path, snapshot: &BudgetSnapshot) -> Result<(), StorageError> {
+    write_snapshot(path, FORMAT_VERSION, snapshot)?;
+    let commit_count = read_commit_count(path)?.saturating_add(1);
+    write_snapshot(path, COMMIT_COUNT_KEY, &commit_count)?;
+    let (watermark, _) = Watermark::open_file(path.with_extension(WATERMARK_EXTENSION))?;
+    watermark.write_commit_count(commit_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn old_empty_or_missing_budget_is_an_error_that_names_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        check_current(&path).unwrap();
+        write_budget(&path, &BudgetSnapshot::default()).unwrap();
+        let old_bytes = fs::read(&path).unwrap();
+        write_budget(&path, &BudgetSnapshot::default()).unwrap();
+        check_current(&path).unwrap();
+        for content in [Some(old_bytes), Some(Vec::new()), None] {
+            match content {
+                Some(bytes) => fs::write(&path, bytes).unwrap(),
+                None => fs::remove_file(&path).unwrap(),
+            }
+            let message = check_current(&path).unwrap_err().to_string();
+            assert!(message.contains(FILE_NAME), "{message}");
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_protocol::{Act, Approval, Cluster, Proposal, VoterIndex};
+use lnquorum_storage::{StorageError, Watermark};
 
 use crate::file::Record;
 use crate::{
@@ -15,6 +16,8 @@ use crate::{
 };
 
 const APPROVAL_LOG_FILE: &str = "approvals.bin";
+/// The number of amendments in the log, which reveals an old or missing log.
+const WATERMARK_FILE: &str = "approvals.watermark";
 const LOCAL_PROPOSAL_LIFETIME_S: u64 = 3600;
 
 /// The console of one device. It needs neither the device's daemon nor a network.
@@ -134,6 +137,7 @@ impl Console {
                 .or_insert_with(|| proposal.clone());
             logged.expires_at_s = logged.expires_at_s.max(proposal.expires_at_s);
             log.write(&self.path.join(APPROVAL_LOG_FILE))?;
+            self.write_watermark(&log)?;
         }
         file.approval
             .add_vote(&self.cluster, self.device, &self.directory.identity);
@@ -148,15 +152,33 @@ impl Console {
         log.0.retain(|logged_version, proposal| {
             *logged_version != version || proposal.expires_at_s > now_s
         });
+        // After a crash, the watermark must not be above the log.
+        self.write_watermark(&log)?;
         Ok(log.write(&self.path.join(APPROVAL_LOG_FILE))?)
     }
 
     fn read_log(&self) -> Result<ApprovalLog, SetupError> {
         let path = self.path.join(APPROVAL_LOG_FILE);
-        match path.try_exists().map_err(SetupError::from_io(&path))? {
-            true => ApprovalLog::read(&path),
-            false => Ok(ApprovalLog::default()),
-        }
+        let log = match path.try_exists().map_err(SetupError::from_io(&path))? {
+            true => ApprovalLog::read(&path)?,
+            false => ApprovalLog::default(),
+        };
+        Watermark::check_commit_count(&self.path.join(WATERMARK_FILE), &path, log.0.len() as i64)
+            .map_err(|error| self.convert_storage_error(error))?;
+        Ok(log)
+    }
+
+    fn write_watermark(&self, log: &ApprovalLog) -> Result<(), SetupError> {
+        let write = || {
+            let (watermark, _) = Watermark::open_file(self.path.join(WATERMARK_FILE))?;
+            watermark.write_commit_count(log.0.len() as i64)?;
+            watermark.sync_file()
+        };
+        write().map_err(|error| self.convert_storage_error(error))
+    }
+
+    fn convert_storage_error(&self, error: StorageError) -> SetupError {
+        SetupError::from_invalid_file(&self.path, error)
     }
 
     /// Excludes other consoles of this device until the returned file is dropped.

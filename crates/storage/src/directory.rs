@@ -130,7 +130,7 @@ pub(crate) fn open_or_create_file(path: &Path) -> Result<File> {
 /// SQLite discards its write-ahead log from the first damaged frame on, because it cannot tell
 /// corruption from a torn tail. The watermark is written only after a commit is synced, so a
 /// database with fewer commits than the watermark has lost synced data.
-pub(crate) struct Watermark {
+pub struct Watermark {
     file: File,
     path: PathBuf,
 }
@@ -138,9 +138,12 @@ pub(crate) struct Watermark {
 impl Watermark {
     const CHECKSUM_KEY: i64 = 0;
 
-    /// Opens the watermark and returns it with its commit count.
-    pub fn open(directory: &Path) -> Result<(Self, i64)> {
-        let path = directory.join(WATERMARK_FILE);
+    pub(crate) fn open(directory: &Path) -> Result<(Self, i64)> {
+        Self::open_file(directory.join(WATERMARK_FILE))
+    }
+
+    /// Opens or creates the watermark at `path`, and returns it with its commit count.
+    pub fn open_file(path: PathBuf) -> Result<(Self, i64)> {
         let file = open_or_create_file(&path)?;
         let is_new = file.metadata().with_path(&path)?.len() == 0;
         let watermark = Self { file, path };
@@ -148,13 +151,34 @@ impl Watermark {
             watermark.write_commit_count(0)?;
             watermark.sync_file()?;
         }
-        Ok((watermark, Self::read_commit_count(directory)?))
+        let commit_count = Self::read_file(&watermark.path)?;
+        Ok((watermark, commit_count))
     }
 
-    pub fn read_commit_count(directory: &Path) -> Result<i64> {
-        let path = directory.join(WATERMARK_FILE);
-        decode_row(Self::CHECKSUM_KEY, &std::fs::read(&path).with_path(&path)?)
-            .ok_or_else(|| StorageError::new_corrupt(&path, "checksum mismatch"))
+    pub(crate) fn read_commit_count(directory: &Path) -> Result<i64> {
+        Self::read_file(&directory.join(WATERMARK_FILE))
+    }
+
+    /// Fails if `data_path`, which holds `commit_count` commits, is behind the watermark at `path`.
+    /// A missing or empty watermark admits any count.
+    pub fn check_commit_count(path: &Path, data_path: &Path, commit_count: i64) -> Result<()> {
+        if !path.metadata().is_ok_and(|file| file.len() > 0) {
+            return Ok(());
+        }
+        let expected_count = Self::read_file(path)?;
+        if commit_count >= expected_count {
+            return Ok(());
+        }
+        let detail = format!(
+            "it is old or missing: it holds {commit_count} commits, but {} counts {expected_count}",
+            path.display()
+        );
+        Err(StorageError::new_corrupt(data_path, detail))
+    }
+
+    fn read_file(path: &Path) -> Result<i64> {
+        decode_row(Self::CHECKSUM_KEY, &std::fs::read(path).with_path(path)?)
+            .ok_or_else(|| StorageError::new_corrupt(path, "checksum mismatch"))
     }
 
     /// Writes `commit_count` to the page cache. It fits one sector, so it cannot be torn.
@@ -164,6 +188,7 @@ impl Watermark {
             .with_path(&self.path)
     }
 
+    /// Makes the last written count durable.
     pub fn sync_file(&self) -> Result<()> {
         self.file.sync_data().with_path(&self.path)
     }

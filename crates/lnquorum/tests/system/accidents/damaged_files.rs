@@ -70,9 +70,7 @@ impl Damage {
         match name {
             // Text that still parses is an edit.
             CONFIG_FILE => matches!(self, Self::FlippedBit(_) | Self::Truncated | Self::Old),
-            // A restored device has no such log, and a console works offline.
-            "approvals.bin" => matches!(self, Self::Missing | Self::Old),
-            // A watchtower then counts fewer fees toward its daily limit.
+            // A watchtower logs these cases and continues; `budget_file.rs` tests that error.
             "fee-budget.db" => matches!(self, Self::Empty | Self::Missing | Self::Old),
             "fee-budget.db-wal" => true,
             _ => false,

@@ -43,13 +43,16 @@ pub fn select_reader(cluster_root: &Path, directory: &Path, file: &Path) -> File
     let root = cluster_root.to_owned();
     let read: ReadFunction = match file.to_str().unwrap() {
         "keys.bin" | "manifest.bin" | "config.toml" => Box::new(read_participant),
-        "approvals.bin" => Box::new(move |copy| read_approval_log(copy, &root)),
+        "data/payments.watermark" => Box::new(read_payments),
+        "approvals.bin" | "approvals.watermark" => {
+            Box::new(move |copy| read_approval_log(copy, &root))
+        }
         "control.token" => Box::new(read_control_token),
         name if name.ends_with(".contribution") => {
             Box::new(move |copy| repeat_key_generation(copy, &root))
         }
         name if name.starts_with("data/ledger-index.db") => Box::new(read_ledger_index),
-        name if name.starts_with("data/fee-budget.db") => Box::new(read_fee_budget),
+        name if name.starts_with("data/fee-budget.") => Box::new(read_fee_budget),
         name if name.starts_with(CREDENTIALS_DIRECTORY) => Box::new(call_gateway),
         name => panic!("no reader is listed for the stored file {name}"),
     };
@@ -165,6 +168,11 @@ fn read_control_token(directory: &Path) -> Result<String> {
         let control = ControlClient::connect(address, directory).await?;
         Ok(control.list_channels().await?.len().to_string())
     })
+}
+
+fn read_payments(directory: &Path) -> Result<String> {
+    let store = lnquorum_node::PaymentStore::open(&directory.join(DATA_DIRECTORY))?;
+    Ok(format!("{:?}", store.take_snapshot()?))
 }
 
 fn read_fee_budget(directory: &Path) -> Result<String> {

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::secp256k1::{Secp256k1, XOnlyPublicKey};
+use bitcoin::sighash::{Prevouts, SighashCache};
+use bitcoin::{OutPoint, Transaction, TxOut, taproot};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::Side;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_ledger::{LedgerView, RpcError};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Slot, SlotState};
+use lnquorum_protocol::{Channel, Phase, Slot, SlotState};
 
 use super::{
     AccountKind, Entry, EntryKind, HEIGHT_TABLE, OUTPUT_TABLE, Origin, encode_entry, encode_write,
@@ -117,7 +119,7 @@ impl Scanner {
             self.writes.push(encode_entry(&entry));
         }
         for outpoint in spent_outpoints {
-            let closed = self.close_account(outpoint, Origin::Balance, time_s);
+            let closed = self.close_account(outpoint, None, time_s);
             self.writes
                 .extend(closed.map(|(entry, _)| encode_entry(&entry)));
         }
@@ -192,7 +194,9 @@ impl Scanner {
                     }
                     Owner::SecondStage(owner) => slot = Some(owner),
                 }
-            } else if let Some((entry, funding)) = self.close_account(outpoint, origin, time_s) {
+            } else if let Some((entry, funding)) =
+                self.close_account(outpoint, Some(transaction), time_s)
+            {
                 (slot, amount_msat) = (entry.key.slot, Some(funding.amount_msat));
                 let is_commitment =
                     transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG;
@@ -217,7 +221,10 @@ impl Scanner {
                 }
             } else if let Some(owner) = next_owner {
                 self.track_output(outpoint, owner, amount_msat);
-            } else if let Some(state) = self.find_channel(outpoint) {
+            } else if let Some(state) = self.find_channel(outpoint)
+                && let Some(channel) = &state.channel
+                && channel.setup.context.build_funding_output() == *output
+            {
                 (spend_kind, funded_slot) = (EntryKind::ChannelOpen, Some(state.slot));
             } else {
                 spend_kind = EntryKind::Withdrawal;
@@ -270,15 +277,29 @@ impl Scanner {
         (handle.setup.context.parameters().funding_outpoint == outpoint).then(|| handle.get_state())
     }
 
-    /// Returns the entry that empties the channel that `outpoint` funds.
+    /// Returns the entry that empties the channel that `outpoint` funds. `spend` is `None` if it
+    /// confirmed before the history began.
     fn close_account(
         &self,
         outpoint: OutPoint,
-        origin: Origin,
+        spend: Option<&Transaction>,
         time_s: u64,
     ) -> Option<(Entry, Funding)> {
         let state = self.find_channel(outpoint)?;
         let channel = state.channel.as_ref()?;
+        if !is_known_funded(channel)
+            && !self
+                .node
+                .accounting
+                .channel_ids
+                .lock()
+                .contains_key(&state.slot)
+        {
+            verify_funding_spend(spend?, &channel.setup.context.build_funding_output())?;
+        }
+        let origin = spend.map_or(Origin::Balance, |spend| {
+            Origin::Transaction(Consensus(spend.compute_txid()))
+        });
         // A channel that closes before it is ready has no entry yet.
         self.node
             .accounting
@@ -303,6 +324,29 @@ impl Scanner {
 struct Funding {
     funder: Side,
     amount_msat: i64,
+}
+
+/// Tells whether the state shows that `channel` was ready. Until then, its funding outpoint can be
+/// any output that the peer has named, also after a `shutdown`.
+pub(crate) fn is_known_funded(channel: &Channel) -> bool {
+    channel.phase == Phase::Ready
+        || (channel.next_local_htlc_id, channel.next_remote_htlc_id) != (0, 0)
+}
+
+/// Returns `None` unless the only input of `spend` is signed for the script and the value of
+/// `funding_output`. That proves the spent output without a look-up of its transaction.
+fn verify_funding_spend(spend: &Transaction, funding_output: &TxOut) -> Option<()> {
+    let signature = taproot::Signature::from_slice(spend.input.first()?.witness.nth(0)?).ok()?;
+    let key = XOnlyPublicKey::from_slice(funding_output.script_pubkey.as_bytes().get(2..)?).ok()?;
+    let sighash = SighashCache::new(spend)
+        .taproot_key_spend_signature_hash(
+            0,
+            &Prevouts::All(&[funding_output]),
+            signature.sighash_type,
+        )
+        .ok()?;
+    (Secp256k1::verification_only().verify_schnorr(&signature.signature, &sighash.into(), &key))
+        .ok()
 }
 
 /// The supply of 21 million bitcoin is below `i64::MAX` msat.

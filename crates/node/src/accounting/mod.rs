@@ -20,7 +20,7 @@ use lnquorum_storage::Table;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub(crate) use self::blocks::scan_blocks;
+pub(crate) use self::blocks::{is_known_funded, scan_blocks};
 pub use self::entry::{AccountKind, EntryKind};
 pub(crate) use self::entry::{Entry, Origin};
 use self::entry::{EntryKey, EntryValue};

@@ -6,10 +6,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::Side;
-use lnquorum_protocol::{Backing, Channel, LiveHtlc, Phase, Slot};
+use lnquorum_protocol::{Backing, Channel, LiveHtlc, Slot};
 
 use super::{ChannelTask, get_channel};
-use crate::accounting::{AccountKind, Entry, EntryKind, Origin};
+use crate::accounting::{AccountKind, Entry, EntryKind, Origin, is_known_funded};
 
 /// The entry of a fulfilled HTLC.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -88,7 +88,7 @@ impl ChannelTask {
     /// Queues the entries of the HTLCs that have left the state, after the channel's first entry.
     pub(super) fn queue_settlements(&mut self) {
         let (accounting, channel) = (&self.node.accounting, get_channel(&self.state));
-        if !self.has_account && channel.phase != Phase::Opening {
+        if !self.has_account && is_known_funded(channel) {
             self.has_account = true;
             // After a crash, the first entry must still precede those in the note.
             let (mut settled_msat, mut time_s) = (0, self.node.client.get_time_s());

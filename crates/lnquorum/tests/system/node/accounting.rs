@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use bitcoin::opcodes::OP_TRUE;
+use bitcoin::{Amount, ScriptBuf, Transaction, TxIn, TxOut, Witness, absolute, transaction};
 use lnquorum_channel::wire::{ChannelId, Message};
 use lnquorum_node::control::{
     AccountKind, ChannelPhase, ControlError, EntryKind, HistoryEntry, Invoice,
@@ -16,6 +18,7 @@ use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
 use super::payments::{APPROVAL_ARGUMENTS, TestPayment};
 use super::proxy::Sender;
 use crate::admin::approve_act;
+use crate::onchain::misfunding::open_misfunded_channel;
 
 pub const SET_DEFAULT_FEE: &str = "fees set --base-msat 1001 --proportional-ppm 250";
 /// That policy's fee for [`FORWARD_MSAT`].
@@ -335,4 +338,38 @@ async fn check_csv_and_ranges(fixture: &Fixture, entries: &[HistoryEntry]) {
     assert_eq!(read_history(fixture, " --until 2001-01-01").await, []);
     let error = fixture.run_command("history --from 2027-02-30").await;
     assert!(error.unwrap_err().contains("expected a UTC time"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn misfunded_channel_has_no_entry() {
+    let fixture = Fixture::start().await;
+    let script = ScriptBuf::builder().push_opcode(OP_TRUE).into_script();
+    let outputs = vec![TxOut {
+        value: Amount::from_sat(1_000),
+        script_pubkey: script.to_p2wsh(),
+    }];
+    let outpoint = fixture.ledger.fund(&outputs).await.unwrap()[0];
+    fixture.ledger.mine(1).await.unwrap();
+    open_misfunded_channel(&fixture.cluster, 2, outpoint).await;
+    let spend = Transaction {
+        version: transaction::Version::TWO,
+        lock_time: absolute::LockTime::ZERO,
+        input: vec![TxIn {
+            previous_output: outpoint,
+            witness: Witness::from_slice(&[script]),
+            ..TxIn::default()
+        }],
+        output: outputs,
+    };
+    fixture.ledger.mine_transactions(&[spend]).await.unwrap();
+    fixture.deposit_to_wallet(54_321).await;
+    fixture.ledger.mine(6).await.unwrap();
+    let mut entries = wait_until("the entry of the later deposit", async || {
+        let entries = read_history(&fixture, "").await;
+        (entries.iter().any(|entry| entry.amount_msat == 54_321_000)).then_some(entries)
+    })
+    .await;
+    let channel_id = ChannelId::from_funding_outpoint(&outpoint).to_string();
+    entries.retain(|entry| entry.channel_id.as_ref() == Some(&channel_id));
+    assert!(entries.is_empty(), "{entries:?}");
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lnquorum_protocol::spend::{AT_OWN_ESTIMATE, CLOSED_CHANNEL};
 use lnquorum_protocol::{Missing, Refusal, Response, Rule};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -56,6 +57,12 @@ impl Metrics {
             .get_or_create(&[("reason", get_reason_label(refusal))])
             .inc();
         match refusal {
+            // All devices can see the block with a commitment before an honest node does.
+            Refusal::Policy(violation)
+                if violation.rule == Rule::ClaimFee && violation.actual == CLOSED_CHANNEL =>
+            {
+                tracing::debug!(%refusal, "refused a late anchor spend");
+            }
             Refusal::Policy(violation) | Refusal::SignCheck { violation, .. } => {
                 let (rule, limit, actual) =
                     (violation.rule.name(), &violation.limit, &violation.actual);
@@ -75,6 +82,9 @@ impl Metrics {
 /// honest node gets such refusals from a voter that lags, or that a request reaches late.
 fn depends_on_own_view(refusal: &Refusal) -> bool {
     match refusal {
+        Refusal::Policy(violation) if violation.rule == Rule::ClaimFee => {
+            violation.limit.ends_with(AT_OWN_ESTIMATE)
+        }
         Refusal::Policy(violation) => matches!(
             violation.rule,
             Rule::FundingConfirmed | Rule::DailyFeeLimit | Rule::ConsoleApproval
@@ -243,5 +253,28 @@ fn get_reason_label(refusal: &Refusal) -> &'static str {
         Refusal::Invalid(_) => "invalid",
         Refusal::TooLarge { .. } => "too_large",
         Refusal::Fenced => "fenced",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claim_fee_refusal_of_an_honest_node_is_no_policy_refusal() {
+        let estimated_limit = format!("fee_sat at most 1 {AT_OWN_ESTIMATE}");
+        for (limit, actual, expected_counts) in [
+            ("an unconfirmed commitment", CLOSED_CHANNEL, [0, 0]),
+            (&estimated_limit, "2", [0, 1]),
+            ("fee_sat at most 1", "2", [1, 0]),
+        ] {
+            let (metrics, rule) = (Metrics::new(), Rule::ClaimFee);
+            metrics.count_response(&Response::Refused(
+                rule.build_violation(limit, actual).into(),
+            ));
+            let counts = [&metrics.policy_refusals, &metrics.sign_check_refusals]
+                .map(|counter| counter.get_or_create(&[("rule", rule.name())]).get());
+            assert_eq!(counts, expected_counts, "{limit}");
+        }
     }
 }

@@ -27,6 +27,11 @@ pub use self::remote_balance::RemoteBalance;
 pub use self::wallet::build_funding_transaction;
 use crate::{Approval, InvalidRequest, Refusal, Rule, Slot, ValidationContext, Violation};
 
+/// The actual value in the violation for an anchor spend that arrives after the channel's close.
+pub const CLOSED_CHANNEL: &str = "a closed channel";
+/// Ends the limit in a violation that depends on the device's fee estimate.
+pub const AT_OWN_ESTIMATE: &str = "at this device's fee estimate";
+
 /// The most inputs of one transaction.
 pub const MAX_SPEND_INPUT_COUNT: usize = 256;
 
@@ -146,7 +151,7 @@ impl SpendRequest {
                     .get_spend(&funding_outpoint)
                     .is_none(),
             "the anchor of an unconfirmed commitment",
-            "a closed channel",
+            CLOSED_CHANNEL,
         )?;
         let terms = claims.compute_terms(&state, limits)?;
         let feerate = validation_context.ledger.get_feerate();
@@ -154,7 +159,11 @@ impl SpendRequest {
             feerate,
             terms.compute_package_weight(self.wallet_inputs.len()),
         );
-        Ok(Rule::ClaimFee.require_at_most("fee_sat", self.fee_sat, max_fee_sat)?)
+        Ok(Rule::ClaimFee.require(
+            self.fee_sat <= max_fee_sat,
+            format_args!("fee_sat at most {max_fee_sat} {AT_OWN_ESTIMATE}"),
+            self.fee_sat,
+        )?)
     }
 
     /// Returns the channel whose shared anchor the transaction spends.

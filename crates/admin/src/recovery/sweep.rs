@@ -265,7 +265,10 @@ impl Recovery {
                 FundingStatus::Spent | FundingStatus::Unknown => &mut progress.searched_count,
             } += 1;
             if let Some(status) = resolution {
-                progress.pending_sat += status.pending_sat;
+                // What remains on a resolved channel are HTLCs that return to the peer.
+                if !is_resolved {
+                    progress.pending_sat += status.pending_sat;
+                }
                 progress.abandoned_sat += status.abandoned_sat;
             }
         }

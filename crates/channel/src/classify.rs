@@ -54,9 +54,17 @@ impl ChannelContext {
         point: &Point,
     ) -> Result<ScriptBuf, ChannelError> {
         let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
+        self.build_to_local_script_from_keys(owner, &keys)
+    }
+
+    fn build_to_local_script_from_keys(
+        &self,
+        owner: Side,
+        keys: &CommitmentKeys,
+    ) -> Result<ScriptBuf, ChannelError> {
         self.parameters()
             .format
-            .build_to_local_tree(&keys, self.parameters().get_contest_delay(owner))
+            .build_to_local_tree(keys, self.parameters().get_contest_delay(owner))
             .build_script_pubkey()
     }
 
@@ -82,14 +90,18 @@ impl ChannelContext {
     ) -> Result<ScriptBuf, ChannelError> {
         let keys = CommitmentKeys::derive(self.parameters(), owner, point)?;
         let htlc_keys = HtlcKeys::derive(self.parameters(), point)?;
-        build_htlc_tree(
-            self.parameters().format,
-            owner,
-            &keys,
-            &htlc_keys,
-            &htlc.as_terms(),
-        )
-        .build_script_pubkey()
+        self.build_htlc_script_from_keys(owner, &keys, &htlc_keys, htlc)
+    }
+
+    fn build_htlc_script_from_keys(
+        &self,
+        owner: Side,
+        keys: &CommitmentKeys,
+        htlc_keys: &HtlcKeys,
+        htlc: &Htlc,
+    ) -> Result<ScriptBuf, ChannelError> {
+        let format = self.parameters().format;
+        build_htlc_tree(format, owner, keys, htlc_keys, &htlc.as_terms()).build_script_pubkey()
     }
 
     /// Returns the output script of every second-level transaction of the commitment of `owner`
@@ -128,11 +140,8 @@ impl ChannelContext {
         if let Some(point) = per_commitment_point.into() {
             let keys = CommitmentKeys::derive(self.parameters(), owner, &point)?;
             let htlc_keys = HtlcKeys::derive(self.parameters(), &point)?;
-            let to_local_tree = self
-                .parameters()
-                .format
-                .build_to_local_tree(&keys, self.parameters().get_contest_delay(owner));
-            known_scripts.push((to_local_tree.build_script_pubkey()?, OutputKind::ToLocal));
+            let to_local_script = self.build_to_local_script_from_keys(owner, &keys)?;
+            known_scripts.push((to_local_script, OutputKind::ToLocal));
             known_scripts.push((
                 build_anchor_tree(&keys.delayed_key.key).build_script_pubkey()?,
                 OutputKind::Anchor(owner),
@@ -155,14 +164,7 @@ impl ChannelContext {
                 .collect();
             candidates.sort_by_key(|htlc| Reverse((htlc.cltv_expiry, htlc.id)));
             let scripts = map_htlcs(&candidates, |htlc| {
-                build_htlc_tree(
-                    self.parameters().format,
-                    owner,
-                    &keys,
-                    &htlc_keys,
-                    &htlc.as_terms(),
-                )
-                .build_script_pubkey()
+                self.build_htlc_script_from_keys(owner, &keys, &htlc_keys, htlc)
             });
             for (htlc, script) in candidates.into_iter().zip(scripts) {
                 unmatched_htlcs

@@ -10,7 +10,7 @@ use futures::{FutureExt, TryStreamExt};
 use lnquorum_client::{Client, ClientOptions, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::{Follower, FollowerConfig, LedgerView};
-use lnquorum_node::{Invoices, PaymentHistory, PaymentStore};
+use lnquorum_node::{FeePolicies, Invoices, PaymentHistory, PaymentStore, reencode_note};
 use lnquorum_onchain::watchtower::run_watchtower;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Allowance, Cluster, Request};
@@ -85,9 +85,23 @@ pub fn build_step_log_seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
+pub fn decode_note(bytes: &[u8]) -> Option<()> {
+    let encoded = reencode_note(bytes)?;
+    assert_eq!(reencode_note(&encoded), Some(encoded));
+    Some(())
+}
+
+pub fn build_note_seeds() -> Vec<Vec<u8>> {
+    // An empty note, and one with a history entry.
+    vec![
+        [&[1][..], &[0; 10]].concat(),
+        [&[2][..], &[0; 10], &[1, 0, 0, 0], &[0; 30]].concat(),
+    ]
+}
+
 fn load_payments(store: PaymentStore) -> Option<()> {
     let store = Arc::new(store);
-    let invoices = Invoices::load(store.clone());
+    let invoices = FeePolicies::load(store.clone()).and(Invoices::load(store.clone()));
     PaymentHistory::load(store).and(invoices).ok().map(drop)
 }
 

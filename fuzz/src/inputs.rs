@@ -4,8 +4,11 @@
 #![no_main]
 
 mod coordinator_files;
+mod error;
 mod file_tree;
+mod gateway_fields;
 mod ledger_responses;
+mod private_files;
 mod recording;
 mod setup_files;
 mod store_files;
@@ -19,6 +22,7 @@ use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_console::relay;
 use lnquorum_crypto::{PublicIdentity, PublicNonce, SignatureTemplate};
+use lnquorum_gateway::proto;
 use lnquorum_protocol::{
     Limits, Operation, Request, Response, Settings, StepOutputs, StoredRecord, Transition,
     ValidationContext, run_sign_checks,
@@ -47,7 +51,7 @@ const STORED_FORMAT: u8 = 12;
 /// A loader, which returns `None` for input that is refused, and the builder of its seeds.
 type StoredFormat = (fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
 
-const STORED_FORMATS: [StoredFormat; 8] = [
+const STORED_FORMATS: [StoredFormat; 11] = [
     (
         coordinator_files::load_step_log,
         coordinator_files::build_step_log_seeds,
@@ -77,6 +81,12 @@ const STORED_FORMATS: [StoredFormat; 8] = [
         |bytes| setup_files::advance_with_file(*bytes.first()?, &bytes[1..]),
         setup_files::build_seeds,
     ),
+    (private_files::load_file, private_files::build_seeds),
+    (
+        coordinator_files::decode_note,
+        coordinator_files::build_note_seeds,
+    ),
+    (gateway_fields::parse_fields, gateway_fields::build_seeds),
 ];
 
 static RECORDING: LazyLock<Recording> = LazyLock::new(record_channels);
@@ -231,6 +241,8 @@ fn parse_text(text: &str) {
         text.parse::<PublicIdentity>(),
         text.parse::<Fingerprint>(),
         text.parse::<Name>(),
+        text.parse::<lnquorum_console::audit::Colluders>(),
+        lnquorum_console::parse_devices(text),
     );
     let _ = (
         toml::from_str::<VoterConfig>(text),

@@ -24,7 +24,7 @@ use crate::recording::EPOCH;
 
 const VOTERS: [&str; 4] = ["device0", "device1", "device2", "witness0"];
 const EXCHANGE_DIRECTORY: &str = "exchange";
-const CHECKSUM_BYTES: usize = 8;
+pub const CHECKSUM_BYTES: usize = 8;
 /// The keys are random, so the files are kept for later runs, which can then reproduce a failure.
 const CACHE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/corpus/setup-files.json");
 
@@ -143,12 +143,15 @@ fn iter_files() -> impl Iterator<Item = (usize, &'static PathBuf, &'static Vec<u
         .filter(|(_, path, bytes)| bytes.starts_with(b"lnquorum ") && !path.ends_with(KEY_FILE))
 }
 
+pub fn append_checksum(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &blake3::hash(bytes).as_bytes()[..CHECKSUM_BYTES]].concat()
+}
+
 pub fn advance_with_file(file_index: u8, bytes: &[u8]) -> Option<()> {
     let (stage_index, path, _) = iter_files().nth(file_index.into())?;
     let directory = STAGES[stage_index].write_copy();
-    let (root, checksum) = (directory.path(), blake3::hash(bytes));
-    let content = [bytes, &checksum.as_bytes()[..CHECKSUM_BYTES]].concat();
-    fs::write(root.join(path), content).unwrap();
+    let root = directory.path();
+    fs::write(root.join(path), append_checksum(bytes)).unwrap();
     match ADVANCE_FUNCTIONS[stage_index](&root.join(VOTERS[0]), &root.join(EXCHANGE_DIRECTORY)) {
         Ok(Progress::Complete(manifest)) => manifest.to_manifest().ok().map(drop),
         _ => None,

@@ -36,3 +36,10 @@ pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;
 pub use payment_store::PaymentStore;
 pub use startup::{NodeError, NodeExit, run_node};
+
+/// For the fuzzer: decodes `bytes` as an annotation and as a step's note, and encodes that note.
+#[doc(hidden)]
+pub fn reencode_note(bytes: &[u8]) -> Option<Vec<u8>> {
+    channel::Annotation::decode(Some(bytes));
+    Some(channel::Note::decode(bytes)?.encode())
+}

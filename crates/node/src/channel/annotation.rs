@@ -43,7 +43,7 @@ impl Annotation {
     }
 
     /// An annotation of another format version counts as empty.
-    fn decode(bytes: Option<&[u8]>) -> Self {
+    pub fn decode(bytes: Option<&[u8]>) -> Self {
         bytes
             .and_then(|bytes| borsh::from_slice(bytes.strip_prefix(&[FORMAT_VERSION])?).ok())
             .unwrap_or_default()

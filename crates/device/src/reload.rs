@@ -54,8 +54,19 @@ pub fn run_with_reloads(
             }
         });
         let (stop_handle, runtime) = (stop.abort_handle(), start_runtime(&mut builder)?);
-        let result = runtime.block_on(serve(keys, Box::pin(async { drop(stop.await) })));
-        if result.is_err() || shutdown.initialized() || !stop_handle.is_finished() {
+        let stopped = Arc::new(SetOnce::new());
+        let stopped_sender = stopped.clone();
+        let signal = async move {
+            stop.await.ok();
+            stopped_sender.set(()).ok();
+        };
+        let result = runtime.block_on(serve(keys, Box::pin(signal)));
+        let is_paused = match result {
+            Ok(()) => stop_handle.is_finished(),
+            // A command that requests a pause while this run starts can lock the stores first.
+            Err(_) => !stopped.initialized() && PauseRequest::is_active(directory),
+        };
+        if !is_paused || shutdown.initialized() {
             runtime.shutdown_background();
             return result;
         }
@@ -96,5 +107,41 @@ fn wait_for_rotation(directory: PathBuf) -> impl Future<Output = ()> {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_ledger::RpcConfig;
+    use lnquorum_setup::{InitOptions, Name, initialize_participant};
+
+    use super::*;
+
+    #[test]
+    fn failed_start_is_repeated_only_after_a_pause_request() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("node");
+        let options = InitOptions {
+            name: Name::Node,
+            address: None,
+            listen: None,
+            ledger: RpcConfig::new("http://127.0.0.1:0"),
+            passphrase: None,
+        };
+        initialize_participant(&directory, &root.path().join("exchange"), options).unwrap();
+        let mut run_count = 0;
+        let result = run_with_reloads(&directory, Builder::new_current_thread(), async |_, _| {
+            run_count += 1;
+            if run_count == 1 {
+                // The request ends with this run's runtime.
+                let request = PauseRequest::acquire(&directory)?;
+                tokio::spawn(async move {
+                    std::future::pending::<()>().await;
+                    drop(request);
+                });
+            }
+            anyhow::bail!("run {run_count} failed")
+        });
+        assert_eq!(result.unwrap_err().to_string(), "run 2 failed");
     }
 }

@@ -40,7 +40,10 @@ async fn read_events_until(
                 }
             } else if fixture.ledger.get_mempool_size().await.unwrap() > 0 {
                 fixture.ledger.mine_mempool().await.unwrap();
-                fixture.ledger.mine(2).await.unwrap();
+                // Empty blocks, because a later transaction in them would stay below the depth.
+                for _ in 0..2 {
+                    fixture.ledger.mine_transactions(&[]).await.unwrap();
+                }
             }
         }
     };

@@ -29,10 +29,13 @@ The one for expired routes remains, because voters accept those. The test is `pe
 
 ## A misfunded channel adds false history entries
 
-Reproduced on a local cluster, and not fixed. Two peers each pushed 900,000 sat, and named an unrelated output of 1,000 sat.
+Reproduced on a local cluster. Two peers each pushed 900,000 sat, and named an unrelated output of 1,000 sat.
 One transaction spent both outputs. The history then had two `channel_open` entries, one fee of 900,000 sat and a false balance
 of 900,000 sat. No funds moved, and forwards continued. `close_account` should require that the outpoint has the channel's
 script and value, and `record_transaction` keeps only the last close of a transaction.
+
+Fixed since: a channel that never became ready counts only if the spend's single input is signed for its funding output.
+Fetching the funding transaction instead would need a transaction index.
 
 ## Wrong suspicions
 

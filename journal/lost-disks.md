@@ -53,6 +53,16 @@ build on a loaded machine. A file without a reader fails it, because an unread f
 
 It found no wrong content, and three kinds of error that named no file: lost commits, a wrong `control.token` and the
 gateway's credentials. For lost commits the store cannot know which of its three databases had them, and names all.
-A missing or old `approvals.bin` stays undetected: a console works offline, and a restored device has none.
+
+An old `data/payments`, `approvals.bin` or `fee-budget.db` is valid by itself, so only something outside it can reveal it.
+
+| Option | Verdict |
+|---|---|
+| The voters count the commits. | No. It adds a round to each payment, and a console works offline. |
+| A start closes all open invoices. | No. Every restart would fail honest payers. |
+| A watermark beside the file. | Chosen. It costs a payment one unsynced write. A rollback of the whole directory stays undetected. |
+
+The payment store's revision is its highest key, because concurrent commits could overwrite one value out of order.
+A missing payment store and an old fee budget are only logged: stopping either process would cost more than they do.
 
 Of 73 variants of `config.toml` and the limits file, as editors and people write them, none was misread.

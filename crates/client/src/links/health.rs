@@ -223,6 +223,7 @@ impl Client {
         let candidates = self.list_devices().iter().filter_map(|device| {
             let link = self.lock_link(device);
             link.is_signing().then(|| Candidate {
+                outstanding_count: link.latency.count_outstanding(),
                 is_distrusted: link
                     .faults
                     .distrusted_until

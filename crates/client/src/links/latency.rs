@@ -10,6 +10,10 @@ use tokio::time::Instant;
 /// The weight of a new sample is the inverse of this.
 const SMOOTHING_DIVISOR: u32 = 4;
 
+/// From this many unanswered requests for each signer, latencies reflect queues that have changed
+/// since. Choosing by them would overload the same K devices until the next responses arrive.
+const MIN_BALANCED_REQUEST_COUNT: usize = 128;
+
 /// Returns the longest response time that is not slow compared with `latency`.
 pub(crate) fn add_tolerance(latency: Duration) -> Duration {
     latency * 2 + Duration::from_millis(100)
@@ -31,6 +35,10 @@ impl LatencyEstimator {
     /// Returns whether the request was timed.
     pub fn finish_request(&mut self, id: u64) -> bool {
         self.outstanding.remove(&id).is_some()
+    }
+
+    pub fn count_outstanding(&self) -> usize {
+        self.outstanding.len()
     }
 
     pub fn add_sample(&mut self, sample: Duration) {
@@ -58,6 +66,8 @@ pub(crate) struct Candidate {
     pub is_distrusted: bool,
     pub latency: Duration,
     pub device: VoterIndex,
+    /// Its unanswered timed requests.
+    pub outstanding_count: usize,
 }
 
 /// The candidates, best first.
@@ -70,7 +80,8 @@ impl Ranking {
     }
 
     /// Returns the `signer_count` fastest devices outside `excluded`. Devices that would hardly
-    /// delay the slowest of them take turns by `rotation`.
+    /// delay the slowest of them take turns by `rotation`. At a high load, it returns the responsive
+    /// devices with the fewest unanswered requests.
     pub fn select_signers(
         &self,
         signer_count: usize,
@@ -82,6 +93,24 @@ impl Ranking {
             .iter()
             .filter(|candidate| !excluded.contains(candidate.device));
         let slowest = candidates.clone().nth(signer_count - 1)?;
+        let responsive = candidates.clone().filter(|candidate| {
+            (candidate.is_distrusted, candidate.latency)
+                <= (slowest.is_distrusted, add_tolerance(slowest.latency))
+        });
+        let outstanding_counts = responsive
+            .clone()
+            .map(|candidate| candidate.outstanding_count);
+        if outstanding_counts.sum::<usize>() >= signer_count * MIN_BALANCED_REQUEST_COUNT {
+            let mut responsive = Vec::from_iter(responsive);
+            responsive
+                .sort_by_key(|candidate| (candidate.is_distrusted, candidate.outstanding_count));
+            return Some(
+                responsive[..signer_count]
+                    .iter()
+                    .map(|candidate| candidate.device)
+                    .collect(),
+            );
+        }
         let limit = (
             slowest.is_distrusted,
             slowest.latency * 9 / 8 + Duration::from_millis(1),
@@ -150,6 +179,7 @@ mod tests {
                 is_distrusted: distrusted == Some(device),
                 latency: Duration::from_millis(latency_ms),
                 device,
+                outstanding_count: 0,
             });
         Ranking::new(candidates.collect())
     }
@@ -184,6 +214,24 @@ mod tests {
                 .for_each(|device| counts[usize::from(device)] += 1);
         }
         assert_eq!(counts, [3; 5]);
+    }
+
+    #[test]
+    fn high_load_selects_the_shortest_queues_of_responsive_trusted_devices() {
+        for (outstanding_counts, distrusted, expected) in [
+            ([100, 100, 100, 0, 900], None, 0b00111),
+            ([300, 200, 100, 0, 0], None, 0b01110),
+            ([300, 200, 100, 0, 0], Some(3), 0b00111),
+        ] {
+            let mut ranking = build_ranking([80, 90, 100, 150, 400], distrusted);
+            for candidate in &mut ranking.0 {
+                candidate.outstanding_count = outstanding_counts[usize::from(candidate.device)];
+            }
+            assert_eq!(
+                ranking.select_signers(3, DeviceSet::EMPTY, 0),
+                Some(DeviceSet(expected))
+            );
+        }
     }
 
     #[test]

@@ -23,6 +23,7 @@ fn plan_standby(
         is_distrusted: false,
         latency: Duration::from_millis(10) * (u32::from(device) + 1),
         device,
+        outstanding_count: 0,
     });
     let responds_within =
         |voter, max_latency| voter == 5 || Duration::from_millis(witness_latency_ms) <= max_latency;

@@ -9,16 +9,12 @@ use lnquorum_client::Client;
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::WatchtowerPass;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
 
 use crate::budget_file::BudgetFile;
 use crate::shares::ShareDemands;
 use crate::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The minimum interval between the starts of two reads, for each channel. A read visits every
-/// channel, here and on each voter, so blocks in quick succession share one.
-const READ_INTERVAL_PER_CHANNEL: Duration = Duration::from_micros(50);
 
 /// Closes, sweeps and punishes until the future is dropped. It reads the voters' records after
 /// each block, and at least once per `poll_interval`. `follower` must track both accounts.
@@ -86,7 +82,6 @@ async fn poll_records(
     loop {
         // Without the outputs of the fee reserve, a watchtower can pay for no claim.
         let height = (follower.get_height()).filter(|_| follower.is_balance_known());
-        let started_at = Instant::now();
         let result = load_records(client, onchain).await;
         if let (Some(height), Ok(_)) = (height, &result) {
             loaded_height.send_replace(height);
@@ -104,7 +99,6 @@ async fn poll_records(
             _ => {}
         }
         is_failing = result.is_err();
-        let min_interval = READ_INTERVAL_PER_CHANNEL * result.unwrap_or(0) as u32;
         // A timeout starts the next poll too.
         let _ = tokio::time::timeout(
             if is_failing {
@@ -112,12 +106,7 @@ async fn poll_records(
             } else {
                 poll_interval
             },
-            async {
-                if started_at.elapsed() < min_interval {
-                    sleep_until(started_at + min_interval).await;
-                }
-                ledger_changes.changed().await
-            },
+            ledger_changes.changed(),
         )
         .await;
     }

@@ -50,3 +50,30 @@ The fee reserve was 300,000,000 sat. The hosts were shared and took up to 3.7 co
 The last run has no latencies either. The benchmark's final check had not ended 17 minutes after the load, while `status` showed a healthy
 cluster with all channels open. The cause is not established. `settle_channels` repeats without a limit while any HTLC changes, and the
 benchmark writes `arrivals.csv` only after that.
+
+## The limit is CPU
+
+**On one machine.** The p99 of 15 s at 2,500/s was blamed on warming, the allowance table or a checkpoint. But with 20,000 channels the processes
+took 12.9 ms an arrival together: devices 7.9, node 1.7, peers 1.2, watchtowers 1.1 and witnesses 1.0. That is 32.2 of 32 cores, and
+the tail is the admission backlog. With paced watchtowers, one more run on the same loaded machine took 11.0 ms and had a p99 of 3.6 s, against 7.4.
+Every process was faster in it, so that change's own gain is not shown. A watchtower still takes 0.9 cores at 100,000 channels and 2,700/s.
+
+**On separate machines.** A device takes 1.9 to 2.1 ms an arrival, so 4,000/s need all of its eight cores. Curve arithmetic is 64% of its profile.
+The node's profile is flat, apart from 8% for the verification of our signatures. Two scans at each block took 3.7% at a low rate; one now reads only closing channels.
+
+| Build | Result |
+|---|---|
+| `71608c2`; the host took 1.5 to 4.9 of the node's cores | The p99 was 214 ms at 2,000/s, and the limit 2,700/s. Set-up took 187 s. |
+| `9a4cd0f` with a larger background window; 20 ms to the peers and one device | The p99 was 182 to 241 ms at 2,000/s, and the limit 2,300 to 2,800/s. Set-up took 174 s. |
+| `9a4cd0f` with `cad8c26` | The p99 was 304 ms at 2,500/s for 60 s. Set-up took 165 s. |
+
+**The check that did not end** was not reproduced: all three runs had an overload, and passed. The code allowed it without a fault of the product, which a test
+shows in part. Refused forwards leave others waiting for liquidity forever. Each round of the probe then waited 60 s for them, reached 64 of 4,000 peers
+and renewed its deadline, which takes over an hour. `settle_channels` was the wrong guess.
+
+**Signers by their queues.** At saturation the devices were 27% idle, probably because a latency estimate lags by a whole queue. From 128 unanswered requests a signer,
+the client now takes the responsive devices with the fewest. With 20,000 channels and 4,000/s offered, one run each had a goodput of 2,760 with it and 2,420 without.
+The first set-up took 77 s against 38, for an unknown reason; with 100,000 channels it took the usual 174 s, and the cluster kept up with 3,000/s between its refusals.
+
+**Pacing the watchtower was reverted** (`47eb59a`, at most one read in 5 s at 100,000 channels). In that last run no pass was current three times, and 6,556 forwards
+were refused. Whether pacing caused that is not established: blocks came every 1.3 s, against 1.6 s and 3.3 s in the runs without such refusals. A pass still visits every channel.

@@ -94,3 +94,21 @@ only every eighth admission drains it.
 
 The product has not run for 120 s, or with 100,000 channels, under these rules. Real peers disconnect after about a
 minute without an answer, and the simulated ones do not.
+
+## With 100,000 channels on separate machines
+
+Two single runs with 120 s of overload, and 1,000 arrivals/s after it. They differ in more than the rules: by mistake, the first had its
+20 ms between the node and the peers, and to only one device.
+
+| Rules | Offered | Forwards in flight at the end | `recovery_ms` | Changes a second while only the backlog is left | Backlog answered after, s |
+|---|---|---|---|---|---|
+| forward up to an age of 60 s; a background of 2.5 times the shortest step | 7,000 | 82,000 | 21,800 | 500 to 760 | 197 |
+| **up to 5 s; a background of half the capacity** | 6,000 | 50,000 | 100 | 1,800 to 2,100 | 67 |
+
+- **Forwarding old HTLCs prolonged the overload.** Each new HTLC brought its channel's old ones along, and the cluster stayed saturated for 30 s.
+  Their refusals share the new HTLC's updates. The goodput was then 86% of the capacity, and 78% in the last 30 s. The model had predicted 85% and 78%.
+- **The shortest step is no measure of an idle cluster.** With 1.5 times its duration, an earlier run drained at about 900 changes a second. The first
+  attempt, 2.5 times, gained nothing that could be seen. The size now follows from half the peak step rate and the mean duration.
+- **The backlog cannot be answered in 2 s.** At twice the capacity and 80% goodput, 120 s leave refusals worth 48 s of the whole capacity, less those that merge.
+
+`overload.toml` on a loaded machine, one run each before and after: 1,420 and 542 refusals, and a `recovery_ms` of 1,900 and 900.

@@ -98,7 +98,10 @@ impl Fixture {
         drop(stop);
         server.await.unwrap();
         if !keeps_log {
-            self.cluster.wipe(Process::Node).unwrap();
+            // A rename is atomic. The stopped gateway's tasks in this process can still write a file.
+            let directory = self.cluster.get_directory(Process::Node);
+            let target = tempfile::tempdir_in(self.cluster.directory()).unwrap();
+            std::fs::rename(directory.join(DATA_DIRECTORY), target.keep()).unwrap();
         }
         self.start_gateway(self.cluster.get_directory(Process::Node))
             .await;

@@ -108,10 +108,11 @@ impl Operator {
             .await;
     }
 
-    async fn wait_until_usable(&self) {
+    /// Waits for the peers too, which offer no HTLC before the node's `channel_reestablish`.
+    async fn wait_until_usable(&mut self) {
         for channel in [self.scenario.first, self.scenario.second] {
             self.scenario
-                .wait_for_channel(channel, |summary| summary.is_usable)
+                .wait_for_htlc_count(channel, PENDING_FORWARDS.len())
                 .await;
         }
     }

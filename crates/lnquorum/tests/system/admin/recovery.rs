@@ -10,6 +10,7 @@ use lnquorum_testkit::peers::{
 };
 
 use super::*;
+use crate::node::fixture::wait_for_all_voters;
 use crate::onchain::scenario::*;
 
 const SWEEP: Process = Process::Other("sweep");
@@ -47,6 +48,8 @@ impl RecoveryTest {
             .cluster
             .resume(Process::Voter(devices[0]))
             .unwrap();
+        // While the resumed voter counts as silent, the node has no quorum without the next two.
+        wait_for_all_voters(&test.scenario.control, &test.scenario.ledger).await;
         for device in &devices[1..] {
             test.scenario.cluster.kill(Process::Voter(*device));
         }

@@ -34,14 +34,7 @@ async fn scenario_2_close_after_a_return_from_old_backups_broadcasts_the_latest_
         fixture.start_node().await;
 
         fixture.deposit_to_wallet(100_000).await;
-        wait_until("the force close", async || {
-            fixture
-                .control
-                .close_channel(fixture.incoming, true)
-                .await
-                .ok()
-        })
-        .await;
+        fixture.force_close(fixture.incoming).await;
         // Only the latest commitment pays us the forward's amount without an HTLC.
         let closing = fixture.wait_for_closing(fixture.incoming).await.transaction;
         assert!(

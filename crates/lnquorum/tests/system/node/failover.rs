@@ -11,7 +11,9 @@ use lnquorum_testkit::cluster::{Process, Standby};
 use lnquorum_testkit::link::LinkConditions;
 use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
 
-use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, connect_control, wait_until};
+use super::fixture::{
+    FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, connect_control, wait_for_ledger_view, wait_until,
+};
 use super::proxy::Sender;
 
 /// A [`Fixture`] whose `control` is that of the node that was started last.
@@ -69,6 +71,7 @@ impl Pair {
             }
         };
         wait_until("the takeover", async || control.list_channels().await.ok()).await;
+        wait_for_ledger_view(&control).await;
         std::mem::replace(&mut self.fixture.control, control)
     }
 

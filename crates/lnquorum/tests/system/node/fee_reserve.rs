@@ -13,7 +13,9 @@ use lnquorum_testkit::peers::{
     ChannelAction, Command, ConnectionAction, HtlcChange, Payment, Resolution,
 };
 
-use super::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_until};
+use super::fixture::{
+    FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, wait_for_all_voters, wait_until,
+};
 use super::proxy::Sender;
 use crate::admin::{amend_settings, approve_act, run_command};
 
@@ -205,6 +207,7 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     fixture.ledger.fund(&[deposit]).await.unwrap();
     fixture.ledger.mine(1).await.unwrap();
     assert_eq!(read_balance().trim(), RESERVE_SAT.to_string());
+    wait_for_all_voters(&fixture.control, &fixture.ledger).await;
     wait_until_forwarded(&fixture).await;
     assert_eq!(run_forward(&fixture).await, HtlcChange::Fulfilled);
     fixture.wait_until_both_idle(0).await;
@@ -240,7 +243,7 @@ async fn closed_channel_returns_its_allowance_before_the_expiry() {
     let (closed, next) = (fixture.incoming, fixture.open_from_peer(0).await);
     let payment_id = fixture.send_forward(Resolution::Hold).await;
     fixture.wait_until_both_idle(1).await;
-    fixture.control.close_channel(closed, true).await.unwrap();
+    fixture.force_close(closed).await;
     let commitment = fixture.wait_for_closing(closed).await;
     fixture.ledger.mine(3).await.unwrap();
     fixture.incoming = next;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, ScriptBuf, TxOut};
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_client::Client;
+use lnquorum_client::{Client, Health, VoterState};
 use lnquorum_node::control::{ChannelSummary, ControlClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_setup::Name;
@@ -74,6 +74,29 @@ pub async fn connect_control(cluster: &LocalCluster) -> ControlClient {
     .await
 }
 
+/// Waits until the node has a ledger view, without which it refuses new HTLCs.
+pub async fn wait_for_ledger_view(control: &ControlClient) {
+    wait_until("the node's ledger view", async || {
+        control.get_info().await.ok()?.height
+    })
+    .await;
+}
+
+/// Waits until the node counts on every voter, and the node and every voter have read the tip.
+pub async fn wait_for_all_voters(control: &ControlClient, ledger: &LedgerClient) {
+    let height = ledger.mine(0).await.unwrap();
+    wait_until(&format!("all voters at height {height}"), async || {
+        let info = control.get_info().await.ok()?;
+        let health: Health = serde_json::from_value(info.health).unwrap();
+        let are_voters_ready = health.voters.iter().all(|voter| {
+            matches!(voter.state, VoterState::Ready | VoterState::Slow)
+                && voter.ledger_height == Some(height)
+        });
+        (are_voters_ready && info.height == Some(height)).then_some(())
+    })
+    .await;
+}
+
 impl Fixture {
     pub async fn start() -> Self {
         Self::start_with(|_| {}, |_| {}).await
@@ -94,8 +117,10 @@ impl Fixture {
         prepare: impl FnOnce(&mut LocalCluster),
     ) -> Self {
         let mut fixture = Self::resume(configure, async |cluster| prepare(cluster), &[]).await;
+        wait_for_all_voters(&fixture.control, &fixture.ledger).await;
         (fixture.incoming, fixture.outgoing) =
             tokio::join!(fixture.open_from_peer(0), fixture.open_from_peer(1));
+        wait_for_all_voters(&fixture.control, &fixture.ledger).await;
         fixture
     }
 
@@ -307,7 +332,11 @@ impl Fixture {
 
     /// Checks that both channels are idle and usable, and then fulfill a forward.
     pub async fn check_forwarding(&self) {
-        self.wait_for_watchtower_state(true).await;
+        wait_until("the node to accept HTLCs", async || {
+            let info = self.control.get_info().await.ok()?;
+            info.htlc_refusal.is_none().then_some(())
+        })
+        .await;
         self.wait_until_both_idle(0).await;
         assert_eq!(
             self.wait_for_outcome(self.send_forward(Resolution::Fulfill).await)
@@ -451,6 +480,14 @@ impl Fixture {
         .await
     }
 
+    /// Repeats the request while it is pending, as it is if a watchtower spends the anchor first.
+    pub async fn force_close(&self, channel_id: ChannelId) {
+        wait_until("a force close", async || {
+            self.control.close_channel(channel_id, true).await.ok()
+        })
+        .await;
+    }
+
     /// Waits until the mempool or a block has a spend of the channel's funding output.
     pub async fn wait_for_closing(&self, channel_id: ChannelId) -> TransactionReport {
         let outpoint = self
@@ -466,6 +503,7 @@ impl Fixture {
     pub async fn start_node(&mut self) {
         self.cluster.start(Process::Node).unwrap();
         self.control = connect_control(&self.cluster).await;
+        wait_for_ledger_view(&self.control).await;
     }
 
     pub fn set_voter_links(&self, voters: std::ops::Range<usize>, conditions: LinkConditions) {

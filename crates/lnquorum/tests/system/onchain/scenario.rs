@@ -15,7 +15,7 @@ use lnquorum_testkit::peers::{
 use tempfile::TempDir;
 
 pub use crate::node::fixture::wait_until;
-use crate::node::fixture::{TIMEOUT, connect_control};
+use crate::node::fixture::{TIMEOUT, connect_control, wait_for_all_voters, wait_for_ledger_view};
 
 pub const PEER_SEED: u64 = 1;
 pub const CONTEST_DELAY_BLOCKS: u32 = 144;
@@ -205,6 +205,7 @@ impl Scenario {
             })
             .await;
         scenario.base_height = scenario.mine(6).await;
+        wait_for_all_voters(&scenario.control, &scenario.ledger).await;
         scenario.wait_until_usable(scenario.first).await;
         scenario.wait_until_usable(scenario.second).await;
 
@@ -227,6 +228,7 @@ impl Scenario {
     pub async fn start_node(&mut self) {
         self.cluster.start(Process::Node).unwrap();
         self.control = connect_control(&self.cluster).await;
+        wait_for_ledger_view(&self.control).await;
     }
 
     pub async fn send_action(&self, channel: TestChannel, action: ChannelAction) {

@@ -16,7 +16,7 @@ use lnquorum_testkit::script::{TlsLinks, VoterLinks};
 use self::runbook::{RotationSteps, rotate_keys};
 use crate::admin::{amend_settings, run_audit, run_command};
 use crate::command::{assert_failure, build_command};
-use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT};
+use crate::node::fixture::{FUNDING_SAT, Fixture, PUSH_SAT, wait_for_all_voters};
 use crate::onchain::ledger_account::{confirm_spend, find_output};
 
 async fn start_fixture() -> Fixture {
@@ -75,6 +75,7 @@ async fn channels_forward_close_and_punish_after_two_rotations() {
         expected_address
     );
 
+    wait_for_all_voters(&fixture.control, &fixture.ledger).await;
     // Every signature now needs both replacements.
     [1, 2]
         .into_iter()

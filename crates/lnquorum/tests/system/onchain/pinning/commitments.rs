@@ -125,7 +125,8 @@ async fn our_commitment_is_confirmed_through_the_carve_out() {
         .attach_descendants(testbed.outgoing, &commitment, MAX_DESCENDANT_COUNT)
         .await;
     testbed.set_feerate(10).await;
-    testbed.mine(1).await;
+    // The anchor spend can precede this block, and must stay unconfirmed.
+    testbed.fixture.ledger.mine_transactions(&[]).await.unwrap();
     let anchors = list_outputs(&commitment, ANCHOR_SAT);
     let first = testbed.wait_for_claim(&anchors, None).await;
     testbed.set_feerate(20).await;

@@ -108,11 +108,14 @@ async fn a_pinned_htlc_of_a_revoked_commitment_delays_no_other_penalty() {
 /// that through its other input. To the node this is an eviction.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cycled_timeout_returns_within_the_block_and_outbids_itself_at_each_block() {
-    let testbed = Testbed::start(1).await;
+    let mut testbed = Testbed::start(1).await;
     let forward = testbed.start_forward().await;
     let commitment = testbed.force_close(testbed.outgoing).await;
     let htlc = find_output(&commitment, OUTGOING_SAT);
+    // A claim made while the watchtower reads these blocks would count as having missed one.
+    testbed.fixture.cluster.kill(Process::Watchtower);
     testbed.mine_to_height(forward.outgoing_expiry + 10).await;
+    testbed.fixture.cluster.start(Process::Watchtower).unwrap();
     testbed.wait_for_watchtower_pass().await;
     let evict_claim = async || {
         let claim = testbed.wait_for_claim(&[htlc], None).await;

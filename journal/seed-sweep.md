@@ -25,6 +25,9 @@ the steps with those points, and the node fails the channel. Queued points so ex
 
 A point that a step uses during the outage, or that was fetched without a slow device, can still be wrong. Both take K faults at once.
 
+With that fix, at `2e9a791`, seeds 0 to 99,999 all pass, in 56 minutes on 32 shared cores. The fee checker is still loose: after any contest, a seed
+may pay half the stake, so a premature escalation would pass.
+
 ## The cost of a seed
 
 A profile of 16 seeds is flat. The two largest entries are libsecp256k1's field multiplication and squaring, at 9.5% and 4.3%, and no other

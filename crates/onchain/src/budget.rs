@@ -141,7 +141,13 @@ impl FeeBudget {
             true => table.reserve_sat,
             false => self.read_reserve_sat().await,
         };
-        table.shares.update_shares(demands, reserve_sat);
+        let mut spent_sat = BTreeMap::new();
+        for (&(slot, _, source), &(_, fee_sat)) in &table.entries {
+            if source == FeeSource::BackedReserve {
+                *spent_sat.entry(slot).or_default() += fee_sat;
+            }
+        }
+        table.shares.update_shares(demands, reserve_sat, spent_sat);
     }
 
     /// Records `expense` if it is within the budget. Returns what it adds to its earlier versions.

@@ -6,10 +6,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lnquorum_channel::Side;
+use bitcoin::OutPoint;
+use lnquorum_channel::{Side, extract_preimage};
 use lnquorum_client::SlotRecord;
 use lnquorum_ledger::LedgerView;
-use lnquorum_protocol::{Allowance, Limits, Route, Slot, SlotState, compute_reserve_fee_sat};
+use lnquorum_protocol::{
+    Allowance, Channel, Limits, Route, Slot, SlotState, compute_reserve_fee_sat,
+};
+
+use crate::ChannelRecord;
 
 /// Each channel of a forward needs at most an anchor spend and an HTLC transaction.
 const TRANSACTIONS_PER_SHARE: u64 = 2;
@@ -23,7 +28,7 @@ pub(super) struct ShareDemands {
     pub certified: Amounts,
     /// Of allowances in pending steps, which a device may not have counted.
     pub pending: Amounts,
-    /// The part of both that is for an outgoing channel which no longer has the forward.
+    /// The part of both that is for an outgoing channel which need not time out the forward.
     pub settled: Amounts,
 }
 
@@ -106,22 +111,63 @@ fn add_demands(
         for route in &routes {
             let (key, part_sat) = ((allowance, route.slot), demand_sat / routes.len() as u64);
             *demands.entry(key).or_default() += part_sat;
-            if (records.get(&route.slot)).is_some_and(|outgoing| is_settled(route, outgoing)) {
+            if (records.get(&route.slot)).is_some_and(|outgoing| {
+                is_settled(route, &live.htlc.payment_hash, outgoing, ledger)
+            }) {
                 *settled.entry(key).or_default() += part_sat;
             }
         }
     }
 }
 
-/// Tells whether the ticket of `route` is used, and no unrevoked commitment of `outgoing` has its HTLC.
-fn is_settled(route: &Route, outgoing: &SlotRecord) -> bool {
-    let certified = outgoing.certified.as_ref();
-    (certified.and_then(|certified| certified.state.channel.as_ref())).is_some_and(|channel| {
-        !channel.tickets.is_unused(route.ticket)
-            && (channel.htlcs.iter().chain(&channel.replaced_htlcs))
-                .filter_map(|live| live.get_backing())
-                .all(|(ticket, _)| ticket != route.ticket)
+/// Tells whether `outgoing` has removed the forward on `route`, or its peer has revealed the preimage.
+/// A hostile node or peer can keep a paid forward in the state.
+fn is_settled(
+    route: &Route,
+    payment_hash: &[u8; 32],
+    outgoing: &SlotRecord,
+    ledger: &dyn LedgerView,
+) -> bool {
+    let Some(record) = ChannelRecord::from_slot_record(outgoing.clone()) else {
+        return false;
+    };
+    record.state.channel.as_ref().is_some_and(|channel| {
+        is_removed(route, channel)
+            || record.find_preimage(payment_hash).is_some()
+            || is_claimed(route, payment_hash, channel, ledger)
     })
+}
+
+/// Tells whether the ticket of `route` is used, and no unrevoked commitment of `channel` has its HTLC.
+fn is_removed(route: &Route, channel: &Channel) -> bool {
+    !channel.tickets.is_unused(route.ticket)
+        && (channel.htlcs.iter().chain(&channel.replaced_htlcs))
+            .filter_map(|live| live.get_backing())
+            .all(|(ticket, _)| ticket != route.ticket)
+}
+
+/// Tells whether a confirmed spend of the HTLC of `route` has the preimage of `payment_hash`.
+fn is_claimed(
+    route: &Route,
+    payment_hash: &[u8; 32],
+    channel: &Channel,
+    ledger: &dyn LedgerView,
+) -> bool {
+    let Some(closing) = ledger.get_spend(&channel.parameters().funding_outpoint) else {
+        return false;
+    };
+    let txid = closing.transaction.compute_txid();
+    ((0..).zip(&closing.transaction.output))
+        .filter(|(_, output)| output.value.to_sat() == route.amount_msat / 1000)
+        .map(|(vout, _)| OutPoint { txid, vout })
+        .any(|outpoint| {
+            ledger.get_spend(&outpoint).is_some_and(|spend| {
+                (spend.transaction.input.iter()).any(|input| {
+                    input.previous_output == outpoint
+                        && extract_preimage(&input.witness, payment_hash).is_some()
+                })
+            })
+        })
 }
 
 /// The part of the reserve that only one channel's transactions may spend.
@@ -141,7 +187,13 @@ pub(super) struct ReserveShares {
 
 impl ReserveShares {
     /// Keeps the shares that `demands` still need, and divides the rest of `reserve_sat`.
-    pub fn update_shares(&mut self, demands: &ShareDemands, reserve_sat: u64) {
+    /// `spent_sat` has the fees that each channel has already paid from its share.
+    pub fn update_shares(
+        &mut self,
+        demands: &ShareDemands,
+        reserve_sat: u64,
+        mut spent_sat: BTreeMap<Slot, u64>,
+    ) {
         let sum_sat = |shares: &Amounts| shares.values().sum::<u64>();
         self.certified = allocate_shares(&demands.certified, &self.certified, reserve_sat);
         let free_sat = reserve_sat.saturating_sub(sum_sat(&self.certified));
@@ -153,9 +205,13 @@ impl ReserveShares {
             (&pending, &demands.pending),
         ] {
             for (key @ (allowance, slot), &share_sat) in shares {
-                // A settled forward needs only the incoming channel's close, which gets both shares.
-                let kept_sat =
+                // A settled forward needs only the incoming channel's close, which gets the unspent
+                // part of the outgoing share.
+                let required_sat =
                     share_sat.min(demanded[key] - demands.settled.get(key).unwrap_or(&0));
+                let uncovered_sat = spent_sat.entry(*slot).or_default();
+                let kept_sat = (*uncovered_sat).clamp(required_sat, share_sat);
+                *uncovered_sat = uncovered_sat.saturating_sub(kept_sat);
                 let share = self.by_slot.entry(*slot).or_default();
                 share.total_sat += kept_sat;
                 share.anchor_sat += kept_sat / TRANSACTIONS_PER_SHARE;
@@ -231,7 +287,7 @@ pub(super) mod tests {
                 pending,
                 settled: Amounts::new(),
             };
-            shares.update_shares(&demands, reserve_sat);
+            shares.update_shares(&demands, reserve_sat, BTreeMap::new());
             assert_eq!(
                 [1, 2, 3].map(|slot| shares.get_share(slot).total_sat),
                 expected_sat
@@ -241,11 +297,13 @@ pub(super) mod tests {
 
     #[test]
     fn incoming_channel_gets_the_share_that_no_unsettled_forward_needs() {
-        for (settled_sat, reserve_sat, expected_sat) in [
-            (0, 800, [(400, 200), (400, 200)]),
-            (100, 800, [(500, 300), (300, 150)]),
-            (400, 800, [(800, 600), (0, 0)]),
-            (100, 400, [(200, 100), (200, 100)]),
+        for (settled_sat, spent_sat, reserve_sat, expected_sat) in [
+            (0, 0, 800, [(400, 200), (400, 200)]),
+            (100, 0, 800, [(500, 300), (300, 150)]),
+            (400, 0, 800, [(800, 600), (0, 0)]),
+            (400, 200, 800, [(600, 400), (200, 100)]),
+            (400, 500, 800, [(400, 200), (400, 200)]),
+            (100, 0, 400, [(200, 100), (200, 100)]),
         ] {
             let mut certified = build_demands(&[1]);
             let outgoing_key = (certified.keys().next().unwrap().0, 2);
@@ -256,7 +314,7 @@ pub(super) mod tests {
                 settled: Amounts::from([(outgoing_key, settled_sat)]),
             };
             let mut shares = ReserveShares::default();
-            shares.update_shares(&demands, reserve_sat);
+            shares.update_shares(&demands, reserve_sat, BTreeMap::from([(2, spent_sat)]));
             let actual = [1, 2].map(|slot| shares.get_share(slot));
             assert_eq!(
                 actual.map(|share| (share.total_sat, share.anchor_sat)),

@@ -1,10 +1,11 @@
 //! Attacks on the part of the fee reserve that backs a signed forward, on zero-fee channels.
 
 use bitcoin::{Amount, TxOut};
+use lnquorum_channel::Claim;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Allowance, AllowanceUpdate, Operation, Route, Rule, Slot};
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelOptions, build_add};
+use lnquorum_testkit::script::{ChannelOptions, build_add, build_preimage};
 
 use super::reserve_attacks::{lock_wallet_in_channel, withdraw_reserve};
 use super::testbed::*;
@@ -17,8 +18,12 @@ fn open_channels(testbed: &mut Testbed, slots: impl IntoIterator<Item = Slot>) {
     }
 }
 
-/// Pays a forward from slot 1 to slot 2, with a reserve of its amount, and empties the wallet.
 fn start_with_paid_forward() -> Testbed {
+    start_with_forward(|testbed| testbed.fulfill_forward().unwrap())
+}
+
+/// Forwards from slot 1 to slot 2, with a reserve of that amount, calls `pay_forward` and empties the wallet.
+fn start_with_forward(pay_forward: fn(&mut Testbed)) -> Testbed {
     let mut testbed = Testbed::start();
     withdraw_reserve(&mut testbed).unwrap();
     testbed.confirm_output(TxOut {
@@ -28,7 +33,7 @@ fn start_with_paid_forward() -> Testbed {
     open_channels(&mut testbed, [1, 2]);
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
     testbed.forward_htlc(build_route(2)).unwrap();
-    testbed.fulfill_forward().unwrap();
+    pay_forward(&mut testbed);
     lock_wallet_in_channel(&mut testbed).unwrap();
     testbed.wait_for_watchtower_pass();
     testbed
@@ -129,6 +134,42 @@ fn paid_forward_gets_its_whole_cap_while_later_allowances_hold_the_rest_of_the_r
     add_unsigned_forwards(testbed, true);
     testbed.set_feerate(90);
     assert_incoming_htlc_is_claimed(testbed);
+}
+
+/// The close of the incoming channel costs 32% of the forward.
+fn check_claim_on_filled_commitment(pay_forward: fn(&mut Testbed)) {
+    let testbed = &mut start_with_forward(pay_forward);
+    fill_incoming_commitment(testbed);
+    add_unsigned_forwards(testbed, true);
+    testbed.set_feerate(60);
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+#[test]
+fn forward_counts_as_paid_before_the_outgoing_peer_revokes() {
+    check_claim_on_filled_commitment(|testbed| {
+        let (channel, node) = testbed.get_channel(2);
+        channel.hold_local(node, vec![build_fulfill(0)]).unwrap();
+        channel.revoke_local(node).unwrap();
+    });
+}
+
+#[test]
+fn forward_counts_as_paid_once_the_outgoing_peer_claims_it_on_the_ledger() {
+    check_claim_on_filled_commitment(|testbed| {
+        let peer = &testbed.channels[&2].peer;
+        let signed = peer.commitments.last().unwrap();
+        let claim = Claim::HtlcSuccess {
+            preimage: build_preimage(0),
+            cltv_expiry: OUTGOING_EXPIRY,
+            remote_signature: signed.signatures.htlc_signatures[0],
+        };
+        let state = testbed.node.get_state(2).unwrap();
+        let point = signed.content.per_commitment_point;
+        let success = peer.build_claim(&state, &signed.transaction, &claim, point, None);
+        assert!(testbed.mine_transaction(&signed.transaction));
+        assert!(testbed.mine_transaction(&success.unwrap()));
+    });
 }
 
 /// At 20 sat/vB a watchtower pays for no close that rescues only HTLCs below 11,240 sat.

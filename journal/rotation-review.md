@@ -42,8 +42,9 @@ it had signed, and coordinators installed a manifest that could still be aborted
 | Erasure needs an acknowledgment of every voter. | No, for the same reason. |
 | Each voter votes to commit or to abort, and follows either quorum. | Chosen. It costs one round of files. |
 
-The votes can split if the operator aborts on three voters while three others commit. All then stay sealed with both
-keys, and a recovery closes the channels. Ballots would end that; the runbook avoids it instead.
+The votes could still split if the operator aborted on three voters while three others committed, and all then stayed sealed.
+So an abort now starts with a round of requests. Of seven honest voters, either five request it, or three commit and the others follow.
+Two commits, four requests and a failed voter still block; only ballots would end that. The model does not have the requests.
 
 ## A start during the installation
 
@@ -68,7 +69,7 @@ These rest on reading, and on the existing tests.
 ## Not reproduced, and left
 
 - Seals do not cover peer secrets or preimages. Only the drain checks them, which a hostile node can skip.
-- A device logs the terms of a void step, whose commitment stays unrevoked. The rotation clears the log, but the store's free
-  pages and journal can keep them. Two such disks and the stolen device would give that secret.
+- A device logs the terms of a void step, whose commitment stays unrevoked. The rotation clears the log and rewrites the store, but the disk's free
+  blocks can keep them. Two such disks and the stolen device would give that secret.
 - A relay that releases one file every five minutes keeps the voters paused for about two hours, unless the operator stops the commands.
 - K old identity seeds forge approvals and certificates for good, also on channels opened later.

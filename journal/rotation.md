@@ -31,7 +31,7 @@ Three further simplifications followed:
 
 | Item | Handling |
 |---|---|
-| The output log has old terms of secrets that a void step never revoked. With a stolen device, two later ones would complete them. | The log is cleared. Free pages of the store can keep such terms until they are reused. |
+| The output log has old terms of secrets that a void step never revoked. With a stolen device, two later ones would complete them. | The log is cleared. Free pages kept such terms, so the installation also runs `VACUUM` and truncates the write-ahead logs. `secure_delete` would add writes to updates, and miss pages that are already free. |
 | States have the old share points, so a coordinator would blame every honest signer after one wrong share. | The manifest has the new ones. |
 | The node's log has free slots, and perhaps unsent steps, with points of the old keys. | Free slots are dropped at load. The drain finishes the steps, and each voter requires that its last epoch is the drain's. |
 | Without witnesses, a replacement completes its start with two reporters, which may both lie, and three devices are a close quorum. | A device signs no commitment that the carried points show as revoked. The model finds this without the rule. |
@@ -54,6 +54,21 @@ One run of `stolen_phone.toml`, with about five runnable threads for each core:
 
 No phase dominates, so tuning cannot reach a pause that peers do not notice. That needs a client that changes its roster in place and replaces
 the old points in steps that its callers have prepared, and voters that carry a slot's nine constant secrets before the drain. Neither is built.
+
+Later runs at a high priority, timed by the files of each phase, in seconds. Other jobs kept the load average far above the number of cores.
+
+| Phase | 2,000 channels, before the store's erasure | 2,000 | 2,000 | 20,000 |
+|---|---|---|---|---|
+| the node's shutdown and the drain | 1.0 | 1.7 | 6.6 | 3.0 |
+| loading the stores, and the seals | 1.0 | 1.7 | 1.1 | 4.8 |
+| share points and summands | 0.3 | 0.4 | 0.4 | 2.9 |
+| check, signatures and commits | 0.4 | 0.4 | 0.5 | 3.5 |
+| installation | 0.2 | 1.1 | 1.0 | 6.7 |
+| slowest arrival | 3.7 | 6.0 | 10.2 | 23.0 |
+
+The erasure probably explains the longer installation, but the runs did not alternate. The cause of the 6.6 s drain is unknown.
+After its restart the node also refuses forwards until a watchtower has completed a pass.
+Queueing the arrivals in the simulated peers would report no refusal and repair nothing, because real peers are disconnected.
 
 ## The model
 

@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed the promises, deployed the cluster by the docs, injected
 faults under load, and checked its own record against each promise. It is not a human audit.
-The [last section](#the-check-of-040) is the check of 0.4.0; the others are of earlier releases.
+The last two sections are the [check of 0.4.0](#the-check-of-040) and its [repetition](#the-repetition-on-a31419a); the others are of earlier releases.
 
 ## The promises
 
@@ -290,3 +290,38 @@ the other runbook entries; and the on-chain claim of a paid forward whose incomi
 - **The script first reported every channel as unusable in run 2,** because it ran after the peers had exited. It now requires the phase `ready`;
   no second model read that change. The bench's forward to every peer covers usability.
 - **The docs omitted two things:** a replacement that dials out does not know the failover host, and `audit` cannot read a running voter without `listen`.
+
+## The repetition on a31419a
+
+One run, by a model that wrote none of the product, with the promises, scripts, workload and seed of run 2 above. It used only the
+cluster upgraded under load from `058acfe`: twelve virtual machines with 4 cores each, and the voters 20 ms from the rest.
+**Later commits were not checked, including `c6c7aca`, which changes when a forward counts as paid.**
+
+| Seconds into the load | Fault |
+|---|---|
+| 22 | the upgrade |
+| 45 to 55 | power loss of two devices |
+| 67 to 79 | a device and a witness partitioned |
+| 85 to 99 | four devices partitioned |
+| 107 to 113 | power loss of the node |
+| 124 to 137, and 279 to 292 | power loss of the voters, the node and the watchtowers |
+| 154, 166, 256 and 269 | failovers with both nodes alive |
+| 190 to 217 | a device stopped, and replaced by a rotation |
+
+**No update was lost and no channel failed. All 92 closes reached the ledger, and all 92 breaches were punished.**
+
+| Checker | Result |
+|---|---|
+| The script | No finding in 118,918 committed changes, 25,270 paid forwards, 1,816 open channels and 197 revocable outputs. It detected each of the five alterations. |
+| `audit` on each of the five devices | No finding. |
+| The bench | **It exits with a failure.** Its one finding is a stall of 14.2 s under P8. It does not know of the injected faults, of which three removed the quorum for 13 to 14 s. |
+
+Of 113,446 arrivals, 107,060 completed and 6,386 were refused. Over the whole run, outages included, latency had a median of 74 ms,
+a p99 of 499 ms and a maximum of 15.2 s. `rotation drain` took about 6 s. The script and the audits ran 38 minutes after the load.
+
+**The proxy repeated 6 of the 92 closes,** once each. The bench sent them at 110, 130 and 285 s, while the node's host had no power, so no node
+had received them. Each of the other 86 was sent once and answered.
+
+**P8 is only partly checked.** The record and `arrivals.csv` were not copied from their machine before it was released, so the figures above
+are the checkers' printed output. Pauses and refusals were not attributed to each fault: the stall matches an outage in length, but its time was not compared,
+and the rotation's pause was not measured. Also not checked: a fresh cluster, a restart of the replaced device, and the items listed as not checked above.

@@ -323,6 +323,7 @@ async fn main() -> Result<()> {
         starts_node: false,
         starts_watchtower: false,
         witness_count: Some(arguments.witnesses),
+        limits_thread_pools: false,
         ..ClusterOptions::new(arguments.executable, directory.path())
     })?;
     let conditions = LinkConditions {

@@ -1,12 +1,12 @@
 //! `lnquorum bench` on small workloads that together use every kind of fault.
 
-use std::process::{Command, Output};
+use std::process::Output;
 
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::command::EXECUTABLE;
+use crate::command::{EXECUTABLE, build_command};
 
 const HEADER: &str = "channel_count = 12\npeer_count = 5\nduration_s = 3\n";
 const TWO_OF_THREE: &str = "seed = 7\nthreshold = 2\ndevice_count = 3\n";
@@ -18,8 +18,7 @@ fn run_bench(settings: &str, arguments: &[&str]) -> (Output, TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("workload.toml");
     std::fs::write(&path, format!("{HEADER}{settings}\n{TRAFFIC}")).unwrap();
-    let output = Command::new(EXECUTABLE)
-        .args(["bench", "--json", "--workload"])
+    let output = build_command(directory.path(), "bench --json --workload")
         .arg(path)
         .arg("--dir")
         .arg(directory.path().join("run"))

@@ -4,12 +4,16 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
+use lnquorum_testkit::cluster::limit_thread_pools;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_lnquorum");
 
 /// Builds `lnquorum ARGUMENTS`, run in `directory`. `arguments` is split at spaces.
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
-    command.current_dir(directory).args(arguments.split(' '));
+    limit_thread_pools(&mut command)
+        .current_dir(directory)
+        .args(arguments.split(' '));
     command
 }
 

@@ -41,6 +41,13 @@ pub fn bind_to_parent_process() {
     });
 }
 
+/// Gives the Rayon and Tokio pools of `command` and its children 4 threads instead of one per core.
+/// With a test per core, the thread count otherwise grows with the square of the core count, and
+/// reaches Linux's default `pid_max` at about 40 cores.
+pub fn limit_thread_pools(command: &mut Command) -> &mut Command {
+    command.envs([("RAYON_NUM_THREADS", "4"), ("TOKIO_WORKER_THREADS", "4")])
+}
+
 /// A running `lnquorum` process. Dropping it kills and reaps the process.
 pub struct Child {
     process: process::Child,

@@ -425,7 +425,7 @@ impl LocalCluster {
     }
 
     fn build_command(&self, process: Process) -> Command {
-        let mut command = Command::new(&self.options.executable);
+        let mut command = self.options.build_command();
         match (self.arguments.get(&process), process) {
             (Some(arguments), _) => command.args(arguments),
             (None, Process::Ledger) => command.arg("sim-ledger"),

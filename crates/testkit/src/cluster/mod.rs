@@ -20,10 +20,10 @@ mod standby;
 
 use std::io;
 use std::path::PathBuf;
-use std::process::ExitStatus;
+use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
-pub use child::{Child, bind_to_parent_process, read_log_tail};
+pub use child::{Child, bind_to_parent_process, limit_thread_pools, read_log_tail};
 pub use directory::{copy_directory, stop_cluster_owner};
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_protocol::{Limits, VoterIndex};
@@ -64,6 +64,8 @@ pub struct ClusterOptions {
     pub watchtower_poll_interval_s: Option<u64>,
     /// The ledger mines one block per interval; with `None`, only on request.
     pub block_interval: Option<Duration>,
+    /// Whether the processes run with [`limit_thread_pools`].
+    pub limits_thread_pools: bool,
 }
 
 impl ClusterOptions {
@@ -83,6 +85,7 @@ impl ClusterOptions {
             starts_second_watchtower: false,
             watchtower_poll_interval_s: Some(1),
             block_interval: None,
+            limits_thread_pools: true,
         }
     }
 
@@ -99,8 +102,18 @@ impl ClusterOptions {
             starts_watchtower: true,
             starts_second_watchtower: true,
             watchtower_poll_interval_s: None,
+            limits_thread_pools: false,
             ..Self::new(executable, directory)
         }
+    }
+
+    /// Returns a command that runs `executable` without arguments.
+    fn build_command(&self) -> Command {
+        let mut command = Command::new(&self.executable);
+        if self.limits_thread_pools {
+            limit_thread_pools(&mut command);
+        }
+        command
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) fn provision_participants(
 ) -> Result<(), ClusterError> {
     let exchange = options.directory.join(EXCHANGE_DIRECTORY);
     let build_command = |step: &str, name: Option<Name>| {
-        let mut command = Command::new(&options.executable);
+        let mut command = options.build_command();
         command.args(["setup", step]);
         if let Some(name) = name {
             command

@@ -3,12 +3,13 @@
 
 mod enrollment;
 
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 const DEVICES: [&str; 3] = ["device0", "device1", "device2"];
 
@@ -20,6 +21,16 @@ impl Drop for Process {
         self.0.kill().ok();
         self.0.wait().ok();
     }
+}
+
+/// Returns a loopback address, and a socket that is bound to it but never listens. On Linux a child
+/// can listen on the address, and the kernel gives its port to no other socket.
+fn reserve_address() -> (SocketAddr, Option<TcpSocket>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap();
+    (address, cfg!(target_os = "linux").then_some(socket))
 }
 
 fn build_command(directory: &Path, arguments: &str) -> Command {
@@ -41,9 +52,8 @@ fn run_command(directory: &Path, arguments: &str) -> Result<String, String> {
 fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
     let root = TempDir::new().unwrap();
     let run = |arguments: &str| run_command(root.path(), arguments).unwrap();
-    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    for (name, listener) in DEVICES.iter().chain(&["node"]).zip(&listeners) {
-        let address = listener.local_addr().unwrap();
+    let reservations = [(); 4].map(|()| reserve_address());
+    for (name, (address, _)) in DEVICES.iter().chain(&["node"]).zip(&reservations) {
         run(&format!(
             "setup init --dir {name} --name {name} --exchange public --address {address} --listen {address} --ledger-url http://127.0.0.1:0 --no-passphrase"
         ));
@@ -60,7 +70,6 @@ fn device_binary_sets_up_runs_amends_and_audits_a_cluster() {
     let address = run("wallet address --dir device0");
     assert!(run("setup verify --dir device1").contains(address.trim()));
 
-    drop(listeners);
     let voters = DEVICES.map(|name| {
         let mut command = build_command(root.path(), &format!("voter --dir {name}"));
         Process(command.stderr(Stdio::null()).spawn().unwrap())

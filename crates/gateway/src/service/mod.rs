@@ -87,13 +87,15 @@ impl Service {
     }
 
     async fn get_info(&self, _: proto::GetInfoRequest) -> CallResult<proto::Info> {
-        let cluster = self.client.cluster();
+        let (cluster, settings) = (self.client.cluster(), self.client.get_settings());
         Ok(proto::Info {
             cluster_id: cluster.id().into(),
             chain_hash: cluster.manifest().roster.chain_hash.into(),
             wallet_script: cluster.wallet_script().to_bytes(),
-            confirmation_depth: self.client.get_settings().limits.confirmation_depth,
+            confirmation_depth: settings.limits.confirmation_depth,
             is_available: self.client.is_available(),
+            has_current_watchtower: self.client.check_watchtowers().is_ok(),
+            settings_version: settings.version,
         })
     }
 

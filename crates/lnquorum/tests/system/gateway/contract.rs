@@ -180,6 +180,8 @@ async fn new_htlcs_are_refused_while_all_watchtowers_lag() {
             .err()
     })
     .await;
+    let info = call_twice!(fixture, get_info, proto::GetInfoRequest {}).unwrap();
+    assert!(!info.has_current_watchtower);
     let request = fixture
         .build_signing(vec![build_offer(0, height + 100)])
         .await;

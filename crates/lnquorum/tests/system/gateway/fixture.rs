@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::*;
+use crate::node::fixture::wait_until;
 
 pub struct Fixture {
     pub cluster: LocalCluster,
@@ -90,6 +91,11 @@ impl Fixture {
             build_client_tls_config(&node_directory.join(CREDENTIALS_DIRECTORY)).unwrap();
         let endpoint = self.endpoint.clone().tls_config(tls_config).unwrap();
         self.signer = SignerClient::new(endpoint.connect_lazy());
+        wait_until("the gateway's view of a watchtower", async || {
+            let info = self.signer.clone().get_info(proto::GetInfoRequest {}).await;
+            info.ok()?.into_inner().has_current_watchtower.then_some(())
+        })
+        .await;
     }
 
     /// Restarts the gateway, with an empty disk unless `keeps_log`.

@@ -46,6 +46,8 @@ async fn gateway_reports_the_amended_policy_and_withdraws_once() {
         (policy.version, policy.limits.unwrap().max_funding_fee_sat),
         (2, 1234)
     );
+    let info = call_twice!(fixture, get_info, proto::GetInfoRequest {}).unwrap();
+    assert_eq!(info.settings_version, 2);
 
     approve_act(
         &directory,

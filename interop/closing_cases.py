@@ -84,7 +84,7 @@ def refuse_closing_sig_with_other_terms(cluster: Cluster) -> None:
 def keep_mutual_close_after_error(cluster: Cluster) -> None:
     """BOLT 5: an error after a mutual close does not replace it. One before it closes the channel by force."""
     closed, unclosed = open_wire_channel(cluster, 400_000_000), open_wire_channel(cluster, 400_000_000)
-    # The cluster also mines on a timer, and a confirmed mutual close sets close_reason.
+    # The mutual close pays this estimate, so the node keeps it.
     suspend_confirmations(cluster, 1)
     closed.send_shutdown()
     txid = closed.obtain_closing(200)[::-1].hex()

@@ -1,6 +1,7 @@
 """Starts a local cluster, and calls its command line, its gateway and its ledger."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -26,6 +27,7 @@ from taproot import encode_output, hash_bytes
 PROTO_DIRECTORY = Path(__file__).resolve().parent.parent / "crates/gateway/proto"
 # The most blocks that the node must read within one TIMEOUT_S.
 BATCH_BLOCK_COUNT = 144
+LOG_TAIL_LINE_COUNT = 20
 
 
 class Cluster:
@@ -37,7 +39,9 @@ class Cluster:
         self.binary, self.directory, self.node_directory = binary, directory, directory / "node"
         self.processes: list[subprocess.Popen[str]] = []
         self.voter_pids: list[int] = []
-        self.uses_anchors = False
+        self.uses_anchors, self.settings_version = False, 0
+        # Returns the settings version of the gateway or the node, once either has started.
+        self.get_coordinator_version: Callable[[], int] | None = None
 
     def use_anchors(self) -> None:
         """Has new channels use keyed anchors instead of zero-fee commitments."""
@@ -57,6 +61,11 @@ class Cluster:
             self.processes.append(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True))
         return map(str.strip, self.processes[-1].stdout or ())
 
+    def print_log_tails(self) -> None:
+        for path in sorted([*self.directory.glob("*.log"), *self.directory.glob("logs/*.log")]):
+            for line in path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]:
+                print(f"    {path.stem}: {line}")
+
     def stop_last_process(self, signal_number: int = signal.SIGTERM) -> None:
         with self.processes.pop() as process:
             process.send_signal(signal_number)
@@ -67,27 +76,50 @@ class Cluster:
         return result.stdout.strip()
 
     def start_voters(self) -> None:
-        for line in self.start_process("cluster", "run", "--no-node", "--watchtower", "--dir", self.directory):
+        for line in self.start_process("cluster", "run", "--no-node", "--block-interval-s", 0, "--dir", self.directory):
             if line.startswith(("device", "witness")):
                 self.voter_pids.append(int(line.split()[1]))
             elif line == "The cluster is running.":
                 self.config = tomllib.loads((self.node_directory / "config.toml").read_text())
-                return
+                self.node_id = bytes.fromhex(self.get_status()["node_id"])
+                return self.wait_for_voters()
         raise RuntimeError(f"the cluster did not start: {(self.directory / 'cluster.log').read_text()}")
 
+    def get_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json", "--dir", self.node_directory))
+
     def start_gateway(self) -> None:
+        """Starts the gateway, and waits until it accepts HTLCs under the current settings."""
         address = next(self.start_process("gateway", "--dir", self.node_directory, "--listen", "127.0.0.1:0"))
         files = ((self.node_directory / "gateway" / f"{n}.pem").read_bytes() for n in ("ca", "client-key", "client"))
         options = [("grpc.ssl_target_name_override", "localhost"), ("grpc.enable_http_proxy", 0)]
         self.transport = grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), options)
         self.stub = self.services.SignerStub(self.transport)
+        wait_until(lambda: self.call_gateway("GetInfo").has_current_watchtower, "the gateway's view of a watchtower")
+        self.get_coordinator_version = lambda: self.call_gateway("GetInfo").settings_version
+        self.wait_for_settings()
 
     def restart_gateway(self) -> None:
         self.stop_last_process(signal.SIGKILL)
         self.start_gateway()
 
     def start_node(self) -> None:
+        self.spawn_node()
+        self.wait_until_node_is_ready()
+
+    def spawn_node(self) -> None:
+        """Starts the node, and waits only until it answers commands."""
         self.start_process("node", "--dir", self.node_directory)
+        self.wait_for_control_socket()
+
+    def wait_until_node_is_ready(self) -> None:
+        """Waits until the node accepts HTLCs at the ledger's height, under the current settings."""
+        self.wait_for_node_height()
+        wait_until(lambda: self.call_node("get_info")["htlc_refusal"] is None, "a node that accepts HTLCs")
+        self.get_coordinator_version = lambda: self.call_node("get_info")["health"]["settings_version"]
+        self.wait_for_settings()
+
+    def wait_for_control_socket(self) -> None:
         command = [self.binary, "channel", "list", "--dir", str(self.node_directory)]
         wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, "the node's start")
 
@@ -142,10 +174,27 @@ class Cluster:
     def wait_for_node_height(self) -> None:
         wait_until(lambda: self.call_node("get_info")["height"] == self.get_height(), "the node at the ledger's height")
 
+    def wait_for_voters(self) -> None:
+        """Waits until every voter has read the ledger's tip, and a watchtower has completed a pass at its height."""
+        height = self.get_height()
+
+        def is_current() -> bool:
+            status = self.get_status()
+            passes = (watchtower["last_pass"] for watchtower in status["watchtowers"])
+            has_pass = any(last_pass and last_pass["height"] >= height for last_pass in passes)
+            return has_pass and all(voter["ledger_height"] == height for voter in status["voters"])
+
+        wait_until(is_current, f"every voter and a watchtower at height {height}")
+
+    def mine_blocks(self, block_count: int) -> None:
+        """Mines `block_count` blocks, and waits until the voters and a watchtower have them."""
+        self.call_ledger("simmine", block_count)
+        self.wait_for_voters()
+
     def mine_and_wait(self, block_count: int) -> None:
-        """Mines `block_count` blocks, and waits until the reference node has them."""
+        """As `mine_blocks`, and waits for the reference node too."""
         for mined_count in range(0, block_count, BATCH_BLOCK_COUNT):
-            self.call_ledger("simmine", min(BATCH_BLOCK_COUNT, block_count - mined_count))
+            self.mine_blocks(min(BATCH_BLOCK_COUNT, block_count - mined_count))
             self.wait_for_node_height()
 
     def fund_script(self, script: bytes, amount_sat: int) -> tuple[bytes, int]:
@@ -177,17 +226,33 @@ class Cluster:
 
     def amend_limits(self, *limits: str) -> None:
         self.run_command("approval", "submit", "--dir", self.directory / "device0", self.approve_act("limits", *limits))
+        self.settings_version += 1
+        wait_until(
+            lambda: all(voter["settings_version"] == self.settings_version for voter in self.get_status()["voters"]),
+            f"every voter at settings version {self.settings_version}",
+        )
+        self.wait_for_settings()
+
+    def wait_for_settings(self) -> None:
+        if get_version := self.get_coordinator_version:
+            description = f"the coordinator at settings version {self.settings_version}"
+            wait_until(lambda: get_version() == self.settings_version, description)
 
 
 @contextmanager
 def run_cluster(binary: str) -> Iterator[Cluster]:
     """Yields a running cluster, and stops every process on exit, also after SIGTERM."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    # With one thread per core in each pool, concurrent clusters exhaust the process ids of a large machine.
+    os.environ.update(RAYON_NUM_THREADS="4", TOKIO_WORKER_THREADS="4")
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(binary, Path(directory))
         try:
             cluster.start_voters()
             yield cluster
+        except Exception:
+            cluster.print_log_tails()
+            raise
         finally:
             while cluster.processes:
                 cluster.stop_last_process()

@@ -92,7 +92,7 @@ def write_off_small_forward(cluster: Cluster) -> None:
         outgoing.commit_updates(NODE, build_addition(amount_msat, expiry, bytes(32), **source))
     with expect_status("FAILED_PRECONDITION"):
         incoming.call_slot("UpdateRoutes", changes=[{"write_off_htlc": 0}])
-    cluster.call_ledger("simmine", 25)
+    cluster.mine_blocks(25)
     with expect_status("FAILED_PRECONDITION"):
         incoming.call_slot("UpdateRoutes", changes=[{"write_off_htlc": 1}])
     for _ in range(2):

@@ -18,7 +18,7 @@ from wire_channel import (
     UPDATE_FULFILL,
     prefix_u16_length,
 )
-from wire_htlcs import expect_removal, process_messages, request_forward, send_fulfillment
+from wire_htlcs import expect_removal, process_until_idle, request_forward, send_fulfillment
 from wire_setup import (
     open_ready_channel,
     require_open,
@@ -61,7 +61,7 @@ def cross_htlcs_into_funder_reserve(cluster: Cluster) -> None:
     outgoing.send_update(build_addition(spendable_sat * 1000, cluster.get_height() + 200, b"\1" * 32))
     outgoing.send_commitment()
     expect_removal(outgoing, 0, "fail")
-    process_messages(outgoing, 2)
+    process_until_idle(outgoing)
     send_fulfillment(outgoing, 0)
     outgoing.commit_updates()
     expect_removal(incoming, 0, "fulfill")
@@ -102,8 +102,8 @@ def resume_after_full_disk(cluster: Cluster) -> None:
         command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, text=True, restore_signals=False
     )
     cluster.processes.append(node)
-    query = [cluster.binary, "channel", "list", "--dir", str(cluster.node_directory)]
-    wait_until(lambda: subprocess.run(query, capture_output=True).returncode == 0, "the node's start")
+    cluster.wait_for_control_socket()
+    cluster.wait_until_node_is_ready()
     incoming, outgoing = open_ready_channel(cluster), open_ready_channel(cluster, PUSH_MSAT)
     request_forward(incoming, outgoing, 50_000_000, cluster.get_height() + 200)
     outgoing.receive_update(UPDATE_ADD)

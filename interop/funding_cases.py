@@ -20,7 +20,15 @@ from wire_channel import (
     WireChannel,
     prefix_u16_length,
 )
-from wire_htlcs import expect_removal, process_messages, request_forward, send_fulfillment
+from wire_htlcs import (
+    expect_removal,
+    get_removal,
+    process_messages,
+    process_until,
+    process_until_idle,
+    request_forward,
+    send_fulfillment,
+)
 from wire_setup import (
     get_summary,
     open_ready_channel,
@@ -90,7 +98,13 @@ def resume_after_funding_reorganization(cluster: Cluster) -> None:
     cluster.call_ledger("simevict", funding_txid)
     cluster.mine_and_wait(6)
     request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
-    process_messages(outgoing, 8)
+
+    def has_reacted() -> object:
+        process_messages(incoming, 0.05)
+        return get_removal(incoming, 0) or outgoing.peer.parties[NODE].updates
+
+    process_until(outgoing, has_reacted, "an offer, or the removal of the unfunded HTLC")
+    process_until_idle(outgoing)
     offers = [update["add"] for update in outgoing.peer.parties[NODE].updates]
     require_true(all(offer["amount_msat"] != 5_000_000 for offer in offers), "an unfunded HTLC was forwarded")
     # The node may offer a probe to get a replaced commitment revoked.
@@ -100,8 +114,8 @@ def resume_after_funding_reorganization(cluster: Cluster) -> None:
         outgoing.commit_updates()
     expect_removal(incoming, 0, "fail")
     cluster.call_ledger("simminetransactions", [funding])
-    cluster.call_ledger("simmine", 3)
-    process_messages(incoming, 3)
+    cluster.mine_and_wait(3)
+    process_until_idle(incoming)
     request_forward(incoming, outgoing, 5_000_000, cluster.get_height() + 200)
     outgoing.receive_update(UPDATE_ADD)
     send_fulfillment(outgoing, len(offers))

@@ -123,7 +123,7 @@ def accept_fee_spike(cluster: Cluster) -> None:
     """https://github.com/Blockstream/greenlight/issues/538: the funder's update_fee follows the ledger's estimate."""
     channel = GatewayChannel(cluster)
     cluster.call_ledger("simsetminfeerate", 30_000)
-    cluster.call_ledger("simmine", 1)
+    cluster.mine_blocks(1)
     channel.commit_updates(PEER, {"feerate_per_kw": 30_000})
 
 
@@ -188,7 +188,7 @@ def report_force_close(cluster: Cluster) -> None:
     channel = GatewayChannel(cluster)
     require_true(not channel.call_slot("GetChannel").is_force_closing, "an open channel is_force_closing")
     channel.force_close()
-    cluster.call_ledger("simmine", 6)
+    cluster.mine_blocks(6)
     cluster.restart_gateway()
     require_true(channel.call_slot("GetChannel").is_force_closing, "is_force_closing is not set")
     wait_until(lambda: channel.call_slot("GetChannel").closing_depth >= 6, "GetChannel has the closing transaction")
@@ -238,7 +238,7 @@ def punish_revoked_commitment(cluster: Cluster) -> None:
 def withdraw_beside_gateway(cluster: Cluster) -> None:
     """An approved withdrawal is possible while the gateway runs in place of the node."""
     cluster.fund_script(cluster.call_gateway("GetInfo").wallet_script, 1_000_000)
-    cluster.call_ledger("simmine", 3)
+    cluster.mine_blocks(3)
     address = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
     approval = cluster.approve_act("withdrawal", "--address", address, "--amount-sat", 100_000, "--max-fee-sat", 5_000)
     cluster.run_command("wallet", "withdraw", "--dir", cluster.node_directory, "--approval", approval)

@@ -35,7 +35,7 @@ class GatewayChannel:
         peer.set_node(keys, config, ours.first.per_commitment_point, ours.first.nonce)
         if funder == NODE:
             txid, index = cluster.fund_script(self.wallet_script, funding_sat + 100_000)
-            cluster.call_ledger("simmine", 1)
+            cluster.mine_blocks(1)
             inputs = [{"outpoint": {"txid": txid, "index": index}, "value_sat": funding_sat + 100_000}]
             self.funding_terms = {"inputs": inputs, "fee_sat": 1_000}
             terms = {"counterparty_funding_key": theirs.keys["funding_key"], "funding_sat": funding_sat}
@@ -60,7 +60,7 @@ class GatewayChannel:
         self.receive_commitment()
         if funder == NODE:
             cluster.broadcast_transaction(self.call_slot("SignFunding", **self.funding_terms).transaction)
-        cluster.call_ledger("simmine", 3)
+        cluster.mine_blocks(3)
         peer.parties[NODE].points.append(ours.second.per_commitment_point)
         peer.node_nonce = ours.second.nonce
         peer.renew_nonce()

@@ -106,6 +106,7 @@ def sign_evicted_funding_during_force_close(cluster: Cluster) -> None:
     """The caller can obtain the funding transaction again, and the watchtower then finishes the close."""
     channel = GatewayChannel(cluster, NODE, is_activated=False)
     cluster.call_ledger("invalidateblock", cluster.call_ledger("getblockhash", cluster.get_height() - 2))
+    cluster.wait_for_voters()
     channel.call_slot("ForceClose")
     cluster.call_ledger("simevict", channel.peer.funding_txid[::-1].hex())
     txid = cluster.broadcast_transaction(channel.call_slot("SignFunding", **channel.funding_terms).transaction)

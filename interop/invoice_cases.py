@@ -13,7 +13,7 @@ from wire_channel import (
     UPDATE_FULFILL,
     WireChannel,
 )
-from wire_htlcs import expect_removal, get_removal, process_messages, process_until, send_part
+from wire_htlcs import expect_removal, get_removal, process_messages, process_until, process_until_idle, send_part
 from wire_setup import (
     get_summary,
     open_ready_channel,
@@ -35,11 +35,11 @@ def crash_after_receipt(cluster: Cluster, downtime_blocks: int) -> WireChannel:
     payment_hash, receipts = create_invoice(cluster, 300_000_000), b""
     for index, (amount_msat, expiry_blocks) in enumerate([(298_000_000, 25), (1_000_000, 200)]):
         commit_part(channels[index], payment_hash, amount_msat, expiry_blocks)
-        process_messages(channels[index], 1)
+        process_until_idle(channels[index])
         receipts += payment_hash + struct.pack("<IQBB", get_summary(channels[index])["slot"], 0, index, 2)
     cluster.stop_last_process(signal.SIGKILL)
     (cluster.node_directory / "data" / "receipts-v1").write_bytes(receipts)
-    cluster.call_ledger("simmine", downtime_blocks)
+    cluster.mine_blocks(downtime_blocks)
     cluster.start_node()
     channels[1].reestablish_channel()
     return channels[1]
@@ -76,16 +76,16 @@ def fail_expired_payment_part(cluster: Cluster) -> None:
     payment_hash = create_invoice(cluster, 300_000_000)
     send_part(first, payment_hash, 299_000_000, cluster.get_height() + 25)
     first.commit_updates()
+    process_until_idle(first)
     process_messages(first, 2)
     require_true(not get_removal(first, 0), "the first part was removed before its deadline")
     cluster.mine_and_wait(26)
-    process_messages(first, 5)
+    expect_removal(first, 0, "fail")
     send_part(second, payment_hash, 1_000_000, cluster.get_height() + 200)
     second.commit_updates()
     process_messages(second, 5)
     message = "expected no preimage for 1,000 of 300,000 sat and an expired part, got update_fulfill_htlc"
     require_true(get_removal(second, 0) != "fulfill", message)
-    expect_removal(first, 0, "fail", 5)
 
 
 @register_node_case
@@ -102,7 +102,7 @@ def time_out_incomplete_payment(cluster: Cluster) -> None:
     duration_s = time.monotonic() - start_time_s
     require_true(duration_s >= 60, f"expected a timeout of at least 60 s, got {duration_s:.0f} s")
     process_until(channel, lambda: get_summary(channel)["pending_htlc_count"] == 0, "the removal of the part")
-    process_messages(channel, 1)
+    process_until_idle(channel)
     send_part(channel, payment_hash, 10_000_000, cluster.get_height() + 200)
     channel.commit_updates()
     expect_removal(channel, 1, "fulfill")
@@ -114,7 +114,7 @@ def ignore_payment_part_on_closed_channel(cluster: Cluster) -> None:
     first, second = open_ready_channel(cluster), open_ready_channel(cluster)
     payment_hash = create_invoice(cluster, 300_000)
     commit_part(first, payment_hash, 299_000)
-    process_messages(first, 1)
+    process_until_idle(first)
     cluster.run_command("channel", "close", "--force", first.channel_id.hex(), "--dir", cluster.node_directory)
     wait_until(lambda: get_funding_spend(first), "the commitment")
     cluster.mine_and_wait(1)

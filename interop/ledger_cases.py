@@ -70,10 +70,11 @@ def start_while_ledger_is_behind(cluster: Cluster) -> None:
     block_hash = cluster.call_ledger("getblockhash", cluster.get_height() - 12)
     cluster.call_ledger("simsetbehavior", {"errors": dict.fromkeys(methods, {"code": -28, "message": "warming up"})})
     cluster.call_ledger("invalidateblock", block_hash)
-    cluster.start_node()
+    cluster.spawn_node()
     wait_until(lambda: "warming up" in (cluster.directory / "node.log").read_text(), "a failed call of the node")
     cluster.call_ledger("simsetbehavior", {})
-    cluster.wait_for_node_height()
+    cluster.wait_for_voters()
+    cluster.wait_until_node_is_ready()
     for channel in (incoming, outgoing):
         channel.reestablish_channel()
     wait_until(lambda: get_summary(outgoing)["is_usable"], "a usable channel")

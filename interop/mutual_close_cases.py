@@ -62,7 +62,6 @@ def rebroadcast_evicted_mutual_close(cluster: Cluster) -> None:
 def rebroadcast_mutual_close_after_crash(cluster: Cluster) -> None:
     """The closing transactions of both roles are evicted while the node is down, and no peer returns."""
     closer, closee = open_ready_channel(cluster, PUSH_MSAT), open_ready_channel(cluster, PUSH_MSAT)
-    # The cluster also mines on a timer, and a confirmed transaction cannot be evicted.
     suspend_confirmations(cluster)
     closer.send_shutdown()
     txids = [closer.obtain_closing(500)[::-1].hex()]

@@ -59,9 +59,7 @@ def start_command(cluster: Cluster, *arguments: object) -> Iterator[subprocess.P
 
 
 def allow_payments(cluster: Cluster) -> None:
-    """Raises daily_spending_limit_sat, and restarts the node so that it has the new limit."""
     cluster.amend_limits("daily_spending_limit_sat=2000000")
-    cluster.restart_node()
 
 
 def expect_pending_close(channel: WireChannel, *options: object) -> None:

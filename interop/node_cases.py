@@ -1,10 +1,11 @@
 """Cases for the reference node's peer port, from public bug reports and from the BOLTs."""
 
+import select
 import struct
 import time
 from contextlib import suppress
 
-from checks import CheckError, require_true
+from checks import TIMEOUT_S, CheckError, require_true
 from cluster import Cluster, mine_until
 from peer import FEE_UPDATE, build_addition
 from registry import register_node_case, require_anchors
@@ -88,10 +89,12 @@ def cross_fee_update_and_last_revocation(cluster: Cluster) -> None:
     channel.commit_updates()
     channel.send_shutdown()
     channel.expect_message(COMMITMENT_SIGNED)
+    if not channel.shutdown:
+        channel.expect_message(SHUTDOWN)
     channel.send_revocation()
     channel.send_commitment()
     # Simulates latency: the peer has not read revoke_and_ack, so BOLT 2 still allows update_fee.
-    time.sleep(0.3)
+    require_true(select.select([channel.socket], [], [], TIMEOUT_S)[0], "no revoke_and_ack")
     channel.send_update(FEE_UPDATE)
     channel.expect_message(REVOKE_AND_ACK)
     channel.commit_updates()

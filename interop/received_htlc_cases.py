@@ -15,7 +15,7 @@ def refuse_allowance_for_expiring_part(cluster: Cluster) -> None:
     channel = GatewayChannel(cluster)
     channel.commit_updates(PEER, build_addition(299_000_000, cluster.get_height() + 25))
     channel.call_slot("RequestAllowance", htlc_id=0)
-    cluster.call_ledger("simmine", 26)
+    cluster.mine_blocks(26)
     try:
         channel.call_slot("RequestAllowance", htlc_id=0)
     except grpc.RpcError as error:
@@ -36,7 +36,7 @@ def claim_repeated_hash_once(cluster: Cluster) -> None:
     mine_until(cluster, lambda: get_wallet_balance(channel) > 350_000, "the sweep of the first payment")
 
     def mine_and_check() -> bool:
-        cluster.call_ledger("simmine", 10)
+        cluster.mine_blocks(10)
         return get_wallet_balance(channel) > 400_000
 
     require_never(mine_and_check, "a claim of the second HTLC", 5)

@@ -34,7 +34,9 @@ def run_case(binary: str, uses_anchors: bool, name: str) -> bool:
 def run_case_process(binary: str, uses_anchors: bool, name: str) -> bool:
     options = ["--anchors"] if uses_anchors else []
     result = subprocess.run([sys.executable, __file__, *options, binary, name], capture_output=True, text=True)
-    print(result.stdout.strip() or f"FAIL {name}: {result.stderr.strip()}", flush=True)
+    print(result.stdout, end="", flush=True)
+    if result.returncode != 0 and f"FAIL {name}:" not in result.stdout:
+        print(f"FAIL {name}: {result.stderr.strip()}", flush=True)
     return result.returncode == 0
 
 

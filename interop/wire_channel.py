@@ -1,6 +1,5 @@
 """Plays a peer of the reference node."""
 
-import json
 import os
 import socket
 import struct
@@ -56,8 +55,7 @@ class WireChannel:
         host, port = self.cluster.config["node"]["peer_listen"].split(":")
         self.socket = socket.create_connection((host, int(port)), TIMEOUT_S)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        status = json.loads(self.cluster.run_command("status", "--json", "--dir", self.cluster.node_directory))
-        keys = wire.PublicKey(bytes.fromhex(status["node_id"])), wire.PrivateKey(self.node_key.to_bytes(32))
+        keys = wire.PublicKey(self.cluster.node_id), wire.PrivateKey(self.node_key.to_bytes(32))
         self.transport = wire.LightningConnection(self.socket, *keys, is_initiator=True)
         self.transport.shake()
         self.send_message(INIT, bytes(2), prefix_u16_length(self.features))
@@ -187,7 +185,7 @@ class WireChannel:
         return created[:32]
 
     def receive_ready(self) -> None:
-        self.cluster.call_ledger("simmine", 3)
+        self.cluster.mine_blocks(3)
         ready = self.expect_message(CHANNEL_READY)
         self.peer.parties[NODE].points.append(ready[32:65])
         self.peer.node_nonce = decode_tlvs(ready[65:])[4]

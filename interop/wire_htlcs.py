@@ -13,6 +13,7 @@ from wire_channel import (
     UPDATE_FULFILL,
     WireChannel,
 )
+from wire_setup import get_summary
 
 
 def process_messages(channel: WireChannel, duration_s: float) -> None:
@@ -35,6 +36,19 @@ def process_until(
         return predicate()
 
     wait_until(process_and_check, description, timeout_s)
+
+
+def process_until_idle(channel: WireChannel) -> None:
+    """Processes messages until neither party owes one, and the node has stored the peer's last secret."""
+    peer = channel.peer
+
+    def is_idle() -> bool:
+        are_revoked = all(party.revoked_count == len(party.commitments) - 1 for party in peer.parties)
+        if not are_revoked or peer.is_commitment_due(NODE) or peer.is_commitment_due(PEER):
+            return False
+        return bool(get_summary(channel)["remote_number"] == peer.parties[PEER].revoked_count)
+
+    process_until(channel, is_idle, "an idle channel")
 
 
 def get_removal(channel: WireChannel, htlc_id: int) -> str | None:

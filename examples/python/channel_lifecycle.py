@@ -65,8 +65,17 @@ class Node:
                     raise
                 time.sleep(0.1)
 
+    def wait_for_watchtower(self) -> Any:
+        """Returns the gateway's `Info` once it has seen a watchtower's pass, without which it refuses HTLCs."""
+        deadline = time.monotonic() + TIMEOUT_S
+        while not (info := self.call("GetInfo")).has_current_watchtower:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the gateway has seen no watchtower after {TIMEOUT_S} s")
+            time.sleep(0.1)
+        return info
+
     def open_channel(self) -> None:
-        info = self.call("GetInfo")
+        info = self.wait_for_watchtower()
         self.sandbox.call_ledger("simfund", [{"value": DEPOSIT_SAT, "script_pubkey": info.wallet_script.hex()}])
         self.sandbox.call_ledger("simmine", 1)
         inputs = [output.input for output in self.call("ListOutputs").wallet if not output.spending_txid]

@@ -48,9 +48,8 @@ def start_sandbox(executable: str) -> Iterator[Sandbox]:
             return (line.strip() for line in process.stdout or ())
 
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        if "The cluster is running." not in start_process(
-            "cluster", "run", "--no-node", "--watchtower", "--dir", directory
-        ):
+        options = ("--no-node", "--block-interval-s", 0, "--dir", directory)
+        if "The cluster is running." not in start_process("cluster", "run", *options):
             raise RuntimeError("the cluster did not start")
         node_directory = directory / "node"
         ledger_url = tomllib.loads((node_directory / "config.toml").read_text())["ledger"]["url"]

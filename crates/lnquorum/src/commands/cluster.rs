@@ -10,7 +10,6 @@ use anyhow::{Context, bail};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, stop_cluster_owner};
 
 const READY_LINE: &str = "The cluster is running.";
-const BLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,6 +51,9 @@ struct UpArgs {
     /// Start no node, to connect your own with the keys in DIR/node.
     #[arg(long)]
     no_node: bool,
+    /// Seconds between the ledger's blocks. With 0 it mines only on request.
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    block_interval_s: u32,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -78,6 +80,7 @@ fn start_in_background(args: &UpArgs) -> anyhow::Result<()> {
         .args([
             format!("--threshold={}", args.threshold),
             format!("--devices={}", args.devices),
+            format!("--block-interval-s={}", args.block_interval_s),
         ])
         .args(args.witnesses.map(|count| format!("--witnesses={count}")))
         .args(args.watchtower.then_some("--watchtower"))
@@ -111,7 +114,8 @@ async fn run_in_foreground(args: UpArgs) -> anyhow::Result<()> {
         device_count: args.devices,
         witness_count: args.witnesses,
         starts_node: !args.no_node,
-        block_interval: Some(BLOCK_INTERVAL),
+        block_interval: (args.block_interval_s > 0)
+            .then(|| Duration::from_secs(args.block_interval_s.into())),
         ..ClusterOptions::for_deployment(std::env::current_exe()?, args.dir)
     })?;
     print_processes(&cluster);

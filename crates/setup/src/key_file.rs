@@ -85,7 +85,8 @@ impl KeyFile {
         }
     }
 
-    /// Reads the key file of `directory`, with [`Passphrase::read`] if it is encrypted.
+    /// Reads the key file of `directory`, with a passphrase from the sources of
+    /// [`Passphrase::read_new`] if it is encrypted. A typed passphrase is reused for later files.
     pub fn load(directory: &Path) -> Result<Self, SetupError> {
         let path = directory.join(KEY_FILE);
         if !path.exists() {
@@ -119,8 +120,11 @@ impl KeyFile {
         let (plaintext, passphrase) = match stored {
             StoredKeys::Plaintext(bytes) => (Zeroizing::new(bytes.clone()), None),
             StoredKeys::Encrypted(ciphertext) => {
-                let passphrase = passphrase.map_or_else(|| Passphrase::read(&path), Ok)?;
-                (passphrase.decrypt(ciphertext)?, Some(passphrase))
+                let (plaintext, passphrase) = match passphrase {
+                    Some(passphrase) => (passphrase.decrypt(ciphertext)?, passphrase),
+                    None => Passphrase::read_and_decrypt(&path, ciphertext)?,
+                };
+                (plaintext, Some(passphrase))
             }
         };
         let build_error = |error| SetupError::from_invalid_file(&path, error);

@@ -2,6 +2,7 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +21,10 @@ const CREDENTIAL_NAME: &str = "lnquorum-passphrase";
 /// Argon2id costs. They are part of the key file format. The memory fits a device's budget.
 const ARGON2_MEMORY_KIB: u32 = 32 << 10;
 const ARGON2_PASS_COUNT: u32 = 6;
+
+/// The first passphrase that this process read from the terminal. A rotation opens key files while
+/// the cluster is paused, so a second prompt would lengthen the pause.
+static TYPED_PASSPHRASE: OnceLock<Passphrase> = OnceLock::new();
 
 /// A key file's passphrase. It is zeroized on drop.
 #[derive(Clone)]
@@ -63,16 +68,26 @@ impl Passphrase {
         })
     }
 
-    /// Reads the passphrase of `key_path` from the file that `LNQUORUM_PASSPHRASE_FILE` names,
-    /// else from the systemd credential `lnquorum-passphrase`, else from the terminal.
-    pub fn read(key_path: &Path) -> Result<Self, SetupError> {
-        match find_passphrase_file() {
+    /// Decrypts the `ciphertext` of `key_path`, and returns the plaintext and its passphrase. It
+    /// asks on the terminal only if [`TYPED_PASSPHRASE`] is absent or wrong.
+    pub(crate) fn read_and_decrypt(
+        key_path: &Path,
+        ciphertext: &Ciphertext,
+    ) -> Result<(Zeroizing<Vec<u8>>, Self), SetupError> {
+        if let Some(passphrase) = TYPED_PASSPHRASE.get()
+            && let Ok(plaintext) = passphrase.decrypt(ciphertext)
+        {
+            return Ok((plaintext, passphrase.clone()));
+        }
+        let passphrase = match find_passphrase_file() {
             Some(path) => Self::read_file(&path),
             None => Self::prompt(&format!("Passphrase of {}: ", key_path.display())),
-        }
+        }?;
+        Ok((passphrase.decrypt(ciphertext)?, passphrase))
     }
 
-    /// Like [`Passphrase::read`], for a new key file.
+    /// Reads the passphrase of a new key file from the file that `LNQUORUM_PASSPHRASE_FILE` names,
+    /// else from the systemd credential `lnquorum-passphrase`, else from the terminal.
     pub fn read_new() -> Result<Self, SetupError> {
         find_passphrase_file().map_or_else(Self::prompt_new, |path| Self::read_file(&path))
     }
@@ -123,7 +138,13 @@ impl Passphrase {
                  {PASSPHRASE_FILE_VARIABLE} or load the systemd credential {CREDENTIAL_NAME}"
             ))
         })?;
-        Self::new(text.into_bytes())
+        Self::record_typed_text(text)
+    }
+
+    fn record_typed_text(text: String) -> Result<Self, SetupError> {
+        let passphrase = Self::new(text.into_bytes())?;
+        TYPED_PASSPHRASE.get_or_init(|| passphrase.clone());
+        Ok(passphrase)
     }
 }
 
@@ -164,6 +185,15 @@ mod tests {
             let passphrase = Passphrase::new(format!("{text}\n").into()).unwrap();
             assert_eq!(*passphrase.decrypt(&ciphertext).unwrap(), b"keys");
         }
+    }
+
+    #[test]
+    fn typed_passphrase_decrypts_later_key_files_without_a_prompt() {
+        let passphrase = Passphrase::record_typed_text("typed words".into()).unwrap();
+        let ciphertext = passphrase.encrypt(b"keys").unwrap();
+        let (plaintext, _) =
+            Passphrase::read_and_decrypt("keys.bin".as_ref(), &ciphertext).unwrap();
+        assert_eq!(*plaintext, b"keys");
     }
 
     #[test]

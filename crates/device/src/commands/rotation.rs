@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use lnquorum_console::relay::MAX_ROTATION_BYTES;
 use lnquorum_crypto::DeviceSet;
 use lnquorum_setup::rotation::{NextKeyCeremony, create_next_identity, create_next_roster};
-use lnquorum_setup::{Fingerprint, MANIFEST_FILE, Name, Progress};
+use lnquorum_setup::{Fingerprint, KeyFile, MANIFEST_FILE, Name, Progress};
 use lnquorum_voter::StoppedVoter;
 
 use super::relay::RelayOption;
@@ -130,10 +130,12 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
             fingerprint,
         } => {
             let Directories { dir, exchange, .. } = &rounds.directories;
+            // Before the wait, because a passphrase prompt after it would lengthen the pause.
+            let keys = KeyFile::load(dir)?;
             let path = exchange.join(MANIFEST_FILE);
             let list_missing = || Vec::from_iter((!path.exists()).then(|| MANIFEST_FILE.into()));
             if rounds.run_until_blocked(|| Ok((list_missing(), false)))? {
-                print_manifest(&lnquorum_setup::join_cluster(dir, &path, fingerprint)?)?;
+                print_manifest(&keys.join_cluster(dir, &path, fingerprint)?)?;
             }
         }
         Step::Abort(rounds) => {

@@ -348,3 +348,12 @@ fn replayed_file_of_any_round_is_an_error() {
         assert!(!testbed.get_path(reader).join("manifest.bin").exists());
     }
 }
+
+#[test]
+fn rotation_join_opens_the_key_file_before_it_waits_for_the_manifest() {
+    let root = TempDir::new().unwrap();
+    let fingerprint = "0".repeat(64);
+    let arguments = format!("rotation join --dir node --exchange next --fingerprint {fingerprint}");
+    let error = run_command(root.path(), &arguments).unwrap_err();
+    assert!(error.contains("no keys.bin here"), "{error}");
+}

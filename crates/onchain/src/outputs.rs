@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_channel::{Claim, Htlc, OutputKind, Side, extract_preimage};
+use bitcoin::{OutPoint, ScriptBuf, Transaction};
+use lnquorum_channel::{Claim, Htlc, OutputKind, Side, compute_payment_hash, extract_preimage};
 use lnquorum_ledger::{ConfirmedSpend, LedgerView};
 use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{Channel, Limits};
@@ -86,6 +86,17 @@ impl Outputs {
         );
         !self.unsettled_offers.contains(&terms)
     }
+
+    /// Reads the spend of an `outpoint` that no record explains. It may be an HTLC that the peer has
+    /// claimed and then failed, so any 32-byte witness element may be a preimage.
+    pub fn add_possible_preimages(&mut self, outpoint: OutPoint, spender: &Transaction) {
+        let preimages = (spender.input.iter())
+            .filter(|input| input.previous_output == outpoint)
+            .flat_map(|input| &input.witness)
+            .filter_map(|element| <[u8; 32]>::try_from(element).ok());
+        (self.revealed_preimages)
+            .extend(preimages.map(|preimage| (compute_payment_hash(&preimage), preimage)));
+    }
 }
 
 /// The inputs of [`Self::scan_outputs`].
@@ -149,6 +160,12 @@ impl OutputScan<'_> {
                 (OutputKind::Htlc(htlc), _) => {
                     htlc_index += 1;
                     self.plan_htlc(htlc, htlc_index - 1)
+                }
+                (OutputKind::Unknown, _) => {
+                    if let Some(spend) = self.ledger.get_spend(&outpoint) {
+                        outputs.add_possible_preimages(outpoint, &spend.transaction);
+                    }
+                    continue;
                 }
                 // An anchor is worth little more than its fee, and anyone can spend it after 16 blocks.
                 _ => continue,

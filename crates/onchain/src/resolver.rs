@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Txid};
 use futures::future::{Either, join_all, select};
 use lnquorum_channel::borsh_adapter::Consensus;
-use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
+use lnquorum_channel::{OutputKind, Side};
 use lnquorum_client::SignedClose;
 use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, SearchStage, error_code};
 use lnquorum_protocol::spend::CommitmentKey;
@@ -359,17 +359,12 @@ impl<'a> Pass<'a> {
         if is_explained(&closing) || !(is_revoked || closing.needs_secret(record)) {
             return Ok(None);
         }
-        // Without the history no output is known as an HTLC, so any witness element may be a preimage.
         let mut outputs = Outputs::default();
         for vout in 0..closing.transaction.output.len() as u32 {
             let outpoint = OutPoint::new(closing.txid, vout);
-            let spender = view.get_spend(outpoint);
-            let inputs = spender.iter().flat_map(|spender| &spender.input);
-            let preimages = (inputs.filter(|input| input.previous_output == outpoint))
-                .flat_map(|input| &input.witness)
-                .filter_map(|element| <[u8; 32]>::try_from(element).ok());
-            (outputs.revealed_preimages)
-                .extend(preimages.map(|preimage| (compute_payment_hash(&preimage), preimage)));
+            if let Some(spender) = view.get_spend(outpoint) {
+                outputs.add_possible_preimages(outpoint, &spender);
+            }
         }
         let channel = record.state.get_channel()?;
         self.report_spends(channel, &closing, ClosingType::Breach, Vec::new())

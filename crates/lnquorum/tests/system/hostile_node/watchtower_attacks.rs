@@ -154,9 +154,23 @@ pub fn close_with_replaced_version_after_expiry(testbed: &mut Testbed) -> Attack
 /// The peer claims the forward on the ledger, waits until no penalty is possible, and then fails
 /// it, so that it leaves the voters' records. The watchtower loses its memory in a restart.
 pub fn fail_claimed_forward_before_watchtower_restart(testbed: &mut Testbed) -> AttackResult {
+    fail_claimed_forward(testbed, false)
+}
+
+/// The same attack, after the voters have deleted the history that explains the HTLC's output.
+pub fn fail_claimed_forward_after_history_deletion(testbed: &mut Testbed) -> AttackResult {
+    fail_claimed_forward(testbed, true)
+}
+
+fn fail_claimed_forward(testbed: &mut Testbed, waits_for_deletion: bool) -> AttackResult {
     testbed.start_forward()?;
     testbed.close_and_claim(2);
     testbed.mine(150);
+    if waits_for_deletion {
+        wait_until("the history of slot 2 is deleted", || {
+            !has_history(testbed, 2)
+        });
+    }
     testbed.close_and_claim(2);
     testbed.receive_update(2, Update::Fail { htlc_id: 0 })?;
     testbed.cluster.kill(Process::Watchtower);

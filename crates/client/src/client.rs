@@ -27,9 +27,11 @@ use crate::error::{ClientError, Result};
 use crate::links::fencing::Fence;
 use crate::links::io_runtime::IoRuntime;
 use crate::links::link::Link;
+use crate::links::tls::Dialers;
 use crate::log::queue::LogQueue;
 use crate::metrics::activity::Activity;
 use crate::points::PointFetcher;
+use crate::roster::Rosters;
 use crate::slot_pool::SlotPool;
 use crate::slots::SlotTable;
 use crate::steps::Steps;
@@ -47,8 +49,10 @@ pub struct Client {
 }
 
 pub(crate) struct Shared {
-    /// Without the log, which only the writer task holds.
+    /// Without the log, which only the writer task holds. Its manifest is that of the start.
     pub options: ClientOptions,
+    pub rosters: Rosters,
+    pub dialers: Mutex<Option<Dialers>>,
     pub started_at: Instant,
     pub clock: Clock,
     pub links: Vec<Link>,
@@ -95,6 +99,8 @@ impl Client {
         let client = Self {
             _owner: Some(Arc::new(shutdown.clone().drop_guard())),
             shared: Arc::new(Shared {
+                rosters: Rosters::new(options.cluster.clone()),
+                dialers: Mutex::default(),
                 started_at: Instant::now(),
                 clock: Clock::default(),
                 links: options
@@ -169,9 +175,9 @@ impl Client {
         self.shared.availability.send_replace(false);
     }
 
-    /// Returns the manifest.
+    /// Returns the current manifest.
     pub fn cluster(&self) -> &Arc<Cluster> {
-        &self.shared.options.cluster
+        self.shared.rosters.get_current()
     }
 
     /// Returns the indexes of all voters.
@@ -210,7 +216,7 @@ impl Client {
         let Shared { options, slots, .. } = &*self.shared;
         let recovery_plan = self.shared.approvals.read().recovery_plan.clone();
         check(&ValidationContext {
-            cluster: &options.cluster,
+            cluster: self.cluster(),
             settings,
             recovery_plan: recovery_plan.as_deref(),
             states: slots,

@@ -26,7 +26,7 @@ impl Client {
         Ok(self.get_proposal_epoch()?.epoch)
     }
 
-    async fn wait_until_drained(
+    pub(crate) async fn wait_until_drained(
         &self,
         voters: VoterSet,
         timeout: Duration,

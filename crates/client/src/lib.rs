@@ -33,6 +33,7 @@ mod points;
 mod preimages;
 mod records;
 mod refusals;
+mod roster;
 mod signing;
 mod slot_pool;
 mod slots;

@@ -49,12 +49,6 @@ struct PoolState {
 }
 
 impl SlotPool {
-    fn insert_slot(&self, slot: Slot, statements: Statements) {
-        let mut state = self.state.lock();
-        state.next_slot = state.next_slot.max(slot + 1);
-        state.slots.insert(slot, statements);
-    }
-
     pub fn get_statements(&self, slot: Slot) -> Option<Statements> {
         self.state.lock().slots.get(&slot).cloned()
     }
@@ -123,14 +117,28 @@ impl Client {
         flatten_task_result(task.await)
     }
 
-    /// Puts a logged slot into the pool, unless its share points are from before a rotation.
-    pub(crate) fn load_free_slot(&self, slot: Slot, statements: Statements) {
+    /// Puts a slot into the pool, unless its share points are from before a rotation.
+    pub(crate) fn insert_free_slot(&self, slot: Slot, statements: Statements) {
+        let mut state = self.shared.slot_pool.state.lock();
         let cluster = self.cluster();
         if cluster.manifest().lineage.is_none()
             || (statements.first()).is_some_and(|first| cluster.verify_attested(first).is_ok())
         {
-            self.shared.slot_pool.insert_slot(slot, statements);
+            state.next_slot = state.next_slot.max(slot + 1);
+            state.slots.insert(slot, statements);
         }
+    }
+
+    /// Drops the free slots after a change of the roster. The refill takes the same slot numbers.
+    pub(crate) fn clear_slot_pool(&self) {
+        let pool = &self.shared.slot_pool;
+        let mut state = pool.state.lock();
+        if let Some(&first_slot) = state.slots.keys().find(|slot| **slot != PAYMENT_SLOT) {
+            let after_last_used = self.shared.slots.get_last_slot().map_or(0, |slot| slot + 1);
+            state.next_slot = first_slot.max(after_last_used);
+        }
+        state.slots.clear();
+        pool.slot_taken.notify_one();
     }
 
     /// Keeps the pool full.
@@ -196,7 +204,7 @@ impl Client {
             .clone()
             .zip(try_join_all(chunks).await?.into_iter().flatten())
         {
-            self.shared.slot_pool.insert_slot(slot, statements);
+            self.insert_free_slot(slot, statements);
             self.defer_write(RecordKind::FreeSlot, slot);
         }
         Ok(())
@@ -314,7 +322,7 @@ impl Client {
             .submit_reservation(driver, slot, statements.clone())
             .await;
         if !self.shared.slots.is_used(slot) {
-            self.shared.slot_pool.insert_slot(slot, statements);
+            self.insert_free_slot(slot, statements);
         }
         self.defer_write(RecordKind::FreeSlot, slot);
         result

@@ -26,7 +26,18 @@ pub type StopSignal = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// It ends the run for a [`PauseRequest`] or the manifest of a later roster, and then starts another.
 pub fn run_with_reloads(
     directory: &Path,
+    builder: Builder,
+    serve: impl AsyncFnMut(KeyFile, StopSignal) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    run_with_roster_switches(directory, builder, || std::future::ready(false), serve)
+}
+
+/// Like [`run_with_reloads`], but it first calls `switch_roster`. If that returns `true`, the run has
+/// followed the rotation by itself, and continues.
+pub fn run_with_roster_switches<F: Future<Output = bool> + Send>(
+    directory: &Path,
     mut builder: Builder,
+    switch_roster: impl Fn() -> F + Clone + Send + 'static,
     mut serve: impl AsyncFnMut(KeyFile, StopSignal) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let mut keys = KeyFile::load(directory)?;
@@ -46,7 +57,14 @@ pub fn run_with_reloads(
     });
     loop {
         let reload_keys = keys.prepare_reload();
-        let (change, receiver) = (wait_for_rotation(directory.into()), shutdown.clone());
+        let (path, switch_roster) = (directory.to_owned(), switch_roster.clone());
+        let (first_change, receiver) = (wait_for_rotation(path.clone()), shutdown.clone());
+        let change = async move {
+            first_change.await;
+            while switch_roster().await {
+                wait_for_rotation(path.clone()).await;
+            }
+        };
         let stop = monitor.spawn(async move {
             tokio::select! {
                 _ = receiver.wait() => {}

@@ -23,6 +23,7 @@ mod peer;
 mod registry;
 mod reservations;
 mod resumption;
+mod rotation;
 mod stalled_routes;
 mod startup;
 #[cfg(test)]
@@ -35,6 +36,7 @@ pub use invoices::Invoices;
 pub use node_handle::{NodeHandle, NodeParts};
 pub use payment_history::PaymentHistory;
 pub use payment_store::PaymentStore;
+pub use rotation::RotationHandle;
 pub use startup::{NodeError, NodeExit, run_node};
 
 /// For the fuzzer: decodes `bytes` as an annotation and as a step's note, and encodes that note.

@@ -97,12 +97,16 @@ pub(crate) async fn follow_availability(node: Arc<Node>) {
     }
 }
 
-/// Tells whether an update quorum is reachable within the grace period.
+/// Tells whether an update quorum is reachable within the grace period, which starts after a rotation.
 pub(crate) async fn wait_for_quorum(node: &Node) -> bool {
     let mut availability = node.client.subscribe_availability();
-    let wait = availability.wait_for(|is_available| *is_available);
+    let wait = async {
+        drop(node.update_gate.enter().await);
+        let wait = availability.wait_for(|is_available| *is_available);
+        matches!(timeout(QUORUM_GRACE_PERIOD, wait).await, Ok(Ok(_)))
+    };
     tokio::select! {
-        result = timeout(QUORUM_GRACE_PERIOD, wait) => result.is_ok_and(|result| result.is_ok()),
+        is_available = wait => is_available,
         // The peers must move to the successor at once.
         () = node.client.wait_until_fenced() => false,
     }

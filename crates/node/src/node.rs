@@ -22,6 +22,7 @@ use crate::payment_history::PaymentHistory;
 use crate::payments::Payments;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
+use crate::rotation::UpdateGate;
 
 /// How far the node stays from the devices' limits on a new HTLC's expiry, so that a device on
 /// another block still signs.
@@ -47,6 +48,7 @@ pub(crate) struct Node {
     /// The commitment feerate for the channels that we fund; 0 before the first estimate.
     pub target_feerate_per_kw: AtomicU32,
     pub step_load: Arc<StepLoad>,
+    pub update_gate: UpdateGate,
     /// Set when the log has failed, which stops the node.
     pub log_failure: watch::Sender<Option<LogError>>,
     /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.

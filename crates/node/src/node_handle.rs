@@ -27,6 +27,7 @@ use crate::peer::PeerServer;
 use crate::registry::Registry;
 use crate::reservations::Reservations;
 use crate::resumption::spawn_resumption;
+use crate::rotation::UpdateGate;
 use crate::stalled_routes::resolve_stalled_routes;
 use crate::warming::warm_channels;
 
@@ -81,6 +82,7 @@ impl NodeHandle {
             fee_policies: parts.fee_policies,
             accounting: Arc::new(parts.accounting),
             step_load: Arc::new(StepLoad::new(&parts.limits)),
+            update_gate: UpdateGate::default(),
             limits: parts.limits,
             events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
             ledger_changes: watch::Sender::new(()),

@@ -22,6 +22,7 @@ use crate::node_handle::{NodeHandle, NodeParts};
 use crate::payment_history::PaymentHistory;
 use crate::payment_store::PaymentStore;
 use crate::peer::MAX_HANDSHAKE_COUNT;
+use crate::rotation::RotationHandle;
 
 const LISTEN_BACKLOG: u32 = 8192;
 /// File descriptors for the log, the voters, the ledger and the control socket.
@@ -52,6 +53,7 @@ impl NodeError {
 pub async fn run_node(
     path: &Path,
     directory: CoordinatorDirectory,
+    rotation: &RotationHandle,
     shutdown: impl Future,
 ) -> Result<NodeExit, NodeError> {
     let config = directory
@@ -129,6 +131,7 @@ pub async fn run_node(
     let mut log_failure = node.log_failure.subscribe();
     tokio::select! {
         () = serve => {}
+        () = rotation.serve_requests(&handle, path, &directory) => {}
         Err(error) = scan => return Err(NodeError::new("cannot read the history", error)),
         _ = log_failure.changed() => {}
         error = payment_store.wait_for_failure() => {

@@ -100,6 +100,13 @@ impl SlotState {
 }
 
 impl Cluster {
+    /// Tells whether a rotation of `previous` has produced this manifest.
+    pub fn is_successor_of(&self, previous: &Self) -> bool {
+        let lineage = self.manifest().lineage.as_ref();
+        let last_voters = lineage.and_then(|lineage| lineage.earlier_voters.last());
+        self.id() == previous.id() && last_voters.is_some_and(|last| last == previous.voters())
+    }
+
     /// Returns the keys of `state`, with the share points of the current devices.
     pub fn resolve_slot_keys(&self, state: &SlotState) -> Arc<SlotKeys> {
         let carried = self.manifest().get_carried_secrets();

@@ -90,6 +90,22 @@ impl CoordinatorDirectory {
     /// Like [`Self::load`], with the key file already read.
     pub fn load_with_keys(directory: &Path, keys: KeyFile) -> Result<Self, SetupError> {
         let manifest = load_manifest(directory, &keys, false)?;
+        Self::load_config(directory, keys.name, keys.identity, manifest)
+    }
+
+    /// Reads the manifest and the configuration in `directory` again. The caller checks that the
+    /// manifest follows its own.
+    pub fn reload_public_files(&self, directory: &Path) -> Result<Self, SetupError> {
+        let manifest = ManifestFile::load(&directory.join(MANIFEST_FILE))?.to_manifest()?;
+        Self::load_config(directory, self.name, self.identity.clone(), manifest)
+    }
+
+    fn load_config(
+        directory: &Path,
+        name: Name,
+        identity: IdentityKey,
+        manifest: Manifest,
+    ) -> Result<Self, SetupError> {
         let path = directory.join(CONFIG_FILE);
         let mut config: CoordinatorConfig = read_toml(&path)?;
         config
@@ -97,9 +113,9 @@ impl CoordinatorDirectory {
             .map_err(|reason| SetupError::from_invalid_file(&path, reason))?;
         config.ledger.cookie_file = config.ledger.cookie_file.map(|file| directory.join(file));
         Ok(Self {
-            name: keys.name,
+            name,
             config,
-            identity: keys.identity,
+            identity,
             manifest,
             data_directory: directory.join(DATA_DIRECTORY),
         })

@@ -24,6 +24,12 @@ pub fn has_previous_format(directory: &Path) -> bool {
         .is_ok_and(|marker| PREVIOUS_FORMATS.contains(&marker.trim_end()))
 }
 
+/// Tells whether a [`crate::Store`] has `directory` open. An open during this call can fail as locked.
+pub fn is_locked(directory: &Path) -> bool {
+    File::open(directory.join(FORMAT_FILE))
+        .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 /// Reads a file once from start to end, so that reading all of its pages in another order does not
 /// wait for the disk at each. Those reads report any error. The process must not have the file open
 /// in SQLite, because closing it releases the process's locks on it.

@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::links::io_runtime::IoRuntime;
+use crate::links::link::FaultRecord;
 use crate::links::pacing::RequestPacer;
 use crate::{Client, ClientOptions, ResponseSender, StoreLog, VoterLink};
 
@@ -31,7 +32,29 @@ const TARGET_FRAME_BYTES: usize = 256 << 10;
 /// A connection that lasted this long resets the redial backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
 
+/// Limits the redial backoff to 20 ms while the updates wait for the voters' restart in a rotation.
+const MAX_SUSPENDED_RETRY_COUNT: u32 = 2;
+
+/// A voter, its address, and the first attempt to connect.
+type Dial = (
+    VoterIndex,
+    String,
+    AbortOnDropHandle<Result<Connection, ConnectError>>,
+);
+
+/// The tasks that keep the voters of one roster connected.
+pub(crate) struct Dialers {
+    runtime: Handle,
+    endpoint: Endpoint,
+    _tasks: Vec<AbortOnDropHandle<Option<()>>>,
+}
+
 impl Client {
+    /// Tells whether a process has the log in `directory` open.
+    pub fn is_log_open(directory: &CoordinatorDirectory) -> bool {
+        lnquorum_storage::is_locked(&directory.data_directory.join(LOG_DIRECTORY))
+    }
+
     /// Starts the node's client, with its log in the data directory.
     pub async fn open(
         directory: &CoordinatorDirectory,
@@ -79,14 +102,7 @@ impl Client {
         })?;
         // The first handshakes run while the log is loaded.
         let runtime = (io_runtime.as_ref()).map_or_else(Handle::current, |io| io.handle().clone());
-        let mut dials = Vec::new();
-        for (voter, address) in (0..).zip(directory.voter_addresses()) {
-            let Some(address) = address else { continue };
-            let key = options.cluster.voters()[usize::from(voter)].signing_key;
-            let (endpoint, target) = (endpoint.clone(), address.clone());
-            let attempt = runtime.spawn(async move { endpoint.connect(target, key).await });
-            dials.push((voter, address, AbortOnDropHandle::new(attempt)));
-        }
+        let dials = start_dials(&runtime, &endpoint, &options.cluster, directory);
         if let Some(log_directory) = log_directory {
             options.log = Some(Arc::new(StoreLog::open(log_directory).await?));
         }
@@ -97,10 +113,43 @@ impl Client {
                 .map_err(|error| ClientError::Listen(format!("{address}: {error}")))?;
             client.spawn_io(|client| client.accept_voters(listener));
         }
-        for (voter, address, attempt) in dials {
-            client.spawn_io(|client| client.dial_voter(endpoint.clone(), voter, address, attempt));
-        }
+        client.spawn_dialers(runtime, endpoint, dials);
         Ok(client)
+    }
+
+    /// Closes the connections of the previous roster, forgets its faults, and dials the current one.
+    pub(crate) fn replace_links(&self, directory: &CoordinatorDirectory) {
+        let dialers = self.shared.dialers.lock().take();
+        if let Some(dialers) = &dialers {
+            let voters = self.cluster().voters().iter();
+            (dialers.endpoint).set_allowed_keys(voters.map(|identity| identity.signing_key));
+        }
+        for voter in self.list_voters().iter() {
+            let mut link = self.lock_link(voter);
+            link.disconnect();
+            link.faults = FaultRecord::default();
+        }
+        self.update_availability();
+        if let Some(Dialers {
+            runtime, endpoint, ..
+        }) = dialers
+        {
+            let dials = start_dials(&runtime, &endpoint, self.cluster(), directory);
+            self.spawn_dialers(runtime, endpoint, dials);
+        }
+    }
+
+    fn spawn_dialers(&self, runtime: Handle, endpoint: Endpoint, dials: Vec<Dial>) {
+        let tasks = dials.into_iter().map(|(voter, address, attempt)| {
+            let dial = |client: Self| client.dial_voter(endpoint.clone(), voter, address, attempt);
+            AbortOnDropHandle::new(self.spawn_io(dial))
+        });
+        let _tasks = tasks.collect();
+        *self.shared.dialers.lock() = Some(Dialers {
+            runtime,
+            endpoint,
+            _tasks,
+        });
     }
 
     async fn dial_voter(
@@ -127,6 +176,9 @@ impl Client {
                     }
                 }
                 Err(error) => tracing::debug!(voter, address, "cannot connect: {error}"),
+            }
+            if self.is_suspended() {
+                retry_count = retry_count.min(MAX_SUSPENDED_RETRY_COUNT);
             }
             sleep(compute_backoff(retry_count)).await;
             retry_count = retry_count.saturating_add(1);
@@ -164,6 +216,23 @@ impl Client {
         writer.abort();
         tracing::debug!(voter, "the connection ended: {reason}");
     }
+}
+
+fn start_dials(
+    runtime: &Handle,
+    endpoint: &Endpoint,
+    cluster: &Cluster,
+    directory: &CoordinatorDirectory,
+) -> Vec<Dial> {
+    let mut dials = Vec::new();
+    for (voter, address) in (0..).zip(directory.voter_addresses()) {
+        let Some(address) = address else { continue };
+        let key = cluster.voters()[usize::from(voter)].signing_key;
+        let (endpoint, target) = (endpoint.clone(), address.clone());
+        let attempt = runtime.spawn(async move { endpoint.connect(target, key).await });
+        dials.push((voter, address, AbortOnDropHandle::new(attempt)));
+    }
+    dials
 }
 
 fn build_options(directory: &CoordinatorDirectory) -> Result<ClientOptions> {

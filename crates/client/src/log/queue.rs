@@ -411,7 +411,7 @@ impl Client {
                     log.annotations.lock().insert(slot, bytes);
                 }
             }
-            Record::FreeSlotV1 { slot, statements } => self.load_free_slot(slot, statements),
+            Record::FreeSlotV1 { slot, statements } => self.insert_free_slot(slot, statements),
         }
     }
 }

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lnquorum_crypto::{DeviceSet, PointId};
-use lnquorum_protocol::{MAX_POINT_COUNT, Operation, Phase, PointProposal, Slot};
+use lnquorum_protocol::{Cluster, MAX_POINT_COUNT, Operation, Phase, PointProposal, Slot};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -92,6 +92,11 @@ impl<T> Default for IdList<T> {
 impl PointQueue {
     pub fn record_revocation(&mut self) {
         self.revocations.add_count(1, Instant::now(), LOOKAHEAD);
+    }
+
+    /// Drops the points that are ready. Batches in flight end by themselves.
+    pub fn discard_points(&mut self) {
+        (self.points).retain(|(_, state)| !matches!(state, PointState::Ready(..)));
     }
 
     /// Drops the points below `next_number`, and returns the numbers that the queue should have.
@@ -236,22 +241,32 @@ impl Client {
     }
 
     async fn fetch_batch(&self, ids: Vec<PointId>, is_urgent: bool) {
-        let ids = Arc::new(ids);
+        let (ids, cluster) = (Arc::new(ids), self.cluster());
         let proposals = self.fetch_term_points(ids.clone(), is_urgent).await;
         let proposals =
             proposals.inspect_err(|error| tracing::debug!("cannot fetch term points: {error}"));
         let (proposals, absent) = proposals.unwrap_or_default();
-        self.finish_requests(&ids, proposals, absent);
+        self.finish_requests(cluster, &ids, proposals, absent);
         self.watch_absent_devices(absent);
     }
 
-    /// Queues `proposals`, which are those of `ids`, or none if the batch failed.
-    fn finish_requests(&self, ids: &[PointId], proposals: Vec<PointProposal>, absent: DeviceSet) {
+    /// Queues `proposals`, which are those of `ids`, or none if the batch failed. It drops them if
+    /// `cluster`, under which the batch started, is no longer current.
+    fn finish_requests(
+        &self,
+        cluster: &Arc<Cluster>,
+        ids: &[PointId],
+        proposals: Vec<PointProposal>,
+        absent: DeviceSet,
+    ) {
         let mut proposals = proposals.into_iter();
         for id in ids {
             let proposal = proposals.next();
             if let Some(entry) = self.shared.slots.find_entry(id.slot) {
-                (entry.data.lock().points).finish_request(id.number, proposal, absent);
+                let mut data = entry.data.lock();
+                let proposal = proposal.filter(|_| Arc::ptr_eq(cluster, self.cluster()));
+                data.points.finish_request(id.number, proposal, absent);
+                drop(data);
                 entry.points_changed.notify_waiters();
             }
         }

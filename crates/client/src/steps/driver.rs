@@ -78,6 +78,7 @@ impl StepDriver {
             note,
             peer_nonce,
         } = request;
+        let _admission = client.admit_step(slot)?;
         let (parent, is_closing) = {
             let data = entry.data.lock();
             (data.certified.clone(), data.close_request.is_some())
@@ -190,6 +191,11 @@ impl StepDriver {
             secret,
             signatures,
         })
+    }
+
+    /// See [`Proposer::discard_promises`].
+    pub fn discard_promises(&mut self) {
+        self.proposer.discard_promises();
     }
 
     /// Returns the sequence number of the slot's next step.

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 
 use self::rate::StepRate;
 use self::takeover::Takeover;
+use crate::roster::StepGate;
 
 /// Steps that are logged and uncertified at one time. Further ones wait in arrival order.
 const MAX_ACTIVE_STEP_COUNT: usize = 4096;
@@ -33,6 +34,7 @@ const MAX_ACTIVE_STEP_COUNT: usize = 4096;
 /// What the steps of all slots share.
 pub(crate) struct Steps {
     pub permits: Semaphore,
+    pub gate: StepGate,
     rate: Mutex<StepRate>,
     takeover: Takeover,
 }
@@ -41,6 +43,7 @@ impl Default for Steps {
     fn default() -> Self {
         Self {
             permits: Semaphore::new(MAX_ACTIVE_STEP_COUNT),
+            gate: StepGate::default(),
             rate: Mutex::default(),
             takeover: Takeover::default(),
         }

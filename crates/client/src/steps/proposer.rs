@@ -94,6 +94,13 @@ impl Proposer {
         };
     }
 
+    /// Drops the promises and the decision, which the next roster does not accept. The ownership stays.
+    pub fn discard_promises(&mut self) {
+        if matches!(self.phase, Phase::Promised(..)) {
+            self.reset_phase();
+        }
+    }
+
     /// Gives up the ownership, or promises for which no round has been planned.
     pub fn reset_phase(&mut self) {
         self.phase = Phase::Unprepared;
@@ -165,6 +172,17 @@ mod tests {
         assert_eq!(proposer.plan_round(&NEXT), Some(Round::Vote(None)));
         proposer.record_votes();
         assert!(!proposer.needs_promises(NEXT.sequence + 1));
+    }
+
+    #[test]
+    fn rotation_ends_promises_but_not_ownership() {
+        let mut proposer = build_proposer(None);
+        proposer.discard_promises();
+        assert_eq!(proposer.plan_round(&HEADER), Some(Round::Promise));
+        let mut proposer = build_proposer(None);
+        certify_with_decision(&mut proposer);
+        proposer.discard_promises();
+        assert_eq!(proposer.plan_round(&NEXT), Some(Round::Vote(None)));
     }
 
     #[test]

@@ -118,7 +118,7 @@ impl Client {
     }
 
     /// Lists the slots that will probably have another step, the most urgent first.
-    fn list_slots_by_priority(&self) -> Vec<(Slot, Arc<SlotEntry>)> {
+    pub(crate) fn list_slots_by_priority(&self) -> Vec<(Slot, Arc<SlotEntry>)> {
         let mut entries = self.shared.slots.list_entries();
         entries.retain(|(_, entry)| compute_priority(&entry.data.lock()).is_some());
         entries.sort_by_cached_key(|(_, entry)| Reverse(compute_priority(&entry.data.lock())));

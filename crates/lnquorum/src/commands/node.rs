@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use lnquorum_device::reload::run_with_reloads;
+use lnquorum_device::reload::run_with_roster_switches;
 use lnquorum_setup::CoordinatorDirectory;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
@@ -27,16 +27,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     )
     .context("cannot raise the limit on open files")?;
     let mut exit = lnquorum_node::NodeExit::default();
-    run_with_reloads(
+    let rotation = lnquorum_node::RotationHandle::default();
+    let monitor_handle = rotation.clone();
+    run_with_roster_switches(
         &args.dir,
         Builder::new_multi_thread(),
+        move || monitor_handle.clone().switch_roster(),
         async |keys, stop| {
             if exit.was_fenced {
                 stop.await;
                 return Ok(());
             }
             let directory = CoordinatorDirectory::load_with_keys(&args.dir, keys)?;
-            exit = lnquorum_node::run_node(&args.dir, directory, stop).await?;
+            exit = lnquorum_node::run_node(&args.dir, directory, &rotation, stop).await?;
             Ok(())
         },
     )

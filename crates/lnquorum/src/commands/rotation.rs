@@ -1,5 +1,6 @@
 //! `lnquorum rotation`: the steps of a voter's host, and the node's.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,11 +9,11 @@ use lnquorum_client::{Client, ClientError};
 use lnquorum_crypto::VoterSet;
 use lnquorum_device::commands::rotation::{self, Directories, Rounds};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
-use lnquorum_protocol::Cluster;
-use lnquorum_setup::rotation::{PauseRequest, publish_drain};
+use lnquorum_protocol::{Cluster, Epoch};
+use lnquorum_setup::rotation::{DrainRequest, publish_drain};
 use lnquorum_setup::{CoordinatorDirectory, Fingerprint, Name, RosterFile, SetupError};
 
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The steps of a rotation.
 #[derive(clap::Subcommand)]
@@ -71,10 +72,21 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
             SetupError::FingerprintMismatch { expected, actual }
         );
     }
-    let _pause = args.wait.then(|| PauseRequest::acquire(dir)).transpose()?;
-    let client = open_client(&directory, if args.wait { timeout } else { Duration::ZERO }).await?;
-    let path = publish_drain(exchange, client.drain(replaced, timeout).await?)?;
-    drop(client);
+    // A running node that fails to drain itself stops, and this command then drains its log.
+    let submit_request = || DrainRequest::submit(dir, replaced, timeout / 2);
+    let pause = args.wait.then(submit_request).transpose()?;
+    let node_epoch = match &pause {
+        Some((request, _)) => wait_for_node(request, dir, &directory, timeout).await?,
+        None => None,
+    };
+    let epoch = match node_epoch {
+        Some(epoch) => epoch,
+        None => {
+            let client = open_client(&directory, if args.wait { timeout } else { Duration::ZERO });
+            client.await?.drain(replaced, timeout).await?
+        }
+    };
+    let path = publish_drain(exchange, epoch)?;
     println!(
         "Wrote {}, which `rotation switch` needs on every voter.",
         path.display()
@@ -90,6 +102,27 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         rounds,
         fingerprint,
     })
+}
+
+/// Returns the epoch of a node that has drained itself, or `None` once no process has the log open.
+async fn wait_for_node(
+    request: &DrainRequest,
+    path: &Path,
+    directory: &CoordinatorDirectory,
+    timeout: Duration,
+) -> anyhow::Result<Option<Epoch>> {
+    let started_at = Instant::now();
+    while Client::is_log_open(directory) {
+        if let Some(epoch) = request.find_result(path)? {
+            return Ok(Some(epoch));
+        }
+        anyhow::ensure!(
+            started_at.elapsed() < timeout,
+            "expected the directory of a node or of a stopped gateway, but its log is still open after {timeout:?}"
+        );
+        tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+    }
+    Ok(None)
 }
 
 /// Waits up to `timeout` for a running node to close its log.

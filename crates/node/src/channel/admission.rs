@@ -69,7 +69,7 @@ impl ChannelTask {
                 .all(|update| matches!(update, Update::Add { .. }))
             && (channel.list_updates()).all(|(_, stage)| stage == Stage::Committed);
         let &(_, last_add_at) = session.iter_add_times().next_back()?;
-        is_deferrable.then_some(last_add_at)
+        is_deferrable.then(|| self.node.update_gate.exclude_pause(last_add_at))
     }
 
     /// Marks the HTLCs that have waited too long, and returns the ticket if there was one.
@@ -77,7 +77,8 @@ impl ChannelTask {
         let session = self.session.as_mut()?;
         let ticket = session.admission.ticket.take()?;
         let timeout = ticket.get_timeout();
-        let timed_out = (session.iter_add_times()).rfind(|(_, time)| time.elapsed() > timeout);
+        let timed_out = (session.iter_add_times())
+            .rfind(|(_, time)| self.node.update_gate.exclude_pause(*time).elapsed() > timeout);
         if let Some(&(htlc_id, _)) = timed_out {
             session.admission.last_timed_out_id = Some(htlc_id);
         }

@@ -16,6 +16,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 impl ChannelTask {
     pub(super) async fn run_closed(&mut self) {
         self.session = None;
+        drop(self.node.update_gate.enter().await);
         // The step that was in flight continues in the client, and may still be certified.
         let mut can_step = matches!(
             timeout(STEP_TIMEOUT, self.node.client.resume_slot(self.handle.slot)).await,
@@ -27,6 +28,7 @@ impl ChannelTask {
         self.report_stored_outcomes();
         self.mark_rebuilt();
         loop {
+            drop(self.node.update_gate.enter().await);
             self.read_closed_inputs();
             if can_step && !self.offers.is_empty() {
                 let operations = self

@@ -210,6 +210,9 @@ impl ChannelTask {
 
     /// Does the next piece of work. Returns `false` if there is none.
     async fn advance(&mut self) -> Result<bool, Interruption> {
+        let node = self.node.clone();
+        // No point of a step that is being planned may outlive its roster.
+        let _gate = node.update_gate.enter().await;
         if self.needs_resume {
             self.resume_slot().await?;
             return Ok(true);

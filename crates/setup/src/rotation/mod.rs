@@ -12,6 +12,7 @@
 //! Until the last step, a voter keeps its progress in the subdirectory `rotation`.
 
 mod completion;
+mod drain_request;
 pub(crate) mod format;
 mod handover;
 mod pause;
@@ -21,6 +22,7 @@ pub(crate) mod votes;
 use std::path::{Path, PathBuf};
 
 pub use completion::{abort_rotation, find_decided_manifest, install_rotation};
+pub use drain_request::DrainRequest;
 pub use handover::{DRAIN_FILE, Handover, publish_drain};
 pub use pause::PauseRequest;
 pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};

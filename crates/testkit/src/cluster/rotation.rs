@@ -122,12 +122,25 @@ impl LocalRotation {
 
     /// Switches all voters and coordinators while they run. The caller starts the replacements.
     pub fn switch_running_cluster(&self) -> Result<(), ClusterError> {
-        let mut drain = self.build_drain_command();
-        drain.args(["--wait", &self.fingerprint_option]);
+        self.switch_voters_and_watchtowers([self.build_waiting_drain_command()])
+    }
+
+    /// Builds the command that drains a running node, and installs its next manifest.
+    pub fn build_waiting_drain_command(&self) -> Command {
+        let mut command = self.build_drain_command();
+        command.args(["--wait", &self.fingerprint_option]);
+        command
+    }
+
+    /// Runs every command of [`Self::switch_running_cluster`] but the drain, beside `other_commands`.
+    pub fn switch_voters_and_watchtowers(
+        &self,
+        other_commands: impl IntoIterator<Item = Command>,
+    ) -> Result<(), ClusterError> {
         let switches = (self.voter_names.iter())
             .map(|name| self.build_command("rotation switch --wait", name));
         let joins = self.build_join_commands(&COORDINATORS[1..])?;
-        run_commands(&self.options, switches.chain(joins).chain([drain]))
+        run_commands(&self.options, switches.chain(joins).chain(other_commands))
     }
 
     /// Installs the decided manifest on all coordinators.

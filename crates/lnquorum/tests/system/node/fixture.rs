@@ -213,6 +213,14 @@ impl Fixture {
         self.wait_for_peer_count(2).await;
     }
 
+    /// Counts how often a channel has become usable, which it does once on each connection.
+    pub fn count_sessions(&self) -> usize {
+        let events = self.events.lock().unwrap();
+        (events.iter())
+            .filter(|(_, event)| matches!(event, ChannelEvent::Usable { .. }))
+            .count()
+    }
+
     pub fn allocate_id(&self) -> u32 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }

@@ -4,6 +4,7 @@ mod interruptions;
 mod recovery;
 mod relay;
 pub mod runbook;
+mod running_node;
 
 use lnquorum_protocol::Request;
 use lnquorum_setup::{Name, VoterDirectory};

@@ -1,0 +1,108 @@
+//! Takes a running node through a rotation. Its peers stay connected, and their updates wait.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lnquorum_setup::CoordinatorDirectory;
+use lnquorum_setup::rotation::{DrainRequest, PauseRequest};
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::node::Node;
+use crate::{NodeError, NodeHandle};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Passes a `rotation drain` command to the current run of the node. Clones share it.
+#[derive(Clone, Default)]
+pub struct RotationHandle(Arc<Mutex<Option<mpsc::Sender<oneshot::Sender<bool>>>>>);
+
+/// Holds back the channels' tasks during a rotation.
+#[derive(Default)]
+pub(crate) struct UpdateGate {
+    lock: RwLock<()>,
+    reopened_at: Mutex<Option<Instant>>,
+}
+
+impl RotationHandle {
+    /// Returns `true` once the running node has served the command and uses the next roster.
+    /// After `false`, the caller must end the run, which may take no further step.
+    pub async fn switch_roster(self) -> bool {
+        let Some(requests) = self.0.lock().clone() else {
+            return false;
+        };
+        let (sender, result) = oneshot::channel();
+        requests.send(sender).await.is_ok() && result.await.unwrap_or(false)
+    }
+
+    /// Serves [`Self::switch_roster`] for the node whose `directory` is from `path`. It never returns.
+    pub(crate) async fn serve_requests(
+        &self,
+        handle: &NodeHandle,
+        path: &Path,
+        directory: &CoordinatorDirectory,
+    ) {
+        handle.wait_until_rebuilt().await;
+        let (sender, mut requests) = mpsc::channel(1);
+        *self.0.lock() = Some(sender);
+        while let Some(reply) = requests.recv().await {
+            let result = handle.node.switch_roster(path, directory).await;
+            if let Err(error) = &result {
+                tracing::warn!("the node restarts for the rotation: {error}");
+            }
+            reply.send(result.is_ok()).ok();
+        }
+        std::future::pending().await
+    }
+}
+
+impl UpdateGate {
+    /// Waits out a rotation, and delays the next one until the result is dropped. A task that holds
+    /// the result must not call this again.
+    pub async fn enter(&self) -> RwLockReadGuard<'_, ()> {
+        self.lock.read().await
+    }
+
+    /// Returns `arrived_at`, or the end of the last rotation if that is later.
+    pub fn exclude_pause(&self, arrived_at: Instant) -> Instant {
+        (self.reopened_at.lock()).map_or(arrived_at, |time| time.max(arrived_at))
+    }
+}
+
+impl Node {
+    async fn switch_roster(
+        &self,
+        path: &Path,
+        directory: &CoordinatorDirectory,
+    ) -> Result<(), NodeError> {
+        let request = DrainRequest::find_active(path)
+            .map_err(|error| NodeError::new("cannot read the request", error))?
+            .ok_or_else(|| NodeError::new("cannot drain", "no command has requested it"))?;
+        if !self.client.is_available() {
+            return Err(NodeError::new("cannot drain", "no update quorum"));
+        }
+        tracing::info!("suspending the updates for a rotation");
+        let deadline = Instant::now() + request.get_timeout();
+        let _gate = (timeout_at(deadline, self.update_gate.lock.write()).await)
+            .map_err(|error| NodeError::new("a channel's step does not finish", error))?;
+        let duration = deadline.saturating_duration_since(Instant::now());
+        let epoch = (self.client.suspend_steps(request.replaced, duration).await)
+            .map_err(|error| NodeError::new("cannot drain", error))?;
+        block_in_place(|| request.write_result(path, epoch))
+            .map_err(|error| NodeError::new("cannot report the drain", error))?;
+        tracing::info!("drained; waiting for the next manifest");
+        while PauseRequest::is_active(path) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let next = block_in_place(|| directory.reload_public_files(path))
+            .map_err(|error| NodeError::new("cannot load the directory", error))?;
+        (self.client.switch_roster(&next).await)
+            .map_err(|error| NodeError::new("cannot switch the roster", error))?;
+        *self.update_gate.reopened_at.lock() = Some(Instant::now());
+        tracing::info!("resuming the updates with the next roster");
+        Ok(())
+    }
+}

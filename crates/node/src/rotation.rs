@@ -22,10 +22,7 @@ pub struct RotationHandle(Arc<Mutex<Option<mpsc::Sender<oneshot::Sender<bool>>>>
 
 /// Holds back the channels' tasks during a rotation.
 #[derive(Default)]
-pub(crate) struct UpdateGate {
-    lock: RwLock<()>,
-    reopened_at: Mutex<Option<Instant>>,
-}
+pub(crate) struct UpdateGate(RwLock<()>);
 
 impl RotationHandle {
     /// Returns `true` once the running node has served the command and uses the next roster.
@@ -63,12 +60,7 @@ impl UpdateGate {
     /// Waits out a rotation, and delays the next one until the result is dropped. A task that holds
     /// the result must not call this again.
     pub async fn enter(&self) -> RwLockReadGuard<'_, ()> {
-        self.lock.read().await
-    }
-
-    /// Returns `arrived_at`, or the end of the last rotation if that is later.
-    pub fn exclude_pause(&self, arrived_at: Instant) -> Instant {
-        (self.reopened_at.lock()).map_or(arrived_at, |time| time.max(arrived_at))
+        self.0.read().await
     }
 }
 
@@ -85,8 +77,9 @@ impl Node {
             return Err(NodeError::new("cannot drain", "no update quorum"));
         }
         tracing::info!("suspending the updates for a rotation");
-        let deadline = Instant::now() + request.get_timeout();
-        let _gate = (timeout_at(deadline, self.update_gate.lock.write()).await)
+        let started_at = Instant::now();
+        let deadline = started_at + request.get_timeout();
+        let _gate = (timeout_at(deadline, self.update_gate.0.write()).await)
             .map_err(|error| NodeError::new("a channel's step does not finish", error))?;
         let duration = deadline.saturating_duration_since(Instant::now());
         let epoch = (self.client.suspend_steps(request.replaced, duration).await)
@@ -101,7 +94,7 @@ impl Node {
             .map_err(|error| NodeError::new("cannot load the directory", error))?;
         (self.client.switch_roster(&next).await)
             .map_err(|error| NodeError::new("cannot switch the roster", error))?;
-        *self.update_gate.reopened_at.lock() = Some(Instant::now());
+        self.step_load.start_catch_up(started_at.elapsed());
         tracing::info!("resuming the updates with the next roster");
         Ok(())
     }

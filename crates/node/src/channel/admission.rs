@@ -47,6 +47,7 @@ impl ChannelTask {
         if ticket.is_none() && load.has_free_capacity() {
             return false;
         }
+        let last_add_at = load.exclude_pause(last_add_at);
         let ticket = ticket.get_or_insert_with(|| {
             let handle = self.handle.clone();
             load.request_admission(last_add_at, Box::new(move || handle.wake_task()))
@@ -69,7 +70,7 @@ impl ChannelTask {
                 .all(|update| matches!(update, Update::Add { .. }))
             && (channel.list_updates()).all(|(_, stage)| stage == Stage::Committed);
         let &(_, last_add_at) = session.iter_add_times().next_back()?;
-        is_deferrable.then(|| self.node.update_gate.exclude_pause(last_add_at))
+        is_deferrable.then_some(last_add_at)
     }
 
     /// Marks the HTLCs that have waited too long, and returns the ticket if there was one.
@@ -78,7 +79,7 @@ impl ChannelTask {
         let ticket = session.admission.ticket.take()?;
         let timeout = ticket.get_timeout();
         let timed_out = (session.iter_add_times())
-            .rfind(|(_, time)| self.node.update_gate.exclude_pause(*time).elapsed() > timeout);
+            .rfind(|(_, time)| self.node.step_load.exclude_pause(*time).elapsed() > timeout);
         if let Some(&(htlc_id, _)) = timed_out {
             session.admission.last_timed_out_id = Some(htlc_id);
         }

@@ -4,6 +4,7 @@
 mod queue;
 mod window;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ const MEAN_STEP_COUNT: u32 = 32;
 /// channel, and so multiply the load after an overload has ended.
 const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(5);
 
+/// How much longer than a pause its backlog may take, because every channel first needs new points.
+const CATCH_UP_MARGIN: Duration = Duration::from_secs(2);
+
 /// Wakes the task of an admitted channel.
 pub(crate) type WakeCallback = Box<dyn FnOnce() + Send>;
 
@@ -41,6 +45,10 @@ struct LoadState {
     mean_duration: Duration,
     window: StepWindow,
     queue: AdmissionQueue<WakeCallback>,
+    /// From the end of the last rotation's pause until its backlog should be gone.
+    catch_up: Option<Range<Instant>>,
+    /// The least window size during `catch_up`.
+    catch_up_window_size: usize,
 }
 
 /// Counts a step in flight until it is dropped.
@@ -67,8 +75,24 @@ impl StepLoad {
                 mean_duration: Duration::ZERO,
                 window: StepWindow::default(),
                 queue: AdmissionQueue::new(max_mean_duration),
+                catch_up: None,
+                catch_up_window_size: limits.max_in_flight_step_count / 2,
             }),
         }
+    }
+
+    /// Records that steps resume now after `pause`. Its backlog is no overload: a cluster at half its
+    /// capacity takes as long again for it, and in that time no forward is refused for slow steps.
+    pub fn start_catch_up(&self, pause: Duration) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.catch_up = Some(now..now + pause + CATCH_UP_MARGIN);
+        state.admit_channels();
+    }
+
+    /// Returns `arrived_at`, or the end of the last pause if that is later.
+    pub fn exclude_pause(&self, arrived_at: Instant) -> Instant {
+        let state = self.state.lock();
+        (state.catch_up.as_ref()).map_or(arrived_at, |period| period.start.max(arrived_at))
     }
 
     pub fn start_step(&self) -> StepGuard<'_> {
@@ -88,6 +112,9 @@ impl StepLoad {
     /// has one step in flight at most, so on few channels only their duration shows that.
     pub fn is_congested(&self) -> bool {
         let state = self.state.lock();
+        if state.is_catching_up() {
+            return false;
+        }
         if state.in_flight_count >= 2 * state.get_window_size() {
             return state.mean_duration > self.max_mean_duration / 4;
         }
@@ -132,7 +159,15 @@ impl StepLoad {
 
 impl LoadState {
     fn get_window_size(&self) -> usize {
-        self.window.get_size(self.queue.has_backlog())
+        let size = self.window.get_size(self.queue.has_backlog());
+        match self.is_catching_up() {
+            true => size.max(self.catch_up_window_size),
+            false => size,
+        }
+    }
+
+    fn is_catching_up(&self) -> bool {
+        (self.catch_up.as_ref()).is_some_and(|period| Instant::now() < period.end)
     }
 
     fn count_active(&self) -> usize {
@@ -141,7 +176,8 @@ impl LoadState {
 
     fn admit_channels(&mut self) {
         while !self.queue.is_empty() && self.count_active() < self.get_window_size() {
-            let allows_background = self.count_active() < self.window.get_background_size();
+            let allows_background =
+                self.is_catching_up() || self.count_active() < self.window.get_background_size();
             let Some(wake) = self.queue.pop(allows_background, Instant::now()) else {
                 return;
             };
@@ -272,6 +308,20 @@ mod tests {
         assert!(ticket.get_timeout() < delay);
         drop(guards);
         assert_eq!(ticket.get_timeout(), MAX_ADMISSION_DELAY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_of_a_pause_is_an_overload_only_if_it_lasts() {
+        let (load, arrived_at) = (StepLoad::new(&NodeLimits::default()), Instant::now());
+        let pause = Duration::from_secs(3);
+        tokio::time::advance(pause).await;
+        load.start_catch_up(pause);
+        assert_eq!(load.exclude_pause(arrived_at), arrived_at + pause);
+        let _guards: Vec<_> = (0..1_000).map(|_| load.start_step()).collect();
+        run_steps(&load, 1_000, 800);
+        assert!(load.has_free_capacity() && !load.is_congested());
+        tokio::time::advance(pause + CATCH_UP_MARGIN).await;
+        assert!(!load.has_free_capacity() && load.is_congested());
     }
 
     #[test]

@@ -104,7 +104,7 @@ impl LocalRotation {
     /// Builds `lnquorum ARGUMENTS` with the directory of `name` and the exchange directory.
     /// `arguments` is split at spaces.
     pub fn build_command(&self, arguments: &str, name: impl ToString) -> Command {
-        let mut command = Command::new(&self.options.executable);
+        let mut command = self.options.build_command();
         command.args(arguments.split(' '));
         command
             .arg("--dir")

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use lnquorum_client::{ClientError, HtlcRefusal, StepRequest};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Backing, ChargeSubject, Evidence, Operation, PAYMENT_SLOT, Route, Rule, Slot,
-    Ticket, Violation, check_expiry,
+    Act, Approval, Backing, Evidence, Operation, PAYMENT_SLOT, Route, Rule, Slot, Ticket,
+    Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -178,17 +178,8 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
     let mut parts: Vec<_> = (entry.flat_map(|entry| &entry.parts))
         .map(|route| (route.slot, route.ticket))
         .collect();
-    for charge in &node.client.get_allowance_table().charges {
-        if let ChargeSubject::Payment {
-            slot,
-            ticket,
-            payment_hash: charged_hash,
-        } = charge.subject
-            && charged_hash == *payment_hash
-        {
-            parts.push((slot, ticket));
-        }
-    }
+    let table = node.client.get_allowance_table();
+    parts.extend((table.charges.list_payment_parts(*payment_hash)).map(|(part, _)| part));
     parts
 }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::hash_tagged;
 
-use crate::{Charge, MerkleSet, SetEntry};
+use crate::{Charge, ChargeSubject, MerkleSet, SetEntry, Slot, Ticket};
 
 /// Charges, of which no two are the same spend.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +47,21 @@ impl ChargeList {
         (self.entries.iter())
             .filter(move |listed| listed.index < index)
             .map(|listed| &listed.charge)
+    }
+
+    /// Lists the payment charges on `payment_hash`, each with the slot and ticket of its part.
+    pub fn list_payment_parts(
+        &self,
+        payment_hash: [u8; 32],
+    ) -> impl Iterator<Item = ((Slot, Ticket), &Charge)> {
+        self.iter().filter_map(move |charge| match charge.subject {
+            ChargeSubject::Payment {
+                slot,
+                ticket,
+                payment_hash: charged_hash,
+            } if charged_hash == payment_hash => Some(((slot, ticket), charge)),
+            _ => None,
+        })
     }
 
     /// Appends `charge`, or extends the validity of the same spend.

@@ -57,19 +57,12 @@ impl PaymentCredits {
         self.payments.retain(|record| {
             now_s < record.signed_at_s.saturating_add(DAY_S) || record.is_listed(charges)
         });
-        for charge in charges {
-            if let ChargeSubject::Payment {
-                slot,
-                ticket,
-                payment_hash: charged_hash,
-            } = charge.subject
-                && charged_hash == *payment_hash
-                && !self.payments.iter().any(|record| record.is_for(charge))
-            {
+        for ((slot, ticket), charge) in charges.list_payment_parts(*payment_hash) {
+            if !self.payments.iter().any(|record| record.is_for(charge)) {
                 self.payments.push(PaymentRecord {
                     slot,
                     ticket,
-                    payment_hash: charged_hash,
+                    payment_hash: *payment_hash,
                     amount_msat: charge.amount_msat,
                     credit_msat: 0,
                     signed_at_s: charge.valid_until_s.min(now_s),

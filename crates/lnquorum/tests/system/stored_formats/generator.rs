@@ -1,4 +1,4 @@
-//! Runs a small cluster through every kind of write, and keeps two snapshots of it.
+//! Runs a small cluster through every kind of write, and keeps three snapshots of it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_node::control::Invoice;
 use lnquorum_setup::Name;
 use lnquorum_storage::SECRETS_PER_PAGE;
-use lnquorum_testkit::cluster::{LocalCluster, Process};
+use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process};
 use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::peers::{
     ChannelAction, ChannelEvent, Command, ConnectionAction, HtlcChange, Instruction, Resolution,
@@ -19,9 +19,11 @@ use lnquorum_testkit::peers::{
 use super::snapshot::*;
 use super::{DAILY_LIMIT_SAT, EXPECTED_FILE, PAYMENT_MSAT};
 use crate::admin::run_command;
+use crate::command::EXECUTABLE;
 use crate::node::accounting::{SET_DEFAULT_FEE, read_history, send_with_fee};
 use crate::node::fixture::{FORWARD_MSAT, FUNDING_SAT, Fixture, wait_until};
 use crate::node::proxy::Sender;
+use crate::rotation::runbook::rotate_keys;
 
 const OUTPUT_VARIABLE: &str = "LNQUORUM_FIXTURE_DIRECTORY";
 /// Every approval has expired when the generator ends, so the tests do not depend on the date.
@@ -44,8 +46,8 @@ async fn generate_format_fixture() {
     let expected = run_traffic(&mut fixture).await;
 
     let directory = output_directory.join(RUNNING_DIRECTORY);
-    let names = [&VOTER_NAMES[..], &["node", "watchtower", "operator"]].concat();
-    save_snapshot(&fixture.cluster, &names, start_height, &directory).await;
+    let all_names = [&VOTER_NAMES[..], &["node", "watchtower", "operator"]].concat();
+    save_snapshot(&fixture.cluster, &all_names, start_height, &directory).await;
     let channels = [
         (0, &expected.incoming.channel_id),
         (0, &expected.opening_channel_id),
@@ -64,6 +66,34 @@ async fn generate_format_fixture() {
     let plan_path = fixture.cluster.directory().join(PLAN_FILE);
     fs::copy(plan_path, directory.join(PLAN_FILE)).unwrap();
     tokio::time::sleep(std::time::Duration::from_secs(LIFETIME_S)).await;
+    save_rotated_snapshot(&output_directory, &all_names, start_height).await;
+}
+
+/// Resumes the running snapshot without its node, replaces device 2, and runs the watchtower until
+/// it has stored its fee budget.
+async fn save_rotated_snapshot(output_directory: &Path, names: &[&str], start_height: u32) {
+    let [source, target] =
+        [RUNNING_DIRECTORY, ROTATED_DIRECTORY].map(|name| output_directory.join(name));
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
+    configure_cluster(&mut options);
+    let mut cluster = LocalCluster::create(options).unwrap();
+    restore_snapshot(&mut cluster, &source).await;
+    let voters = Vec::from_iter((0..cluster.voter_count()).map(Process::Voter));
+    (voters.iter()).for_each(|&voter| cluster.start(voter).unwrap());
+    rotate_keys(&mut cluster, &[2]);
+    let processes = [&[Process::Watchtower][..], &voters].concat();
+    (processes.iter()).for_each(|&process| cluster.start(process).unwrap());
+    let path = (cluster.get_data_directory(Process::Watchtower)).join("fee-budget.watermark");
+    wait_until("the fee budget", async || path.exists().then_some(())).await;
+    for process in processes {
+        cluster.stop(process).unwrap();
+    }
+    save_snapshot(&cluster, names, start_height, &target).await;
+    fs::copy(source.join(PEERS_FILE), target.join(PEERS_FILE)).unwrap();
+    let backup = format!("setup backup --dir device0 --output {BACKUP_FILE}");
+    run_command(directory.path(), &backup);
+    fs::copy(directory.path().join(BACKUP_FILE), target.join(BACKUP_FILE)).unwrap();
 }
 
 /// Leaves only the ledger running. Device 0 and the node are killed, and the others stopped.

@@ -1,4 +1,4 @@
-//! This release must resume the two snapshots of a 2-of-3 cluster in each fixture from format 2 on.
+//! This release must resume the snapshots of a 2-of-3 cluster in each fixture from format 2 on.
 
 use std::collections::BTreeMap;
 use std::fs::{Permissions, set_permissions};
@@ -15,7 +15,7 @@ use lnquorum_protocol::history::{HistoryHead, HistoryRange};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Cluster, Operation, PointEvidence, PointProposal, Sharing, StoredRecord};
 use lnquorum_setup::{DATA_DIRECTORY, KEY_FILE, MANIFEST_FILE, ManifestFile, VoterDirectory};
-use lnquorum_storage::{SECRETS_PER_PAGE, Store};
+use lnquorum_storage::{SECRETS_PER_PAGE, Store, Watermark};
 use lnquorum_testkit::cluster::{ClusterOptions, LocalCluster, Process, copy_directory};
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::peers::{ChannelAction, HtlcChange, Payment, Resolution};
@@ -50,12 +50,12 @@ macro_rules! define_tests {
             #[tokio::test]
             async fn running_cluster_settles_its_htlcs_forwards_again_and_finishes_the_force_close()
             {
-                super::resume_running_cluster($format, false).await;
+                super::resume_running_cluster($format, super::RUNNING_DIRECTORY, false).await;
             }
 
             #[tokio::test]
             async fn running_cluster_does_the_same_after_a_device_is_replaced() {
-                super::resume_running_cluster($format, true).await;
+                super::resume_running_cluster($format, super::RUNNING_DIRECTORY, true).await;
             }
 
             #[tokio::test]
@@ -69,6 +69,40 @@ macro_rules! define_tests {
 define_tests!(format_2, 2);
 define_tests!(format_3, 3);
 define_tests!(format_4, 4);
+
+#[tokio::test]
+async fn rotated_cluster_of_format_4_resumes() {
+    resume_running_cluster(4, ROTATED_DIRECTORY, false).await;
+}
+
+#[test]
+fn backup_of_a_rotated_device_yields_the_deposit_address() {
+    let directory = TempDir::new().unwrap();
+    let backup_path = get_path(4, ROTATED_DIRECTORY).join(BACKUP_FILE);
+    std::fs::copy(backup_path, directory.path().join(BACKUP_FILE)).unwrap();
+    let restore = format!("setup restore --dir restored --backup {BACKUP_FILE}");
+    run_command(directory.path(), &restore);
+    let output = run_command(directory.path(), "setup verify --dir restored");
+    assert!(
+        output.contains(&read_expected(4).deposit_address),
+        "{output}"
+    );
+}
+
+#[test]
+fn watermarks_of_format_4_count_the_stored_commits() {
+    for name in [
+        "device0/approvals.watermark",
+        "node/data/payments.watermark",
+        "watchtower/data/fee-budget.watermark",
+    ] {
+        let copy = TempDir::new().unwrap();
+        let path = copy.path().join("watermark");
+        std::fs::copy(get_path(4, ROTATED_DIRECTORY).join(name), &path).unwrap();
+        let (_, commit_count) = Watermark::open_file(path).unwrap();
+        assert!(commit_count > 0, "{name}");
+    }
+}
 
 fn get_path(format: u8, name: &str) -> PathBuf {
     Path::new(FIXTURE_DIRECTORY).join(format!("format-{format}/{name}"))
@@ -199,8 +233,8 @@ fn every_device_accepts_the_endorsements_in_stored_steps() {
     assert!(endorsement_count > 0);
 }
 
-async fn resume_running_cluster(format: u8, has_rotation: bool) {
-    let (expected, directory) = (read_expected(format), get_path(format, RUNNING_DIRECTORY));
+async fn resume_running_cluster(format: u8, snapshot_name: &str, has_rotation: bool) {
+    let (expected, directory) = (read_expected(format), get_path(format, snapshot_name));
     let saved_channels = std::fs::read(directory.join(PEERS_FILE)).unwrap();
     let mut fixture = Fixture::resume(
         |options| {

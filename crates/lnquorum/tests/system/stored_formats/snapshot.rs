@@ -18,6 +18,10 @@ use crate::onchain::ledger_account::list_blocks;
 
 pub const RUNNING_DIRECTORY: &str = "running";
 pub const RECOVERY_DIRECTORY: &str = "recovery";
+/// The running cluster after a rotation that replaced device 2, from format 4 on.
+pub const ROTATED_DIRECTORY: &str = "rotated";
+/// The backup of device 0 in [`ROTATED_DIRECTORY`].
+pub const BACKUP_FILE: &str = "device0.backup";
 /// The directory of the recovery's coordinator, and the approved plan.
 pub const RESCUE_DIRECTORY: &str = "rescue";
 pub const PLAN_FILE: &str = "plan.proposal";

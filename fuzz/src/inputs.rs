@@ -3,11 +3,13 @@
 
 #![no_main]
 
+mod accounting_rows;
 mod coordinator_files;
-mod error;
 mod file_tree;
-mod gateway_fields;
+mod gateway_calls;
+mod gateway_seeds;
 mod ledger_responses;
+mod peer_transport;
 mod private_files;
 mod recording;
 mod setup_files;
@@ -22,12 +24,15 @@ use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_console::relay;
 use lnquorum_crypto::{PublicIdentity, PublicNonce, SignatureTemplate};
-use lnquorum_gateway::proto;
+use lnquorum_device::commands::approval::edit_limits;
+use lnquorum_device::commands::parse_hex;
 use lnquorum_protocol::{
     Limits, Operation, Request, Response, Settings, StepOutputs, StoredRecord, Transition,
     ValidationContext, run_sign_checks,
 };
-use lnquorum_setup::{CoordinatorConfig, Fingerprint, Name, ProposalFile, VoterConfig};
+use lnquorum_setup::{
+    CoordinatorConfig, Fingerprint, Name, Participant, Passphrase, ProposalFile, VoterConfig,
+};
 use lnquorum_transport::decode_frame;
 use tokio::runtime::Builder;
 
@@ -47,11 +52,12 @@ const RELAY_MESSAGE: u8 = 10;
 const STEP_OUTPUTS: u8 = 11;
 /// The second byte is an index into [`STORED_FORMATS`].
 const STORED_FORMAT: u8 = 12;
+const GATEWAY_CALLS: u8 = 13;
 
 /// A loader, which returns `None` for input that is refused, and the builder of its seeds.
 type StoredFormat = (fn(&[u8]) -> Option<()>, fn() -> Vec<Vec<u8>>);
 
-const STORED_FORMATS: [StoredFormat; 11] = [
+const STORED_FORMATS: [StoredFormat; 12] = [
     (
         coordinator_files::load_step_log,
         coordinator_files::build_step_log_seeds,
@@ -86,12 +92,13 @@ const STORED_FORMATS: [StoredFormat; 11] = [
         coordinator_files::decode_note,
         coordinator_files::build_note_seeds,
     ),
-    (gateway_fields::parse_fields, gateway_fields::build_seeds),
+    (accounting_rows::read_page, accounting_rows::build_seeds),
+    (peer_transport::run_session, peer_transport::build_seeds),
 ];
 
 static RECORDING: LazyLock<Recording> = LazyLock::new(record_channels);
 
-fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
+fuzz_target!(init: { private_files::set_passphrase_variable(); write_seeds() }, |input: &[u8]| match input {
     [PEER_MESSAGE, bytes @ ..] => parse_peer_message(bytes),
     [FRAME, bytes @ ..] => parse_frames(bytes),
     [REQUEST, bytes @ ..] => serve_request(bytes),
@@ -107,6 +114,7 @@ fuzz_target!(init: write_seeds(), |input: &[u8]| match input {
     [STORED_FORMAT, index, bytes @ ..] => {
         STORED_FORMATS.get(usize::from(*index)).and_then(|(load, _)| load(bytes));
     }
+    [GATEWAY_CALLS, bytes @ ..] => drop(gateway_calls::make_calls(bytes)),
     _ => {}
 });
 
@@ -243,7 +251,16 @@ fn parse_text(text: &str) {
         text.parse::<Name>(),
         text.parse::<lnquorum_console::audit::Colluders>(),
         lnquorum_console::parse_devices(text),
+        parse_hex::<32>(text),
+        Participant::check_address(text),
+        Passphrase::new(text.into()),
     );
+    let assignments = Vec::from_iter(text.split(' ').map(String::from));
+    if let Ok(limits) = edit_limits(&Limits::default(), &assignments) {
+        let mut settings = RECORDING.cluster.keys.cluster.manifest().settings.clone();
+        settings.limits = limits;
+        let _ = (settings.limits.validate(), borsh::to_vec(&settings));
+    }
     let _ = (
         toml::from_str::<VoterConfig>(text),
         toml::from_str::<CoordinatorConfig>(text),
@@ -314,6 +331,28 @@ fn write_seeds() {
             .concat()
         }));
     }
+    for text in [
+        "fee_reserve_sat=30000000 allow_anchor_channels=true",
+        "[::1]:9736",
+        "0,2,4",
+        &"a1".repeat(32),
+    ] {
+        seeds.push([&[TEXT], text.as_bytes()].concat());
+    }
+    let valid_calls = gateway_seeds::build_valid_seeds();
+    for (index, seed) in valid_calls.iter().enumerate() {
+        let result = gateway_calls::make_calls(seed);
+        assert!(
+            result.is_ok(),
+            "the gateway refuses seed {index}: {result:?}"
+        );
+    }
+    seeds.extend(
+        (valid_calls
+            .into_iter()
+            .chain(gateway_seeds::build_parsing_seeds()))
+        .map(|seed| [vec![GATEWAY_CALLS], seed].concat()),
+    );
     let settings = &RECORDING.cluster.keys.cluster.manifest().settings;
     seeds.extend([
         build_step_outputs_seed(),

@@ -36,6 +36,15 @@ const MAX_CONCURRENT_CALL_COUNT: u32 = 4096;
 /// A caller gets an HTTP/2 ping this often, and is disconnected if it does not answer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 
+/// For the fuzzer: serves the calls without a listener, until the second value is dropped.
+#[doc(hidden)]
+pub async fn start_service(
+    client: Client,
+    follower: Follower,
+) -> (impl proto::signer_server::Signer, impl Send + Sync) {
+    Service::start(client, follower).await
+}
+
 /// A coordinator with the credentials to serve it.
 pub struct Gateway {
     client: Client,

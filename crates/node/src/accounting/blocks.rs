@@ -17,11 +17,11 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Channel, Phase, Slot, SlotState};
 
 use super::{
-    AccountKind, Entry, EntryKind, HEIGHT_TABLE, OUTPUT_TABLE, Origin, encode_entry, encode_write,
-    read_table,
+    AccountKind, Accounting, Entry, EntryKind, HEIGHT_TABLE, OUTPUT_TABLE, Origin, encode_entry,
+    encode_write, read_table,
 };
 use crate::node::Node;
-use crate::payment_store::Write;
+use crate::payment_store::{PaymentStore, Write};
 
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The top byte of the input's sequence in a BOLT 3 commitment transaction.
@@ -46,9 +46,11 @@ enum Owner {
     SecondStage(Slot),
 }
 
+type Outputs = BTreeMap<Consensus<OutPoint>, Output>;
+
 struct Scanner {
     node: Arc<Node>,
-    outputs: BTreeMap<Consensus<OutPoint>, Output>,
+    outputs: Outputs,
     /// The writes of the current block.
     writes: Vec<Write>,
 }
@@ -56,20 +58,14 @@ struct Scanner {
 /// Records each block that reaches `confirmation_depth`. Fails if the stored state cannot be read.
 pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
     let store = node.accounting.store.clone();
-    let (heights, outputs) = tokio::task::spawn_blocking(move || {
-        (
-            read_table::<(), u32>(&store, HEIGHT_TABLE),
-            read_table(&store, OUTPUT_TABLE),
-        )
-    })
-    .await?;
+    let (height, outputs) = tokio::task::spawn_blocking(move || read_progress(&store)).await??;
     let mut changes = node.follower.subscribe_changes();
     let mut scanner = Scanner {
         node,
-        outputs: outputs?,
+        outputs,
         writes: Vec::new(),
     };
-    let mut height = match heights?.remove(&()) {
+    let mut height = match height {
         Some(height) => height,
         None => scanner.record_opening_balances().await,
     };
@@ -81,6 +77,20 @@ pub(crate) async fn scan_blocks(node: Arc<Node>) -> io::Result<()> {
             return Ok(());
         }
     }
+}
+
+impl Accounting {
+    /// For the fuzzer: decodes the tables that only the block scanner reads.
+    #[doc(hidden)]
+    pub fn check_scanner_tables(&self) -> io::Result<()> {
+        read_progress(&self.store).map(drop)
+    }
+}
+
+/// Returns the last scanned height, and the outputs tracked at it. It blocks on the disk.
+fn read_progress(store: &PaymentStore) -> io::Result<(Option<u32>, Outputs)> {
+    let height = read_table::<(), _>(store, HEIGHT_TABLE)?.remove(&());
+    Ok((height, read_table(store, OUTPUT_TABLE)?))
 }
 
 impl Scanner {

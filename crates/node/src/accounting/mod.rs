@@ -149,10 +149,7 @@ impl Accounting {
     }
 
     /// Commits the queue, and reads the next entries of `request`.
-    pub(crate) async fn read_page(
-        self: &Arc<Self>,
-        request: HistoryRequest,
-    ) -> io::Result<HistoryPage> {
+    pub async fn read_page(self: &Arc<Self>, request: HistoryRequest) -> io::Result<HistoryPage> {
         tokio::spawn(self.clone().commit_queue()).await??;
         let first_key = request.cursor.max(request.from_s.to_be_bytes().to_vec());
         let store = self.store.clone();

@@ -12,7 +12,7 @@ use lnquorum_setup::{
     get_unix_time_s,
 };
 
-pub use self::propose::{ProposalArgs, parse_address};
+pub use self::propose::{ProposalArgs, edit_limits, parse_address};
 
 /// Propose, show, approve or submit an act that takes K device consoles.
 #[derive(clap::Args)]

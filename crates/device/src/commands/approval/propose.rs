@@ -280,7 +280,8 @@ impl KeyChanges {
     }
 }
 
-fn edit_limits(limits: &Limits, assignments: &[String]) -> anyhow::Result<Limits> {
+/// Returns `limits` with each `NAME=VALUE` of `assignments` applied.
+pub fn edit_limits(limits: &Limits, assignments: &[String]) -> anyhow::Result<Limits> {
     let mut limits = limits.clone();
     for assignment in assignments {
         let parsed = assignment

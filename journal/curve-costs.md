@@ -97,3 +97,21 @@ that is the third row, and costs about 180 an update.
 | hashing, scripts, sums of points, the endorsement | | about 120 | |
 
 The rest needs fewer operations, that is other constructions, or a library with vectorized field arithmetic.
+
+## One update, by phase
+
+`update_cost` in microseconds: the best of several runs at 3-of-5, with keyed anchors and no LTO, on one core of a busy AMD EPYC.
+
+| HTLCs in each commitment | 3 | 32 |
+|---|---|---|
+| Build both commitments | 273 | 893 |
+| Term points and terms | 99 | 99 |
+| Check the term list and its point | 123 | 125 |
+| Check the peer's secret | 21 | 21 |
+| Verification nonce | 17 | 18 |
+| Verify the peer's signatures | 162 | 575 |
+| Nonces and signature shares | 274 | 2,028 |
+| **One update** (602 with no HTLC) | **964** | **3,768** |
+| Not included: verify one batch of a voter's votes (39 without AVX-512 IFMA, which needs a build from a checkout) | 24 | 31 |
+| Coordinator: the weighted point | 186 | 186 |
+| Coordinator: combine and verify the shares | 255 | 1,362 |

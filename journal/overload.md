@@ -112,3 +112,11 @@ Two single runs with 120 s of overload, and 1,000 arrivals/s after it. They diff
 - **The backlog cannot be answered in 2 s.** At twice the capacity and 80% goodput, 120 s leave refusals worth 48 s of the whole capacity, less those that merge.
 
 `overload.toml` on a loaded machine, one run each before and after: 1,420 and 542 refusals, and a `recovery_ms` of 1,900 and 900.
+
+## The resulting rules
+
+The steps in flight are limited to what the cluster handles without queueing, plus 100 ms of steps or 256 if more.
+
+- Once a channel has waited `max_mean_step_ms`, new HTLCs go first. The oldest get every eighth admission and the spare capacity, up to half of the total.
+- A forward is refused after waiting 5 s, or a fifth of `max_mean_step_ms` if other work ends its wait.
+- All new forwards and payments fail if steps average `max_mean_step_ms` with 32 in flight, or a quarter of it at twice the limit.

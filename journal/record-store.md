@@ -66,3 +66,8 @@ back synced votes in silence. Three additions close this:
 - A file outside the database counts the synced commits. Syncing it with each commit would double
   the syncs, so it is written after each commit and synced once a second. It can lag but never
   lead, so it raises no false alarm after a power loss.
+
+## Sharing a commit
+
+Votes wait up to 1 ms to share a commit, or 2 ms under high load, and certificates up to 16 ms. The reason is less the `fsync` than the
+attestation: each commit costs every other participant one signature verification.

@@ -62,3 +62,9 @@ the three steps of an update share one write; the voters' reports supply what a 
 change above, and on the 8-core machine, all channels were usable 0.33 to 0.36 s after the node's launch
 with 600 channels, 0.76 s with 2,000 (one run, CPU-bound) and 3.0 s with 20,000 (one run).
 A whole restart with 100,000 channels was not measured here.
+
+## Waiting for a slow device's terms
+
+A point normally does not wait for a slow device. It still waits up to 2 s if a device is distrusted or disputed, or 1 s if a second
+one is absent. Otherwise one liar and one slow device could insert a wrong term. Once a disconnected device returns, the unused points
+that lack its terms are fetched again.

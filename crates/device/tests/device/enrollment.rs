@@ -25,6 +25,8 @@ struct Testbed {
     relay: Console,
     address: String,
     root: TempDir,
+    /// Keeps the port of `address` while the relay restarts.
+    _socket: Option<tokio::net::TcpSocket>,
 }
 
 impl Console {
@@ -87,12 +89,17 @@ impl Console {
 impl Testbed {
     fn start() -> Self {
         let root = TempDir::new().unwrap();
-        let mut relay = Console::start(&root, "setup relay --exchange relay --listen 127.0.0.1:0");
+        let (address, socket) = crate::reserve_address();
+        let mut relay = Console::start(
+            &root,
+            &format!("setup relay --exchange relay --listen {address}"),
+        );
         let address = relay.wait_for_line("listens on");
         Self {
             relay,
             address,
             root,
+            _socket: socket,
         }
     }
 

@@ -69,7 +69,8 @@ pub enum ReceiveError {
 impl From<io::Error> for ReceiveError {
     fn from(error: io::Error) -> Self {
         let denied = rustls::Error::AlertReceived(rustls::AlertDescription::AccessDenied);
-        if error.kind() == io::ErrorKind::UnexpectedEof {
+        // A side that closes with an unread heartbeat sends a reset.
+        if let io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset = error.kind() {
             Self::Closed
         } else if error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&denied) {
             Self::KeyRefused

@@ -81,6 +81,18 @@ async fn frames_up_to_the_limit_travel_both_ways() {
 }
 
 #[tokio::test]
+async fn close_with_unread_bytes_is_reported_as_closed() {
+    let mut fixture = Fixture::new(Limits::default());
+    let (dialed, mut accepted) = fixture.connect_pair().await;
+    accepted.sender.try_send(b"unread").unwrap();
+    // The writer of `accepted` runs meanwhile.
+    assert_delivery(&dialed, &mut accepted, b"read").await;
+    drop(dialed);
+    let result = accepted.receiver.receive().await;
+    assert!(matches!(result, Err(ReceiveError::Closed)), "{result:?}");
+}
+
+#[tokio::test]
 async fn full_queue_applies_backpressure_and_keeps_order() {
     let mut fixture = Fixture::new(Limits {
         max_queued_bytes: 100,

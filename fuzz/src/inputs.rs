@@ -23,7 +23,7 @@ use libfuzzer_sys::fuzz_target;
 use lnquorum_bench::workload::Workload;
 use lnquorum_channel::wire::{ChannelId, Message, NodeKey, Session};
 use lnquorum_console::relay;
-use lnquorum_crypto::{PublicIdentity, PublicNonce, SignatureTemplate};
+use lnquorum_crypto::{Point, PublicIdentity, PublicNonce, SignatureTemplate};
 use lnquorum_device::commands::approval::edit_limits;
 use lnquorum_device::commands::parse_hex;
 use lnquorum_protocol::{
@@ -136,14 +136,13 @@ fn complete_templates(bytes: &[u8]) -> Option<()> {
     Some(())
 }
 
+fn get_valid_point() -> Point {
+    let manifest = RECORDING.cluster.keys.cluster.manifest();
+    manifest.wallet_key.public_key()
+}
+
 fn build_step_outputs_seed() -> Vec<u8> {
-    let point = RECORDING
-        .cluster
-        .keys
-        .cluster
-        .manifest()
-        .wallet_key
-        .public_key();
+    let point = get_valid_point();
     let scalar = [1u8; 32];
     let template = (point, Some((point, scalar)), (point, scalar), scalar, false);
     let shares = Some(Ok::<_, ()>(vec![scalar]));
@@ -311,14 +310,7 @@ fn write_seeds() {
             .values()
             .map(|value| [&[FILE][..], value].concat()),
     );
-    let point = RECORDING
-        .cluster
-        .keys
-        .cluster
-        .manifest()
-        .wallet_key
-        .public_key()
-        .to_compressed();
+    let point = get_valid_point().to_compressed();
     for message_type in (1..=41u16).chain(128..=136) {
         // Every alignment of a run of points, so that some seed has them where the message does.
         seeds.extend((0..33).map(|offset| {

@@ -1,6 +1,6 @@
 //! The reference routing node.
 //!
-//! [`run_node`] starts the node. `docs/node.md` describes its tasks and its configuration.
+//! [`run_node`] starts the node. `docs/node.md` describes its commands and its configuration.
 
 mod accounting;
 mod channel;

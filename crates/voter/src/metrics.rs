@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/monitoring.md` lists them.
+//! Prometheus metrics.
 
 use std::sync::Arc;
 

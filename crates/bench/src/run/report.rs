@@ -17,7 +17,7 @@ use lnquorum_testkit::cluster::{Process, Standby};
 
 const MAX_LISTED_FINDING_COUNT: usize = 20;
 
-/// The figures of one run. `docs/benchmark.md` defines each key.
+/// The figures of one run. `docs/benchmark.md` defines the terms.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub passed: bool,

@@ -1,4 +1,4 @@
-//! The Prometheus metrics of a node, a gateway or a watchtower. `docs/monitoring.md` lists them.
+//! The Prometheus metrics of a node, a gateway or a watchtower.
 
 pub(crate) mod activity;
 mod gauges;

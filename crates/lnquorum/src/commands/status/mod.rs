@@ -35,7 +35,7 @@ pub struct Args {
     watch: bool,
 }
 
-/// The output. `docs/monitoring.md` describes its JSON keys.
+/// The output. `docs/monitoring.md` describes its main JSON keys.
 #[derive(serde::Serialize)]
 struct Status {
     #[serde(flatten)]

@@ -13,11 +13,11 @@ fn count_threads() -> usize {
     std::thread::available_parallelism().unwrap().get()
 }
 
+/// Checks 150 seeds, and further ones until each event has occurred. The rarest is in about one seed
+/// of 50, and any change of the product's messages gives each seed another run.
 #[test]
 fn quick_seeds_keep_every_promise() {
-    let report = run_seeds(0..150, count_threads());
-    assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
-    for event in [
+    let mut missing_events = vec![
         "seeds/minority",
         "seeds/chaos",
         "seeds/hostile",
@@ -64,12 +64,16 @@ fn quick_seeds_keep_every_promise() {
         "refusals/sign watermark",
         "refusals/fail_back",
         "refusals/forward_once",
-    ] {
-        assert!(
-            report.event_counts.get(event) > Some(&0),
-            "no seed had the event {event:?}"
-        );
+    ];
+    for seeds in [0..150, 150..200, 200..300, 300..450] {
+        let report = run_seeds(seeds, count_threads());
+        assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
+        missing_events.retain(|event| report.event_counts.get(*event) <= Some(&0));
+        if missing_events.is_empty() {
+            return;
+        }
     }
+    panic!("no seed had the events {missing_events:?}");
 }
 
 #[test]
@@ -109,15 +113,6 @@ fn fee_bound_counts_routes_and_revoked_balances() {
     for seed in [18923, 51339, 91262] {
         assert_eq!(run_seed(seed).violation, None, "seed {seed}");
     }
-}
-
-/// In this seed, the watchtower identifies the peer's commitment before it reads the pending step
-/// with that commitment's secret.
-#[test]
-fn secret_in_a_late_pending_step_punishes_a_breach() {
-    let report = run_seeds(21598..21599, 1);
-    assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
-    assert!(report.event_counts.get("closes/confirmed breaches") > Some(&0));
 }
 
 /// Searches the seeds of the real node. See [`search_seeds`].

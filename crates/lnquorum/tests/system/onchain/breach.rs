@@ -4,9 +4,13 @@ use std::sync::Arc;
 
 use bitcoin::Transaction;
 use lnquorum_client::Client;
+use lnquorum_crypto::{IdentityKey, Point};
 use lnquorum_ledger::{Follower, FollowerConfig};
-use lnquorum_onchain::{Backend, ClosingType, OnChain, OnChainConfig};
+use lnquorum_onchain::{Backend, ChannelRecord, ClosingType, OnChain, OnChainConfig};
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse};
+use lnquorum_protocol::{
+    CertifiedState, CoordinatorSignature, Operation, RemoteSecret, SignedStep, Step, StepHeader,
+};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior, Resolution};
@@ -129,6 +133,49 @@ async fn second_level_transactions_of_a_breach_are_punished_and_settle_their_for
 /// The peer's `revoke_and_ack` is in flight when the commitment that it revokes confirms.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
+    check_late_secret(
+        OnChainConfig::for_node(),
+        |onchain, certified, _, secret| onchain.add_remote_secret(certified.state.slot, secret),
+    )
+    .await;
+}
+
+/// The node dies before the step with the secret is certified.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_in_a_late_pending_step_is_used_for_the_penalty() {
+    let add_secret = |onchain: &OnChain, certified: &CertifiedState, number, secret| {
+        let step = Step {
+            header: StepHeader {
+                sequence: certified.state.sequence + 1,
+                ..certified.certificate.header
+            },
+            operations: vec![Operation::StoreRemoteSecret {
+                number,
+                secret: RemoteSecret(secret),
+                next_point: Point::from_secret(&secret).unwrap(),
+                proof: None,
+            }],
+        };
+        // The resolver's caller verifies the signature.
+        let identity = IdentityKey::from_seed(&[1; 32]);
+        let signature = CoordinatorSignature {
+            key: identity.public_identity(),
+            attestation: identity.attest(&[0; 32]),
+        };
+        onchain.update_records([ChannelRecord {
+            pending_steps: vec![Arc::new(SignedStep { step, signature })],
+            ..ChannelRecord::new(certified.state.clone())
+        }]);
+    };
+    check_late_secret(OnChainConfig::for_watchtower(), add_secret).await;
+}
+
+/// A resolver with `config` identifies a commitment as unrevoked, and must punish it after
+/// `add_secret`, which gets the resolver's state and the commitment's number and secret.
+async fn check_late_secret(
+    config: OnChainConfig,
+    add_secret: impl Fn(&OnChain, &CertifiedState, u64, [u8; 32]),
+) {
     let mut scenario = Scenario::start(|_| {}).await;
     let client = Client::connect(
         &scenario
@@ -139,8 +186,8 @@ async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
     .await
     .unwrap();
     let summary = scenario.wait_for_channel(scenario.first, |_| true).await;
-    let record = wait_until("the record", async || {
-        Backend::read_record(&client, summary.slot).await.ok()
+    let certified = wait_until("the record", async || {
+        client.read_record(summary.slot).await.ok()?.certified
     })
     .await;
     scenario
@@ -179,16 +226,16 @@ async fn a_secret_that_was_never_certified_is_used_for_the_penalty() {
             ..FollowerConfig::default()
         },
     );
-    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_node());
-    onchain.update_state(record.state);
-    onchain.add_remote_secret(summary.slot, [1; 32]);
+    let (onchain, _) = OnChain::start(Arc::new(client), follower, config);
+    onchain.update_state(certified.state.clone());
+    add_secret(&onchain, &certified, summary.remote_number, [1; 32]);
     assert_eq!(
         wait_until("a status", async || onchain.get_resolution(summary.slot))
             .await
             .closing_type,
         ClosingType::Remote
     );
-    onchain.add_remote_secret(summary.slot, secret);
+    add_secret(&onchain, &certified, summary.remote_number, secret);
     wait_for_penalties(&scenario, &breach).await;
 }
 

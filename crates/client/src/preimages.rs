@@ -144,7 +144,16 @@ impl Client {
     /// Returns the recorded preimages of the incoming HTLCs in all states that the client knows,
     /// from the first `voter_count` voters that respond. Call it after [`Self::list_records`].
     pub async fn list_preimages_from(&self, voter_count: usize) -> Result<RecordedPreimages> {
-        let mut states = self.list_states();
+        self.list_preimages_of(self.list_states(), voter_count)
+            .await
+    }
+
+    /// Like [`Self::list_preimages_from`], for the incoming HTLCs in `states` only.
+    pub async fn list_preimages_of(
+        &self,
+        mut states: Vec<Arc<SlotState>>,
+        voter_count: usize,
+    ) -> Result<RecordedPreimages> {
         states.retain(|state| has_incoming_htlcs(state));
         let reads: Vec<_> = (states.chunks(MAX_PREIMAGE_SLOT_COUNT))
             .map(|states| self.collect_preimages(states, voter_count))

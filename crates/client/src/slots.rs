@@ -38,6 +38,8 @@ pub(crate) struct SlotEntry {
 #[derive(Default)]
 pub(crate) struct SlotData {
     pub certified: Option<Arc<CertifiedState>>,
+    /// Follows from `certified`. A scan of all slots reads it without a cache miss on each state.
+    step_count: u64,
     /// Steps that voters may have voted for. Of those with one sequence number, the first is preferred.
     pub pending_steps: Vec<Step>,
     /// What remains of the pending steps that were fetched apart from a record, with their sources.
@@ -68,9 +70,7 @@ impl SlotData {
 
     /// Returns the number of certified steps, which is the sequence number of the next one.
     pub fn get_step_count(&self) -> u64 {
-        self.certified
-            .as_ref()
-            .map_or(0, |certified| certified.state.sequence + 1)
+        self.step_count
     }
 }
 
@@ -124,6 +124,18 @@ impl SlotTable {
         step_counts
     }
 
+    /// Returns 0 and the first slots of the further pages of `slot_count` slots that cover all
+    /// certified states. Other entries do not count: a lying voter can create one for any slot.
+    pub fn list_page_starts(&self, slot_count: u32) -> Vec<Slot> {
+        let entries = self.entries.read();
+        let find_next = |first_slot: &Slot| {
+            (entries.range(first_slot.checked_add(slot_count)?..))
+                .find(|(_, entry)| entry.data.lock().certified.is_some())
+                .map(|(slot, _)| *slot)
+        };
+        std::iter::successors(Some(0), find_next).collect()
+    }
+
     /// Stores a trusted state, unless the slot is already that far. Returns whether it did.
     pub fn insert_state(&self, certified: Arc<CertifiedState>) -> bool {
         let entry = self.get_or_insert_entry(certified.state.slot);
@@ -136,7 +148,7 @@ impl SlotTable {
                 .retain(|step| step.header.sequence >= step_count);
             data.pending_steps.shrink_to_fit();
             data.oversized_steps = Vec::new();
-            data.certified = Some(certified);
+            (data.certified, data.step_count) = (Some(certified), step_count);
         }
         added_count > 0
     }

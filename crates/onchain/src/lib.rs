@@ -37,7 +37,7 @@ mod withdrawal;
 use std::sync::Arc;
 
 use bitcoin::Txid;
-use lnquorum_client::Client;
+use lnquorum_client::{Client, RecordedPreimages};
 use lnquorum_ledger::Follower;
 use lnquorum_protocol::{Backing, Evidence, RemoteSecret, Slot, SlotState, Ticket};
 use serde::{Deserialize, Serialize};
@@ -256,7 +256,7 @@ impl OnChain {
         self.scheduler.update_record(ChannelRecord::new(state));
     }
 
-    /// Records what the voters have just reported on all channels, finishes the closes that the
+    /// Records what the voters have just reported on all channels that have changed, finishes the closes that the
     /// records show, and checks the deadlines.
     pub fn update_records(&self, records: impl IntoIterator<Item = ChannelRecord>) {
         self.scheduler.update_records(records);
@@ -296,15 +296,19 @@ impl OnChain {
     /// Passes the preimages that a close quorum has recorded to the resolver.
     pub async fn load_preimages(&self, client: &Client) -> Result<(), OnChainError> {
         let voter_count = client.cluster().quorums().close;
-        for (slot, preimages) in client.list_preimages_from(voter_count).await? {
-            for item in preimages {
-                self.add_preimage(slot, item.htlc_id, item.preimage);
-            }
-        }
+        self.add_recorded_preimages(client.list_preimages_from(voter_count).await?);
         if self.scheduler.config.has_current_states {
             self.scheduler.check_deadlines();
         }
         Ok(())
+    }
+
+    fn add_recorded_preimages(&self, recorded: RecordedPreimages) {
+        for (slot, preimages) in recorded {
+            for item in preimages {
+                self.add_preimage(slot, item.htlc_id, item.preimage);
+            }
+        }
     }
 
     /// Returns what a close of `slot` would rescue, if the last attempt found it not worth its fee.

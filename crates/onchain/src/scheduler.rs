@@ -61,6 +61,8 @@ struct Table {
     /// The routes as of the last [`Scheduler::update_records`]. A node has none: it cancels the
     /// tickets that it does not use.
     routes: RouteIndex,
+    /// The slots whose record may have changed since `routes` was updated.
+    unindexed_slots: BTreeSet<Slot>,
 }
 
 /// The order of passes; the lowest is first.
@@ -140,7 +142,7 @@ impl Scheduler {
             self.update_record(record);
         }
         let mut table = self.table.lock();
-        table.routes = RouteIndex::from_records(table.entries.values().map(|entry| &entry.record));
+        table.update_routes();
         table.load_count -= 1;
         self.wakeup.notify_one();
     }
@@ -175,6 +177,9 @@ impl Scheduler {
                 true
             }
         };
+        if !self.config.has_current_states {
+            table.unindexed_slots.insert(slot);
+        }
         if is_changed {
             table.update_min_expiry(slot);
         }
@@ -315,16 +320,31 @@ impl Scheduler {
         self.table.lock().collect_preimages(slot)
     }
 
-    /// Schedules a pass on every channel that is closing or has a spent funding output.
-    fn check_spends(&self) {
+    pub fn count_channels(&self) -> usize {
+        self.table.lock().entries.len()
+    }
+
+    /// Lists the channels that are closing or have a spent funding output.
+    pub fn list_closing_slots(&self) -> BTreeSet<Slot> {
         let spent_outpoints = self.follower.list_spent_outpoints();
-        let slots = {
-            let table = self.table.lock();
-            let spent_slots = (spent_outpoints.into_iter())
-                .flat_map(|spent| table.index.list_funded_slots(spent));
-            BTreeSet::from_iter(spent_slots.chain(table.closing_slots.iter().copied()))
-        };
-        for slot in slots {
+        let table = self.table.lock();
+        let spent_slots =
+            (spent_outpoints.into_iter()).flat_map(|spent| table.index.list_funded_slots(spent));
+        BTreeSet::from_iter(spent_slots.chain(table.closing_slots.iter().copied()))
+    }
+
+    /// Lists a superset of the channels that have reached a deadline at `height`, whichever
+    /// preimages are known.
+    pub fn list_expiring_slots(&self, height: u32) -> BTreeSet<Slot> {
+        let horizon = height.saturating_add(self.backend.get_limits().min_expiry_gap_blocks);
+        let table = self.table.lock();
+        let expiring_slots = table.index.list_expiring_slots(horizon);
+        BTreeSet::from_iter(expiring_slots.chain(table.routes.list_expiring_slots(horizon)))
+    }
+
+    /// Schedules a pass on each of [`Self::list_closing_slots`].
+    fn check_spends(&self) {
+        for slot in self.list_closing_slots() {
             self.schedule_pass(&mut self.table.lock(), slot, CloseReason::FundingSpent);
         }
     }
@@ -332,13 +352,14 @@ impl Scheduler {
     /// Runs a new pass on every closing channel, and returns the number of channels whose pass failed.
     pub async fn resolve_closing_channels(&self) -> u32 {
         self.check_spends();
-        let expected_counts = Vec::from_iter(self.table.lock().entries.iter().filter_map(
-            |(&slot, entry)| {
-                let task = entry.task.as_ref()?;
+        let expected_counts = {
+            let table = self.table.lock();
+            Vec::from_iter(table.closing_slots.iter().filter_map(|&slot| {
+                let task = table.entries.get(&slot)?.task.as_ref()?;
                 let pending_count = u64::from(task.is_due) + u64::from(task.cache.is_none());
                 Some((slot, task.finished_pass_count + pending_count))
-            },
-        ));
+            }))
+        };
         let mut failing_count = 0;
         for (slot, expected_count) in expected_counts {
             loop {
@@ -358,18 +379,16 @@ impl Scheduler {
     /// Starts closing every open channel that has reached a deadline. The records must be current:
     /// an HTLC in an old one may have been settled since.
     pub fn check_deadlines(&self) {
-        let Some(height) = self.follower.get_height() else {
-            return;
-        };
+        if let Some(height) = self.follower.get_height() {
+            self.check_deadlines_at(height);
+        }
+    }
+
+    /// Like [`Self::check_deadlines`], for records that were current at `height`.
+    pub fn check_deadlines_at(&self, height: u32) {
         let limits = self.backend.get_limits();
-        let horizon = height.saturating_add(limits.min_expiry_gap_blocks);
-        let slots = {
-            let table = self.table.lock();
-            let expiring_slots = table.index.list_expiring_slots(horizon);
-            BTreeSet::from_iter(expiring_slots.chain(table.routes.list_expiring_slots(horizon)))
-        };
         // The lock is taken for one channel at a time, so that updates are not delayed.
-        for slot in slots {
+        for slot in self.list_expiring_slots(height) {
             let mut table = self.table.lock();
             if let Some(entry) = table.entries.get(&slot)
                 && entry.task.is_none()
@@ -579,6 +598,15 @@ impl Scheduler {
 }
 
 impl Table {
+    fn update_routes(&mut self) {
+        for slot in std::mem::take(&mut self.unindexed_slots) {
+            let record = &self.entries[&slot].record;
+            let certified = record.state.list_routes().map(|(_, route)| route);
+            let routes = certified.chain(record.pending_routes.iter().copied());
+            self.routes.replace_routes(slot, routes);
+        }
+    }
+
     fn update_min_expiry(&mut self, slot: Slot) {
         if let Some(entry) = self.entries.get_mut(&slot) {
             let min_expiry = compute_min_expiry(&entry.record);

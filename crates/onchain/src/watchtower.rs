@@ -1,13 +1,14 @@
 //! The watchtower: a resolver that learns about channels from the voters alone.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_client::Client;
+use lnquorum_client::{Client, SlotRecord};
 use lnquorum_ledger::{Follower, LedgerView};
-use lnquorum_protocol::WatchtowerPass;
+use lnquorum_protocol::{Slot, WatchtowerPass};
 use tokio::sync::watch;
 
 use crate::budget_file::BudgetFile;
@@ -41,6 +42,7 @@ pub async fn run_watchtower(
         biased;
         never = poll_records(&client, &onchain, poll_interval, &loaded_height) => never,
         never = report_passes(&client, &onchain, receiver, budget_file) => never,
+        never = poll_preimages(&client, &onchain, poll_interval) => never,
     }
 }
 
@@ -79,10 +81,11 @@ async fn poll_records(
     let mut ledger_changes = follower.subscribe_changes();
     let mut reported_channel_count = None;
     let mut is_failing = false;
+    let mut records = BTreeMap::new();
     loop {
         // Without the outputs of the fee reserve, a watchtower can pay for no claim.
         let height = (follower.get_height()).filter(|_| follower.is_balance_known());
-        let result = load_records(client, onchain).await;
+        let result = load_records(client, onchain, &mut records).await;
         if let (Some(height), Ok(_)) = (height, &result) {
             loaded_height.send_replace(height);
         }
@@ -112,20 +115,53 @@ async fn poll_records(
     }
 }
 
-/// Passes every record and recorded preimage to the resolver, and returns the number of channels.
-async fn load_records(client: &Client, onchain: &OnChain) -> Result<usize, OnChainError> {
-    let (records, scheduler) = (client.list_records().await?, &onchain.scheduler);
-    let demands =
-        ShareDemands::from_records(&records, &scheduler.follower, &client.get_settings().limits);
+/// Refreshes `records`, and passes the changed ones to the resolver. Returns the number of channels.
+async fn load_records(
+    client: &Client,
+    onchain: &OnChain,
+    records: &mut BTreeMap<Slot, SlotRecord>,
+) -> Result<usize, OnChainError> {
+    let (scheduler, voter_count) = (&onchain.scheduler, client.cluster().quorums().close);
+    let changed_slots = client.refresh_records(records, voter_count).await?;
+    let all_records = Vec::from_iter(records.values().cloned());
+    let demands = ShareDemands::from_records(
+        &all_records,
+        &scheduler.follower,
+        &client.get_settings().limits,
+    );
     scheduler.wallet.fee_budget.update_shares(&demands).await;
-    let records = records
-        .into_iter()
-        .filter_map(ChannelRecord::from_slot_record);
-    let records: Vec<_> = records
-        .filter(|record| record.state.channel.is_some())
-        .collect();
-    let channel_count = records.len();
-    onchain.update_records(records);
-    onchain.load_preimages(client).await?;
-    Ok(channel_count)
+    let changed_records = changed_slots.iter().filter_map(|slot| records.get(slot));
+    onchain.update_records((changed_records.cloned()).filter_map(ChannelRecord::from_slot_record));
+    load_due_preimages(client, onchain).await?;
+    Ok(scheduler.count_channels())
+}
+
+/// Reads the recorded preimages of the channels that are closing or near a deadline, which are the
+/// only ones that need them, and starts the closes that they require.
+async fn load_due_preimages(client: &Client, onchain: &OnChain) -> Result<(), OnChainError> {
+    let scheduler = &onchain.scheduler;
+    // The records may be outdated at a height that is reached during the read.
+    let height = scheduler.follower.get_height();
+    let mut slots = scheduler.list_closing_slots();
+    slots.extend((height.into_iter()).flat_map(|height| scheduler.list_expiring_slots(height)));
+    let states = Vec::from_iter(slots.into_iter().filter_map(|slot| client.get_state(slot)));
+    let voter_count = client.cluster().quorums().close;
+    let recorded = client.list_preimages_of(states, voter_count).await?;
+    let height = height.filter(|_| !recorded.is_empty());
+    onchain.add_recorded_preimages(recorded);
+    if let Some(height) = height {
+        scheduler.check_deadlines_at(height);
+    }
+    Ok(())
+}
+
+/// Reads all recorded preimages at each `interval`, which restores them on a voter that has lost its
+/// disk. No pass waits for it.
+async fn poll_preimages(client: &Client, onchain: &OnChain, interval: Duration) -> Infallible {
+    loop {
+        tokio::time::sleep(interval).await;
+        if let Err(error) = onchain.load_preimages(client).await {
+            tracing::debug!(%error, "cannot read the recorded preimages; retrying");
+        }
+    }
 }

@@ -4,12 +4,13 @@ mod oversized_steps;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
     Attested, CertifiedState, CloseAuthority, CloseCertificate, CloseRequest, REPORT_SLOT_COUNT,
@@ -18,16 +19,23 @@ use lnquorum_protocol::{
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
+use crate::slots::SlotData;
 use crate::{Client, VersionCandidates};
 
 /// The most pending steps or close certificates that an honest voter reports for one slot.
 const MAX_ITEM_COUNT: usize = 2;
+
+/// The pages that are in flight to one voter. They share its workers with the requests for nonces.
+const MAX_CONCURRENT_PAGE_COUNT: usize = 4;
+
+/// How long the other voters' reads of a range wait for [`Collection::first_reporter`].
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How long a page waits for other voters to confirm an expired amendment in it. Silent voters
 /// must not hold the page up, and the supervisor goes on asking.
@@ -67,9 +75,30 @@ struct ReportedItems {
 /// What the readers of one collection of reports share.
 #[derive(Default)]
 struct Collection {
+    /// They cover all slots, and are read concurrently.
+    ranges: Vec<SlotRange>,
+    /// The voter that is asked first for each range. Voters send only states that the client lacks,
+    /// so the others repeat few of them.
+    first_reporter: Option<VoterIndex>,
     ended: CancellationToken,
     /// The voters that have sent a page since the collection last looked.
     advancing_voters: Mutex<VoterSet>,
+}
+
+/// The slots from one page of certified states up to the next.
+struct SlotRange {
+    slots: RangeInclusive<Slot>,
+    /// Cancelled once one voter's pages of `slots` are merged.
+    merged: CancellationToken,
+}
+
+impl SlotRecord {
+    /// Tells whether the record has the state in `data`, and nothing that a later read can change.
+    fn is_current(&self, data: &SlotData) -> bool {
+        self.pending_steps.is_empty()
+            && data.close_request.is_none()
+            && self.certified.as_ref().map(Arc::as_ptr) == data.certified.as_ref().map(Arc::as_ptr)
+    }
 }
 
 impl ReportedItems {
@@ -159,22 +188,47 @@ impl Client {
     /// Like [`Self::list_records`], from the first `voter_count` voters that respond. With fewer
     /// than a close quorum, the latest states may be missing.
     pub async fn list_records_from(&self, voter_count: usize) -> Result<Vec<SlotRecord>> {
+        let mut records = BTreeMap::new();
+        self.refresh_records(&mut records, voter_count).await?;
+        Ok(records.into_values().collect())
+    }
+
+    /// Brings `records` up to date with the first `voter_count` voters that respond. Returns the
+    /// slots that it has replaced or removed: those with a new state, a pending step in this read or
+    /// the last, a lock or a close request.
+    pub async fn refresh_records(
+        &self,
+        records: &mut BTreeMap<Slot, SlotRecord>,
+        voter_count: usize,
+    ) -> Result<Vec<Slot>> {
         let mut reported = self.collect_reports(voter_count, true).await?;
-        let records = self.compute(reported.len(), move |client| {
-            let entries = client.shared.slots.list_entries().into_iter();
-            let records = entries.map(|(slot, _)| {
-                client.build_record(slot, reported.remove(&slot).unwrap_or_default())
-            });
-            records
-                .filter(|record| record.certified.is_some() || !record.pending_steps.is_empty())
-                .collect()
+        let mut known = std::mem::take(records);
+        let refresh = self.compute(reported.len(), move |client| {
+            let mut changed_slots = Vec::new();
+            for (slot, entry) in client.shared.slots.list_entries() {
+                let items = reported.remove(&slot);
+                let is_current = |record: &SlotRecord| record.is_current(&entry.data.lock());
+                if items.is_none() && known.get(&slot).is_some_and(is_current) {
+                    continue;
+                }
+                let record = client.build_record(slot, items.unwrap_or_default());
+                if record.certified.is_some() || !record.pending_steps.is_empty() {
+                    known.insert(slot, record);
+                } else if known.remove(&slot).is_none() {
+                    continue;
+                }
+                changed_slots.push(slot);
+            }
+            (known, changed_slots)
         });
-        Ok(records.await)
+        let changed_slots;
+        (*records, changed_slots) = refresh.await;
+        Ok(changed_slots)
     }
 
     /// Merges the whole report of `voter`, and returns its slots that have pending steps.
     pub(crate) async fn read_whole_report(&self, voter: VoterIndex) -> Vec<SlotReport> {
-        let reports = self.read_reports(voter, &Collection::default()).await;
+        let reports = self.read_reports(voter, &self.start_collection(None)).await;
         reports.expect("only the end of its collection stops a read")
     }
 
@@ -222,7 +276,7 @@ impl Client {
         voter_count: usize,
         has_timeout: bool,
     ) -> Result<BTreeMap<Slot, ReportedItems>> {
-        let collection = Arc::new(Collection::default());
+        let collection = Arc::new(self.start_collection(self.find_fastest_reporter()));
         let _end_on_return = collection.ended.drop_guard_ref();
         let spawn_reader = |voter| {
             let collection = collection.clone();
@@ -259,6 +313,27 @@ impl Client {
         Ok(reported)
     }
 
+    fn start_collection(&self, first_reporter: Option<VoterIndex>) -> Collection {
+        let first_slots = self.shared.slots.list_page_starts(REPORT_SLOT_COUNT);
+        let last_slots = (first_slots.iter().skip(1).map(|slot| slot - 1)).chain([Slot::MAX]);
+        let ranges = (first_slots.iter().zip(last_slots)).map(|(&first, last)| SlotRange {
+            slots: first..=last,
+            merged: CancellationToken::new(),
+        });
+        Collection {
+            ranges: ranges.collect(),
+            first_reporter,
+            ..Collection::default()
+        }
+    }
+
+    fn find_fastest_reporter(&self) -> Option<VoterIndex> {
+        let now = Instant::now();
+        (self.list_voters().iter())
+            .filter(|&voter| self.can_report(voter) && self.is_responding(voter))
+            .min_by_key(|&voter| self.lock_link(voter).latency.estimate_latency(now))
+    }
+
     /// Returns the result of [`Self::read_reports`], or `None` if the collection ends first. A slow
     /// voter may be the only honest holder of a certified state or a close request, so one read for
     /// each voter goes on after that, and the next collection has what it merges.
@@ -281,10 +356,34 @@ impl Client {
         voter: VoterIndex,
         collection: &Collection,
     ) -> Option<Vec<SlotReport>> {
-        let (mut reports, mut next_slot, mut retry_count) = (Vec::new(), Some(0), 0);
-        while let Some(first_slot) = next_slot {
-            if let Some((page, next)) = self.read_page(voter, first_slot, collection).await {
+        let ranges = collection.ranges.iter();
+        let reads = Vec::from_iter(ranges.map(|range| self.read_range(voter, range, collection)));
+        let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_PAGE_COUNT);
+        let mut reports = Vec::new();
+        while let Some(range_reports) = reads.next().await {
+            reports.extend(range_reports?);
+        }
+        Some(reports)
+    }
+
+    async fn read_range(
+        &self,
+        voter: VoterIndex,
+        SlotRange { slots, merged }: &SlotRange,
+        collection: &Collection,
+    ) -> Option<Vec<SlotReport>> {
+        if collection
+            .first_reporter
+            .is_some_and(|first| first != voter)
+        {
+            timeout(FIRST_REPORT_TIMEOUT, merged.cancelled()).await.ok();
+        }
+        let (mut reports, mut next_slot, mut retry_count) = (Vec::new(), Some(*slots.start()), 0);
+        while let Some(first_slot) = next_slot.filter(|slot| slots.contains(slot)) {
+            if let Some((mut page, next)) = self.read_page(voter, first_slot, collection).await {
                 collection.advancing_voters.lock().insert(voter);
+                // A page can extend into the next range, and a voter must count once for each slot.
+                page.retain(|report| slots.contains(&report.slot));
                 reports.extend(page);
                 next_slot = next;
             } else if collection.ended.is_cancelled() {
@@ -299,6 +398,7 @@ impl Client {
                 sleep(compute_backoff(retry_count)).await;
             }
         }
+        merged.cancel();
         Some(reports)
     }
 

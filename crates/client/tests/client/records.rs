@@ -1,14 +1,17 @@
 //! Reads of the voters' records, when a slow voter or a bad entry stands in the way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_crypto::TermPoints;
 use lnquorum_protocol::{
-    Act, Attested, CoordinatorSignature, MAX_STEP_BYTES, Operation, PointEvidence, Refusal,
-    Request, Response, Settings, SignedStep, Step, StoredRecord, TermStatement, Transition, Vote,
-    VoteRecord, count_encoded_bytes,
+    Act, Attested, Certificate, CoordinatorSignature, MAX_STEP_BYTES, Operation, PointEvidence,
+    REPORT_SLOT_COUNT, Refusal, Report, Request, Response, Settings, SignedStep, Slot, SlotReport,
+    Step, StepHeader, StoredRecord, TermStatement, Transition, Vote, VoteRecord,
+    count_encoded_bytes, hash_operations,
 };
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::channel::{TestChannel, build_offer, derive_peer_point, start_with_channel};
@@ -79,6 +82,159 @@ async fn records_are_listed_despite_an_expired_amendment_and_two_silent_voters()
         .await
         .unwrap();
     assert_eq!(records.last().unwrap().slot, channel.slot);
+}
+
+/// Returns the report of a step that the node has signed for the unused `slot`.
+fn build_pending_report(channel: &TestChannel, cluster: &TestCluster, slot: Slot) -> SlotReport {
+    let operations = vec![Operation::RaiseTicketFloor(0)];
+    let header = StepHeader {
+        slot,
+        operations: hash_operations(&operations),
+        ..(channel
+            .client
+            .get_certified(channel.slot)
+            .unwrap()
+            .certificate)
+            .header
+    };
+    let signature = CoordinatorSignature {
+        key: cluster.node_key.public_identity(),
+        attestation: (cluster.node_key).attest(&cluster.cluster.hash_request(&header)),
+    };
+    let step = Step { header, operations };
+    SlotReport {
+        slot,
+        pending: vec![Arc::new(SignedStep { step, signature })],
+        ..SlotReport::default()
+    }
+}
+
+/// Returns the report of a certified copy of `channel` in `slot`.
+fn build_certified_report(channel: &TestChannel, cluster: &TestCluster, slot: Slot) -> SlotReport {
+    let mut certified = Arc::unwrap_or_clone(channel.client.get_certified(channel.slot).unwrap());
+    Arc::make_mut(&mut certified.state).slot = slot;
+    let Certificate { header, votes } = &mut certified.certificate;
+    (header.slot, header.state) = (slot, certified.state.compute_digest());
+    let digest = cluster.cluster.hash_statement(header);
+    for vote in votes {
+        vote.attestation = cluster.get_identity(vote.voter).attest(&digest);
+    }
+    SlotReport {
+        slot,
+        certified: Some(Arc::new(certified)),
+        ..SlotReport::default()
+    }
+}
+
+/// Has `voter` append `added`, whose slots ascend, to pages of `page_slot_count` slots. Returns the
+/// list of the pages that it sends.
+fn add_reports(
+    cluster: &TestCluster,
+    voter: u8,
+    added: Vec<SlotReport>,
+    page_slot_count: u32,
+) -> Arc<Mutex<Vec<Report>>> {
+    let (identity, shared) = (cluster.get_identity(voter), cluster.cluster.clone());
+    let pages = Arc::new(Mutex::new(Vec::new()));
+    let sent_pages = pages.clone();
+    cluster.set_hook(voter, move |_, mut response| {
+        if let Response::Report(report) = &mut response {
+            let Attested { statement, vote } = Arc::make_mut(report);
+            let first_slot = statement.request.first_slot;
+            for report in added.iter().filter(|report| report.slot >= first_slot) {
+                if report.slot - first_slot >= page_slot_count {
+                    statement.next_slot = Some(report.slot);
+                    break;
+                }
+                statement.slots.push(report.clone());
+            }
+            vote.attestation = identity.attest(&shared.hash_statement(statement));
+            sent_pages.lock().push(statement.clone());
+        }
+        Some(response)
+    });
+    pages
+}
+
+#[tokio::test(start_paused = true)]
+async fn refresh_lists_only_changed_slots_and_reads_known_pages_concurrently() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let other = TestChannel::open(&cluster, &channel.client).await;
+    let round_trip = Duration::from_millis(100);
+    (0..7).for_each(|voter| cluster.lock_host(voter).round_trip = round_trip);
+    let watchtower = cluster.start_watchtower().await;
+    let mut records = BTreeMap::new();
+    let mut refresh_records = async || {
+        // The certificates of the last step reach all voters.
+        sleep(Duration::from_secs(1)).await;
+        let (slots, duration) = measure(watchtower.refresh_records(&mut records, 5)).await;
+        let expected = watchtower.list_records().await.unwrap();
+        assert_eq!(records.len(), expected.len());
+        for (record, expected) in records.values().zip(expected) {
+            assert_eq!(record.certified, expected.certified);
+            assert_eq!(record.pending_steps, expected.pending_steps);
+            assert_eq!(record.close_request, expected.close_request);
+        }
+        (slots.unwrap(), duration)
+    };
+    let (all_slots, _) = refresh_records().await;
+    assert!(all_slots.ends_with(&[channel.slot, other.slot]));
+    assert!(refresh_records().await.0.is_empty());
+    channel.sign_remote(Vec::new()).await.unwrap();
+    assert_eq!(refresh_records().await.0, [channel.slot]);
+
+    let add_to_all = |added: &[SlotReport]| {
+        (0..7).for_each(|voter| {
+            drop(add_reports(
+                &cluster,
+                voter,
+                added.to_vec(),
+                REPORT_SLOT_COUNT,
+            ))
+        })
+    };
+    let pending_slots = [REPORT_SLOT_COUNT - 1, REPORT_SLOT_COUNT + 1];
+    let certified_slots = [REPORT_SLOT_COUNT, 50_000, 90_000];
+    let pending = pending_slots.map(|slot| build_pending_report(&channel, &cluster, slot));
+    let certified = certified_slots.map(|slot| build_certified_report(&channel, &cluster, slot));
+    let mut added = [&pending[..], &certified].concat();
+    added.sort_by_key(|report| report.slot);
+    add_to_all(&added);
+    let added_slots = Vec::from_iter(added.iter().map(|report| report.slot));
+    assert_eq!(refresh_records().await.0, added_slots);
+    let (slots, duration) = refresh_records().await;
+    assert_eq!(slots, pending_slots);
+    assert!(duration < 3 * round_trip, "{duration:?}");
+    add_to_all(&certified);
+    assert_eq!(refresh_records().await.0, pending_slots);
+    assert!(refresh_records().await.0.is_empty());
+
+    other.client.force_close(other.slot).await.unwrap();
+    assert_eq!(refresh_records().await.0, [other.slot]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_voter_sends_each_state_and_a_lying_one_adds_no_page_to_the_others() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let slots = (1..100).map(|index| index * REPORT_SLOT_COUNT);
+    let forged = slots.map(|slot| build_pending_report(&channel, &cluster, slot));
+    add_reports(&cluster, 0, forged.collect(), Slot::MAX);
+    cluster.lock_host(0).round_trip = Duration::ZERO;
+    let pages = Vec::from_iter((1..7).map(|voter| {
+        cluster.lock_host(voter).round_trip = Duration::from_millis(20);
+        add_reports(&cluster, voter, Vec::new(), REPORT_SLOT_COUNT)
+    }));
+    let watchtower = cluster.start_watchtower().await;
+    for _ in 0..2 {
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(watchtower.list_records().await.unwrap().len(), 2 + 99);
+        sleep(Duration::from_secs(1)).await;
+        for pages in &pages {
+            let pages = std::mem::take(&mut *pages.lock());
+            assert_eq!(pages.len(), 1);
+            assert!(pages[0].slots.is_empty());
+        }
+    }
 }
 
 /// Returns a step of 15 MiB that format 2 accepted: an offer, and a revocation with a padded dispute.

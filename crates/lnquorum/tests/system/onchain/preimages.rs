@@ -91,10 +91,12 @@ async fn node_without_the_invoice_settles_the_part_whose_preimage_is_recorded() 
     }
 }
 
-/// The wallet is empty, so the fee reserve pays for the claim.
+/// The wallet is empty, so the fee reserve pays for the claim. Only blocks cause passes.
 #[tokio::test(flavor = "multi_thread")]
 async fn watchtower_claims_the_part_of_a_payment_that_a_lost_node_could_not_settle() {
     let (mut fixture, part, summary, watchtower) = wipe_node_with_unsettled_part().await;
+    let arguments = ["watchtower", "--poll-interval-s=3600"];
+    fixture.cluster.set_command(Process::Watchtower, arguments);
     fixture.cluster.start(Process::Watchtower).unwrap();
     let claim = ExpectedClaim {
         funding_outpoint: summary.funding_outpoint,

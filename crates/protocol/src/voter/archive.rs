@@ -101,7 +101,6 @@ impl Records {
             && let Some(certified) = record.certified.take()
         {
             record.archived = Some(Box::new(ArchivedState {
-                step_count: certified.state.sequence + 1,
                 revoked_count: certified.state.revoked_count,
             }));
             self.archivable_slots.remove(&slot);

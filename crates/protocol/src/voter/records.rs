@@ -364,8 +364,7 @@ impl Records {
             self.archivable_slots.insert(slot);
             self.archived_count -= 1;
         }
-        record.certified = Some(certified);
-        record.reconcile_votes();
+        record.set_certified(certified);
         let added_count = record.count_steps() - step_count;
         if added_count > 0 && record.promise.take().is_some() {
             self.dirty_keys.insert(RecordKey::Promise(slot));

@@ -19,6 +19,8 @@ pub(super) struct VoterSlot {
     /// `None` before the first certificate, and while the state is archived.
     pub certified: Option<Arc<CertifiedState>>,
     pub archived: Option<Box<ArchivedState>>,
+    /// Repeats the state's, because each report reads it for every slot.
+    step_count: u64,
     pub votes: VoteRecord,
     /// For the next sequence number.
     pub promise: Option<Box<PromiseRecord>>,
@@ -28,7 +30,6 @@ pub(super) struct VoterSlot {
 
 /// What stays in memory of a state that is on disk only.
 pub(super) struct ArchivedState {
-    pub step_count: u64,
     pub revoked_count: u64,
 }
 
@@ -102,11 +103,14 @@ pub enum Output {
 impl VoterSlot {
     /// Returns the number of certified steps, which is the sequence number of the next one.
     pub fn count_steps(&self) -> u64 {
-        match (&self.certified, &self.archived) {
-            (Some(certified), _) => certified.state.sequence + 1,
-            (None, Some(archived)) => archived.step_count,
-            (None, None) => 0,
-        }
+        self.step_count
+    }
+
+    /// Makes `certified` the state in memory.
+    pub fn set_certified(&mut self, certified: Arc<CertifiedState>) {
+        self.step_count = certified.state.sequence + 1;
+        self.certified = Some(certified);
+        self.reconcile_votes();
     }
 
     /// Drops the steps that the certified state makes obsolete, and takes over its revocations.

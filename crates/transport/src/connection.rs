@@ -1,8 +1,8 @@
 //! An established connection: a bounded send queue with a writer task, and a frame reader.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::frame::{decode_frame, encode_frame};
+use crate::frame::{decode_frame, encode_frame, encode_header};
 use crate::{Limits, MAX_FRAME_BYTES, PeerKey, ReceiveError, SendError};
 
 /// A buffer that a large frame grew beyond this size is freed once it is empty.
@@ -48,11 +48,19 @@ pub struct FrameReceiver {
 }
 
 struct SendQueue {
-    buffer: Mutex<Vec<u8>>,
+    frames: Mutex<QueuedFrames>,
     max_queued_bytes: usize,
     filled: Notify,
     drained: Notify,
     closed: CancellationToken,
+}
+
+/// The bytes to write: each of `parts`, then `tail`.
+#[derive(Default)]
+struct QueuedFrames {
+    parts: Vec<Vec<u8>>,
+    part_bytes: usize,
+    tail: Vec<u8>,
 }
 
 impl Connection {
@@ -64,7 +72,7 @@ impl Connection {
     ) -> Self {
         let (read_half, write_half) = tokio::io::split(stream);
         let queue = Arc::new(SendQueue {
-            buffer: Mutex::default(),
+            frames: Mutex::default(),
             max_queued_bytes: limits.max_queued_bytes,
             filled: Notify::new(),
             drained: Notify::new(),
@@ -95,20 +103,18 @@ impl Connection {
 impl FrameSender {
     /// Queues one frame without waiting.
     pub fn try_send(&self, payload: &[u8]) -> Result<(), SendError> {
-        if payload.is_empty() || payload.len() > MAX_FRAME_BYTES {
-            return Err(SendError::InvalidLength(payload.len()));
-        }
-        if self.is_closed() {
-            return Err(SendError::Closed);
-        }
-        let mut buffer = self.0.buffer.lock();
-        if buffer.len() >= self.0.max_queued_bytes {
-            return Err(SendError::Full);
-        }
-        encode_frame(payload, &mut buffer);
-        drop(buffer);
-        self.0.filled.notify_one();
-        Ok(())
+        self.try_queue(payload.len(), |frames| {
+            encode_frame(payload, &mut frames.tail)
+        })
+    }
+
+    /// [`Self::try_send`] without a copy of `payload`, which takes a write of its own.
+    pub fn try_send_owned(&self, payload: Vec<u8>) -> Result<(), SendError> {
+        self.try_queue(payload.len(), |frames| {
+            encode_header(payload.len(), &mut frames.tail);
+            frames.part_bytes += frames.tail.len() + payload.len();
+            frames.parts.extend([mem::take(&mut frames.tail), payload]);
+        })
     }
 
     /// Queues one frame, waiting while the queue is full. Cancel safe.
@@ -130,6 +136,27 @@ impl FrameSender {
     /// Whether the connection has ended.
     pub fn is_closed(&self) -> bool {
         self.0.closed.is_cancelled()
+    }
+
+    fn try_queue(
+        &self,
+        payload_length: usize,
+        push_frame: impl FnOnce(&mut QueuedFrames),
+    ) -> Result<(), SendError> {
+        if !(1..=MAX_FRAME_BYTES).contains(&payload_length) {
+            return Err(SendError::InvalidLength(payload_length));
+        }
+        if self.is_closed() {
+            return Err(SendError::Closed);
+        }
+        let mut frames = self.0.frames.lock();
+        if frames.part_bytes + frames.tail.len() >= self.0.max_queued_bytes {
+            return Err(SendError::Full);
+        }
+        push_frame(&mut frames);
+        drop(frames);
+        self.0.filled.notify_one();
+        Ok(())
     }
 }
 
@@ -187,7 +214,7 @@ impl FrameReceiver {
         if byte_count == 0 {
             return Err(ReceiveError::Closed);
         }
-        self.silence.send_if_modified(std::mem::take);
+        self.silence.send_if_modified(mem::take);
         self.idle_deadline = Instant::now() + self.idle_timeout;
         Ok(())
     }
@@ -214,19 +241,23 @@ impl SendQueue {
         let mut heartbeat = tokio::time::interval(heartbeat_interval);
         heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         heartbeat.reset();
-        let mut frames = Vec::new();
+        let mut frames = QueuedFrames::default();
         loop {
             tokio::select! {
                 () = self.filled.notified() => {
-                    std::mem::swap(&mut frames, &mut *self.buffer.lock());
+                    mem::swap(&mut frames, &mut *self.frames.lock());
                     self.drained.notify_waiters();
                 }
-                _ = heartbeat.tick() => encode_frame(&[], &mut frames),
+                _ = heartbeat.tick() => encode_frame(&[], &mut frames.tail),
             }
-            stream.write_all(&frames).await?;
+            for part in frames.parts.drain(..) {
+                stream.write_all(&part).await?;
+            }
+            stream.write_all(&frames.tail).await?;
             stream.flush().await?;
-            frames.clear();
-            frames.shrink_to(RETAINED_BUFFER_BYTES);
+            frames.part_bytes = 0;
+            frames.tail.clear();
+            frames.tail.shrink_to(RETAINED_BUFFER_BYTES);
         }
     }
 }

@@ -34,9 +34,14 @@ pub fn decode_frame(buffer: &mut BytesMut) -> Result<Option<Bytes>, ReceiveError
 /// Appends a frame to `buffer`. `payload` must not exceed `MAX_FRAME_BYTES`.
 pub(crate) fn encode_frame(payload: &[u8], buffer: &mut Vec<u8>) {
     buffer.reserve(HEADER_BYTES + payload.len());
-    buffer.push(FRAME_VERSION);
-    buffer.extend_from_slice(&(payload.len() as u32).to_be_bytes());
+    encode_header(payload.len(), buffer);
     buffer.extend_from_slice(payload);
+}
+
+/// Appends the part of a frame that precedes its payload to `buffer`.
+pub(crate) fn encode_header(payload_length: usize, buffer: &mut Vec<u8>) {
+    buffer.push(FRAME_VERSION);
+    buffer.extend_from_slice(&(payload_length as u32).to_be_bytes());
 }
 
 #[cfg(test)]

@@ -1,11 +1,11 @@
 //! One connection. Each frame is the Borsh encoding of `Vec<(u64, Request)>` or of
 //! `Vec<(u64, Response)>`, where the number is an id that the requester chooses.
 
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{InvalidRequest, Refusal, Request, Response};
+use lnquorum_protocol::{InvalidRequest, Refusal, Request, Response, count_encoded_bytes};
 use lnquorum_transport::{FrameReceiver, FrameSender, MAX_FRAME_BYTES, ReceiveError, SendError};
 use tokio::sync::Semaphore;
 
@@ -18,7 +18,7 @@ pub(crate) const BUDGET_BYTES: usize = MAX_FRAME_BYTES + (1 << 20);
 /// What each request costs in addition, which limits a key to about 4,000 requests.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 const COUNT_BYTES: usize = size_of::<u32>();
-/// A frame is sent early at this size, to bound the buffer.
+/// A frame is sent early at this size, to bound the buffer, and is not copied.
 const FLUSH_BYTES: usize = 256 << 10;
 
 /// Why a connection ended.
@@ -115,6 +115,10 @@ impl ResponseFrame {
     /// Adds a response. One that fits no frame is replaced by a refusal.
     pub(crate) fn push_response(&mut self, id: u64, response: &Response, sender: &FrameSender) {
         let start = self.bytes.len();
+        if matches!(response, Response::Report(_) | Response::OwnRecords(_)) {
+            // Doubling the buffer up to a page's size would touch twice the memory.
+            (self.bytes).reserve_exact(count_encoded_bytes(&(id, response)).min(MAX_FRAME_BYTES));
+        }
         let result = (id, response).serialize(&mut self.bytes);
         if result.is_ok() && self.bytes.len() <= MAX_FRAME_BYTES {
             self.response_count += 1;
@@ -141,7 +145,12 @@ impl ResponseFrame {
             return;
         }
         self.bytes[..COUNT_BYTES].copy_from_slice(&self.response_count.to_le_bytes());
-        if sender.try_send(&self.bytes) == Err(SendError::Full) {
+        let result = if self.bytes.len() >= FLUSH_BYTES {
+            sender.try_send_owned(mem::replace(&mut self.bytes, vec![0; COUNT_BYTES]))
+        } else {
+            sender.try_send(&self.bytes)
+        };
+        if result == Err(SendError::Full) {
             tracing::warn!("closing a connection whose send queue is full");
             sender.close();
         }

@@ -113,6 +113,39 @@ async fn full_queue_applies_backpressure_and_keeps_order() {
 }
 
 #[tokio::test]
+async fn owned_frames_keep_their_order_and_count_against_the_queue_limit() {
+    let mut fixture = Fixture::new(Limits {
+        max_queued_bytes: 1000,
+        ..Limits::default()
+    });
+    let (
+        Connection {
+            sender,
+            receiver: _receiver,
+            ..
+        },
+        mut accepted,
+    ) = fixture.connect_pair().await;
+    assert_eq!(
+        sender.try_send_owned(vec![]),
+        Err(SendError::InvalidLength(0))
+    );
+    // The writer alternates between two buffers, and runs only while this task waits.
+    for _ in 0..3 {
+        sender.try_send(&[0; 200]).unwrap();
+        sender.try_send_owned(vec![1; 200]).unwrap();
+        sender.try_send_owned(vec![2; 200]).unwrap();
+        sender.try_send(&[3; 200]).unwrap();
+        sender.try_send_owned(vec![4; 200]).unwrap();
+        assert_eq!(sender.try_send(&[5]), Err(SendError::Full));
+        assert_eq!(sender.try_send_owned(vec![5]), Err(SendError::Full));
+        for index in 0..5 {
+            assert_eq!(accepted.receiver.receive().await.unwrap()[..], [index; 200]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn unknown_keys_are_refused_on_both_sides() {
     let fixture = Fixture::new(Limits::default());
     let unknown = Endpoint::new(&[3; 32], [fixture.server.public_key()]);

@@ -1,6 +1,7 @@
 //! Makes whole gateway calls on a real client, and real voters with two channels.
 
 use std::cell::RefCell;
+use std::mem::ManuallyDrop;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -32,8 +33,10 @@ const MAX_CALL_COUNT: usize = 4;
 pub static RECORDING: LazyLock<GatewayRecording> = LazyLock::new(record_gateway_state);
 
 thread_local! {
-    /// The gateway of the last input, if none of its calls has had an effect.
-    static UNCHANGED_GATEWAY: RefCell<Option<Gateway>> = const { RefCell::new(None) };
+    /// The gateway of the last input, if none of its calls has had an effect. It is not dropped
+    /// at exit, when tokio's own thread-local state is gone.
+    static UNCHANGED_GATEWAY: RefCell<Option<ManuallyDrop<Gateway>>> =
+        const { RefCell::new(None) };
 }
 
 /// The fuzzer's input. Each call is the index of a method, and then its request.
@@ -57,7 +60,9 @@ struct ReadOnlyLedger(Ledger);
 /// Returns the first error, after all calls.
 pub fn make_calls(bytes: &[u8]) -> CallResult {
     let calls = decode_message::<CallList>(bytes)?.calls;
-    let gateway = UNCHANGED_GATEWAY.take().unwrap_or_else(Gateway::start);
+    let gateway = UNCHANGED_GATEWAY
+        .take()
+        .map_or_else(Gateway::start, ManuallyDrop::into_inner);
     let results: Vec<_> = (calls.iter().take(MAX_CALL_COUNT))
         .filter_map(|call| call.split_first())
         .map(|(&index, bytes)| gateway.runtime.block_on((gateway.make_call)(index, bytes)))
@@ -67,7 +72,7 @@ pub fn make_calls(bytes: &[u8]) -> CallResult {
         matches!(code, Err(Code::InvalidArgument | Code::FailedPrecondition))
     };
     if results.iter().all(has_no_effect) {
-        UNCHANGED_GATEWAY.set(Some(gateway));
+        UNCHANGED_GATEWAY.set(Some(ManuallyDrop::new(gateway)));
     }
     results.into_iter().collect()
 }

@@ -19,11 +19,6 @@ use self::window::StepWindow;
 /// long step has not waited in a queue, and refusing work would not shorten it.
 const MEAN_STEP_COUNT: u32 = 32;
 
-/// How long the HTLC of an admitted channel may have waited and still be forwarded. The refusal of an
-/// older one shares the updates of the channel's new HTLC. Its forward would need updates on another
-/// channel, and so multiply the load after an overload has ended.
-const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(5);
-
 /// How much longer than a pause its backlog may take, because every channel first needs new points.
 const CATCH_UP_MARGIN: Duration = Duration::from_secs(2);
 
@@ -202,7 +197,7 @@ impl AdmissionTicket {
         let state = self.load.state.lock();
         match state.queue.contains(self.id) {
             true => state.queue.get_timeout(),
-            false => MAX_ADMISSION_DELAY.max(self.load.max_mean_duration),
+            false => state.queue.get_max_delay(),
         }
     }
 }
@@ -307,7 +302,7 @@ mod tests {
         tokio::time::advance(delay).await;
         assert!(ticket.get_timeout() < delay);
         drop(guards);
-        assert_eq!(ticket.get_timeout(), MAX_ADMISSION_DELAY);
+        assert_eq!(ticket.get_timeout(), Duration::from_secs(5));
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,11 @@ const BACKLOG_TIMEOUT_DIVISOR: u32 = 5;
 /// With a backlog, at least one of this many admissions goes to the channel that has waited longest.
 const ADMISSIONS_PER_OLDEST_CHANNEL: u32 = 8;
 
+/// How long the HTLC of an admitted channel may have waited and still be forwarded. The refusal of an
+/// older one shares the updates of the channel's new HTLC. Its forward would need updates on another
+/// channel, and so multiply the load after an overload has ended.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(5);
+
 /// First in, first out, until a channel has waited longer than the timeout. From then until the
 /// queue is empty it has a backlog, which new HTLCs overtake, so that the backlog does not delay
 /// the traffic after an overload.
@@ -65,6 +70,11 @@ impl<T> AdmissionQueue<T> {
         }
     }
 
+    /// Returns [`MAX_ADMISSION_DELAY`], or the timeout if that is longer.
+    pub fn get_max_delay(&self) -> Duration {
+        MAX_ADMISSION_DELAY.max(self.timeout)
+    }
+
     /// Appends a channel whose newest HTLC arrived at `last_add_at`, and returns its id.
     pub fn push(&mut self, value: T, last_add_at: Instant, now: Instant) -> u64 {
         let id = self.next_id;
@@ -98,6 +108,8 @@ impl<T> AdmissionQueue<T> {
     }
 
     /// Removes the next channel to admit. If no HTLC is new, it does so only if `allows_background`.
+    /// A channel that can still forward then comes first, or a short stall would put its HTLC behind
+    /// the whole backlog.
     pub fn pop(&mut self, allows_background: bool, now: Instant) -> Option<T> {
         let (&oldest_id, oldest) = self.entries.first_key_value()?;
         self.has_backlog |= now - oldest.queued_at > self.timeout;
@@ -105,15 +117,17 @@ impl<T> AdmissionQueue<T> {
             return self.remove(oldest_id);
         }
         let &(last_add_at, newest_id) = self.add_times.last()?;
-        let has_new_htlc = now - last_add_at < self.get_timeout();
-        if has_new_htlc && self.overtaking_count + 1 < ADMISSIONS_PER_OLDEST_CHANNEL {
+        let delay = now - last_add_at;
+        if delay >= self.get_timeout() && !allows_background {
+            None
+        } else if delay < self.get_max_delay()
+            && self.overtaking_count + 1 < ADMISSIONS_PER_OLDEST_CHANNEL
+        {
             self.overtaking_count += 1;
             self.remove(newest_id)
-        } else if has_new_htlc || allows_background {
+        } else {
             self.overtaking_count = 0;
             self.remove(oldest_id)
-        } else {
-            None
         }
     }
 }
@@ -146,7 +160,7 @@ mod tests {
     #[test]
     fn new_htlcs_overtake_a_backlog_without_starving_it() {
         let start = Instant::now();
-        let (mut queue, now) = (build_queue(14, start), start + 2 * TIMEOUT);
+        let (mut queue, now) = (build_queue(14, start), start + MAX_ADMISSION_DELAY);
         queue.push(14, now, now);
         (5..14).for_each(|id| assert!(queue.set_last_add_time(id, now)));
         assert_eq!(
@@ -157,5 +171,15 @@ mod tests {
         assert!(!queue.set_last_add_time(8, now));
         assert_eq!(pop_all(&mut queue, true, now), [1, 2, 3, 4]);
         assert_eq!(queue.get_timeout(), TIMEOUT);
+    }
+
+    #[test]
+    fn htlc_that_missed_its_admission_is_forwarded_before_the_backlog_is_refused() {
+        let start = Instant::now();
+        let (mut queue, add_time) = (build_queue(3, start), start + MAX_ADMISSION_DELAY);
+        queue.push(3, add_time, add_time);
+        let now = add_time + 2 * TIMEOUT;
+        assert_eq!(queue.pop(false, now), None);
+        assert_eq!(pop_all(&mut queue, true, now), [3, 0, 1, 2]);
     }
 }

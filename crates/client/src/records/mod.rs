@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
+use crate::links::latency::add_tolerance;
 use crate::slots::SlotData;
 use crate::{Client, VersionCandidates};
 
@@ -276,7 +277,7 @@ impl Client {
         voter_count: usize,
         has_timeout: bool,
     ) -> Result<BTreeMap<Slot, ReportedItems>> {
-        let collection = Arc::new(self.start_collection(self.find_fastest_reporter()));
+        let collection = Arc::new(self.start_collection(self.select_first_reporter()));
         let _end_on_return = collection.ended.drop_guard_ref();
         let spawn_reader = |voter| {
             let collection = collection.clone();
@@ -327,11 +328,19 @@ impl Client {
         }
     }
 
-    fn find_fastest_reporter(&self) -> Option<VoterIndex> {
+    /// Returns the fastest witness that is not slow, since it has the least work, or else the fastest voter.
+    fn select_first_reporter(&self) -> Option<VoterIndex> {
         let now = Instant::now();
-        (self.list_voters().iter())
-            .filter(|&voter| self.can_report(voter) && self.is_responding(voter))
-            .min_by_key(|&voter| self.lock_link(voter).latency.estimate_latency(now))
+        let mut reporters = Vec::from_iter(
+            (self.list_voters().iter())
+                .filter(|&voter| self.can_report(voter) && self.is_responding(voter))
+                .map(|voter| (self.lock_link(voter).latency.estimate_latency(now), voter)),
+        );
+        reporters.sort_unstable();
+        let max_latency = add_tolerance(reporters.first()?.0);
+        (reporters.into_iter())
+            .filter_map(|(latency, voter)| (latency <= max_latency).then_some(voter))
+            .min_by_key(|&voter| self.cluster().is_device(voter))
     }
 
     /// Returns the result of [`Self::read_reports`], or `None` if the collection ends first. A slow

@@ -214,14 +214,14 @@ async fn refresh_lists_only_changed_slots_and_reads_known_pages_concurrently() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_voter_sends_each_state_and_a_lying_one_adds_no_page_to_the_others() {
+async fn one_witness_sends_each_state_and_a_lying_one_adds_no_page_to_the_others() {
     let (cluster, _, channel) = start_with_channel(2).await;
     let slots = (1..100).map(|index| index * REPORT_SLOT_COUNT);
     let forged = slots.map(|slot| build_pending_report(&channel, &cluster, slot));
-    add_reports(&cluster, 0, forged.collect(), Slot::MAX);
-    cluster.lock_host(0).round_trip = Duration::ZERO;
-    let pages = Vec::from_iter((1..7).map(|voter| {
-        cluster.lock_host(voter).round_trip = Duration::from_millis(20);
+    add_reports(&cluster, 6, forged.collect(), Slot::MAX);
+    cluster.lock_host(6).round_trip = Duration::from_millis(40);
+    let pages = Vec::from_iter((0..6).map(|voter| {
+        cluster.lock_host(voter).round_trip = Duration::from_millis(10) * voter.into();
         add_reports(&cluster, voter, Vec::new(), REPORT_SLOT_COUNT)
     }));
     let watchtower = cluster.start_watchtower().await;

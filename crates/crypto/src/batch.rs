@@ -101,9 +101,10 @@ fn verify_equations(equations: &[PointEquation]) -> bool {
         keys.iter()
             .map(|(key, factor)| (key.to_projective(), *factor)),
     );
-    // As a summand, the generator shares the doublings of the others.
-    summands.push((ProjectivePoint::GENERATOR, generator_factor));
-    ProjectivePoint::lincomb_vartime(summands.as_slice()) == first.nonce.to_projective()
+    // The generator's table is faster than one more summand. Its only error is a sum at infinity.
+    let expected = (first.nonce.add_generator_multiple(&-generator_factor))
+        .map_or(ProjectivePoint::IDENTITY, Point::to_projective);
+    ProjectivePoint::lincomb_vartime(summands.as_slice()) == expected
 }
 
 /// Returns 1, then 127-bit coefficients that depend on every value in `equations`. `k256` splits a
@@ -127,4 +128,27 @@ fn derive_coefficients(equations: &[PointEquation]) -> impl Iterator<Item = Scal
         stream.fill(&mut bytes);
         Scalar::from(u128::from_le_bytes(bytes) >> 1)
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::point::derive_point;
+
+    #[test]
+    fn nonce_that_equals_the_generator_term_needs_the_other_terms_to_cancel() {
+        let [secret, one] = [Scalar::from(7u32), Scalar::ONE];
+        let key = derive_point(&Scalar::from(11u32));
+        let verify = |second_factor| {
+            let equation = PointEquation {
+                nonce: derive_point(&secret),
+                generator_factor: secret,
+                key: (key, one),
+                second_nonce: Some((key, second_factor)),
+            };
+            equation.verify()
+        };
+        assert!(verify(-one));
+        assert!(!verify(one));
+    }
 }

@@ -12,6 +12,7 @@ pub mod ballots;
 pub mod decisions;
 pub mod forwards;
 pub mod rotation;
+pub mod rotation_votes;
 pub mod timeouts;
 
 mod config;

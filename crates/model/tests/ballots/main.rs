@@ -8,6 +8,7 @@ mod forwards;
 mod instances;
 mod large;
 mod rotation;
+mod rotation_votes;
 mod timeouts;
 
 use std::fmt::Debug;

@@ -12,7 +12,7 @@ use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::steps::driver::StepDriver;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Client {
     /// Finishes every pending step, waits until all voters but the `replaced` ones have all states,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lnquorum_setup::rotation::PauseRequest;
+use lnquorum_setup::rotation::{PauseRequest, is_rotating};
 use lnquorum_setup::{KeyFile, MANIFEST_FILE, ManifestFile};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
@@ -15,7 +15,8 @@ use tokio::sync::SetOnce;
 use crate::process::listen_for_shutdown;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const PAUSED_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval during a rotation, in which it adds to the pause.
+const ROTATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long the tasks of one run may take to release their sockets and stores.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -93,7 +94,7 @@ pub fn run_with_roster_switches<F: Future<Output = bool> + Send>(
             if shutdown.initialized() {
                 return Ok(());
             }
-            std::thread::sleep(PAUSED_POLL_INTERVAL);
+            std::thread::sleep(ROTATION_POLL_INTERVAL);
         }
         keys = reload_keys()?;
     }
@@ -123,7 +124,11 @@ fn wait_for_rotation(directory: PathBuf) -> impl Future<Output = ()> {
             {
                 return;
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
+            let interval = match is_rotating(&directory) {
+                true => ROTATION_POLL_INTERVAL,
+                false => POLL_INTERVAL,
+            };
+            tokio::time::sleep(interval).await;
         }
     }
 }

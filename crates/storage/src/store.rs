@@ -114,14 +114,19 @@ impl Store {
         Ok(())
     }
 
+    /// Moves the journal's records into the table, which closing the store would otherwise do.
+    /// Commits continue meanwhile.
+    pub fn flush_journal(&self) -> Result<()> {
+        let state = &self.state;
+        let applied_count = state.applied_count.load(Ordering::Acquire);
+        state.poison_on_error(|| state.records.flush_segments(applied_count))
+    }
+
     /// Durably removes from all files each record value that a finished commit has replaced or
     /// deleted. It rewrites every record, and holds a copy of them in memory meanwhile.
     pub fn erase_superseded_records(&self) -> Result<()> {
-        let state = &self.state;
-        state.poison_on_error(|| {
-            (state.records).flush_segments(state.applied_count.load(Ordering::Acquire))?;
-            state.records.erase_deleted_rows()
-        })
+        self.flush_journal()?;
+        (self.state).poison_on_error(|| self.state.records.erase_deleted_rows())
     }
 
     /// Reads one record. It waits while a segment is being retired.

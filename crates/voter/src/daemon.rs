@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::clock::Clock;
 use crate::committer::{run_committer, sync_writes};
+use crate::erasure::run_rotation_maintenance;
 use crate::history::{StoreReader, run_history_maintenance};
 use crate::metrics::{Metrics, serve_metrics};
 use crate::network::Network;
@@ -38,6 +40,7 @@ pub async fn run_voter(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), VoterError> {
     let (name, config) = (directory.name, directory.config.clone());
+    let path = directory.data_directory.with_file_name("");
     let background = BackgroundRuntime::start()?;
     let service = Arc::new(load_service(directory, Box::new(interceptor), &background)?);
     sync_writes(&service)?;
@@ -46,10 +49,11 @@ pub async fn run_voter(
     let mut threads = Threads {
         service: service.clone(),
         handles: Vec::new(),
-        maintenance_stop: None,
+        maintenance_stops: Vec::new(),
         failure_sender,
     };
     threads.start(
+        path,
         config
             .worker_count
             .map_or_else(get_default_worker_count, |count| count.get().into()),
@@ -203,13 +207,13 @@ async fn watch_status(service: Arc<Service>) {
 struct Threads {
     service: Arc<Service>,
     handles: Vec<JoinHandle<()>>,
-    /// Dropping it stops the history's maintenance thread.
-    maintenance_stop: Option<std::sync::mpsc::SyncSender<()>>,
+    /// Dropping them stops the maintenance threads.
+    maintenance_stops: Vec<std::sync::mpsc::SyncSender<()>>,
     failure_sender: mpsc::Sender<VoterError>,
 }
 
 impl Threads {
-    fn start(&mut self, worker_count: usize) -> Result<(), VoterError> {
+    fn start(&mut self, directory: PathBuf, worker_count: usize) -> Result<(), VoterError> {
         self.spawn("commit", run_committer)?;
         for _ in 0..worker_count {
             self.spawn("worker", |service| {
@@ -223,7 +227,12 @@ impl Threads {
             run_worker(service, &service.history_jobs)
         })?;
         let (stop_sender, stop) = std::sync::mpsc::sync_channel(0);
-        self.maintenance_stop = Some(stop_sender);
+        self.maintenance_stops.push(stop_sender);
+        self.spawn("rotation", move |service| {
+            run_rotation_maintenance(&directory, &service.store, &stop)
+        })?;
+        let (stop_sender, stop) = std::sync::mpsc::sync_channel(0);
+        self.maintenance_stops.push(stop_sender);
         self.spawn("maintenance", move |service| {
             run_history_maintenance(service, &stop)
         })
@@ -254,7 +263,7 @@ impl Drop for Threads {
         self.service.update_jobs.close();
         self.service.bulk_jobs.close();
         self.service.history_jobs.close();
-        self.maintenance_stop = None;
+        self.maintenance_stops.clear();
         self.service.replies.close();
         self.handles
             .drain(..)

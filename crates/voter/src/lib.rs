@@ -8,6 +8,7 @@
 mod clock;
 mod committer;
 mod daemon;
+mod erasure;
 mod error;
 mod fair_queue;
 mod history;

@@ -12,14 +12,18 @@ use lnquorum_setup::{
     DATA_DIRECTORY, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError,
     VoterDirectory,
 };
-use lnquorum_storage::{Batch, StorageError, Store};
+use lnquorum_storage::{Batch, StorageError, Store, is_locked};
 
 use crate::VoterError;
+use crate::erasure::{erase_if_requested, is_erasure_requested, request_erasure};
 use crate::records::{RECORD_TABLE, STORE_DIRECTORY, build_batch, create_voter};
 
 /// How long a running voter may take to close its store.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a paused voter may take to open its store again.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const ERASURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A voter in a rotation. If it runs, it is paused from its seal until this value is dropped, so
 /// that it cannot vote between its seal and its signature.
@@ -31,6 +35,8 @@ pub struct StoppedVoter {
     /// The records under the old keys, once they are loaded.
     old_voter: Option<Voter>,
     handover: Option<Handover>,
+    /// Whether a process had the store open before the pause.
+    was_running: bool,
 }
 
 impl StoppedVoter {
@@ -46,11 +52,12 @@ impl StoppedVoter {
             store: None,
             old_voter: None,
             handover: None,
+            was_running: false,
         })
     }
 
     /// Takes every step that the files in the exchange directory allow. Once it is complete, the
-    /// voter has its new keys. `carriers` is as in [`Handover::open`].
+    /// voter has its new keys, and [`Self::finish_erasure`] follows. `carriers` is as in [`Handover::open`].
     pub fn switch_keys(&mut self, carriers: Option<DeviceSet>) -> Result<Progress, VoterError> {
         let progress = match find_decided_manifest(&self.directory)? {
             Some(manifest) => Progress::Complete(Box::new(manifest)),
@@ -61,6 +68,23 @@ impl StoppedVoter {
             install_rotation(&self.directory, manifest)?;
         }
         Ok(progress)
+    }
+
+    /// Ends the pause, and returns once the store has no term of the old keys. A running voter erases
+    /// them while it votes. After a crash, its next start does.
+    pub fn finish_erasure(mut self) -> Result<(), VoterError> {
+        if self.was_running {
+            self.store = None;
+            let deadline = Instant::now() + RESTART_TIMEOUT;
+            while Instant::now() < deadline || is_locked(&self.get_store_directory()) {
+                if !is_erasure_requested(&self.directory)? {
+                    return Ok(());
+                }
+                std::thread::sleep(ERASURE_POLL_INTERVAL);
+            }
+        }
+        let store = self.lock_store()?;
+        erase_if_requested(&self.directory, &store)
     }
 
     /// See [`abort_rotation`].
@@ -74,14 +98,19 @@ impl StoppedVoter {
         self.store.is_some()
     }
 
+    fn get_store_directory(&self) -> PathBuf {
+        self.directory.join(DATA_DIRECTORY).join(STORE_DIRECTORY)
+    }
+
     fn lock_store(&mut self) -> Result<Store, VoterError> {
         if let Some((store, _)) = &self.store {
             return Ok(store.clone());
         }
         let (pause, started_at) = (PauseRequest::acquire(&self.directory)?, Instant::now());
         loop {
-            match Store::open(self.directory.join(DATA_DIRECTORY).join(STORE_DIRECTORY)) {
+            match Store::open(self.get_store_directory()) {
                 Err(StorageError::Locked(_)) if started_at.elapsed() < PAUSE_TIMEOUT => {
+                    self.was_running = true;
                     std::thread::sleep(LOCK_RETRY_INTERVAL)
                 }
                 store => return Ok(self.store.insert((store?, pause)).0.clone()),
@@ -119,7 +148,9 @@ impl StoppedVoter {
         if !manifest_path.exists() {
             let (key, value) = StoredRecord::LostState(true).encode();
             batch.put(RECORD_TABLE, key, value);
-        } else if ManifestFile::load(&manifest_path)?.roster != decided.roster {
+        } else if ManifestFile::read_fingerprint(&manifest_path)?
+            != decided.roster.compute_fingerprint()
+        {
             let voter = match self.old_voter.take() {
                 Some(voter) => voter,
                 None => {
@@ -134,8 +165,7 @@ impl StoppedVoter {
             batch = build_batch(voter.take_writes());
         }
         store.commit(batch)?;
-        // Superseded records have terms of the old keys, also for commitments that are not revoked.
-        Ok(store.erase_superseded_records()?)
+        request_erasure(&self.directory)
     }
 }
 

@@ -12,7 +12,7 @@ use lnquorum_voter::StoppedVoter;
 use super::relay::RelayOption;
 use super::setup::{print_manifest, print_roster};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A paused voter can punish no breach, so it waits only this long for the next file.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -118,8 +118,8 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
                     }
                 })
             })?;
-            drop(voter);
             if let Some(manifest) = result {
+                voter.finish_erasure()?;
                 println!("The rotation is complete on this voter, and its old keys are erased.");
                 print_manifest(&manifest)?;
                 println!("Make a new backup now, and DESTROY every earlier backup of this voter.");

@@ -88,16 +88,21 @@ impl Voter {
     /// steps and proposals, which the seals show to have no quorum, and the output log, whose terms
     /// are secrets of the old keys. The watermarks, ballots and base nonce sessions stay.
     pub fn discard_old_votes(&self) {
+        // The next roster cannot replay the stored steps.
+        self.checkpoint_states();
         let records = &mut *self.records.lock();
         for (&slot, record) in &mut records.slots {
             if record.get_proposal().is_some() {
                 record.promise = None;
                 records.dirty_keys.insert(RecordKey::Promise(slot));
             }
+            if record.votes.pending.is_empty() && record.votes.outputs.is_empty() {
+                continue;
+            }
             record.votes.pending.clear();
             record.votes.outputs.clear();
             record.reconcile_votes();
-            // A checkpoint replaces the slot's stored steps, which the next roster cannot replay.
+            // The stored checkpoint can have earlier outputs, so it is replaced too.
             records.dirty_keys.insert(match record.certified {
                 Some(_) => RecordKey::Certified(slot),
                 None => RecordKey::Votes(slot),

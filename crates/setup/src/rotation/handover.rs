@@ -176,6 +176,7 @@ impl Handover {
 
     fn start_attempt(&self, epoch: Epoch) -> Result<Attempt, Interruption> {
         let seals = self.exchange_seals(epoch)?;
+        let seals_digest = self.verify_seals(&seals)?;
         let cluster = Cluster::new(self.plan.parent.manifest.to_manifest()?)
             .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
         let stated = Vec::from_iter(seals.iter().map(|(voter, old)| (*voter, &old.seal)));
@@ -184,7 +185,7 @@ impl Handover {
         self.publish_shares(epoch, &seals, &targets)?;
         Ok(Attempt {
             epoch,
-            seals_digest: hash_tagged("lnquorum/rotation-seals/v1", &seals),
+            seals_digest,
             targets,
             manifest: None,
         })
@@ -201,7 +202,10 @@ impl Handover {
         if let Some(rotation) = &mut manifest.rotation {
             rotation.commits = self.exchange_commits(attempt.epoch, &hash_commit(digest))?;
         }
-        manifest.save(&self.exchange_directory.join(MANIFEST_FILE))?;
+        let path = self.exchange_directory.join(MANIFEST_FILE);
+        if !is_present(&path)? {
+            manifest.save(&path)?;
+        }
         Ok(manifest.clone())
     }
 
@@ -258,17 +262,18 @@ impl Handover {
     }
 
     fn exchange_seals(&self, epoch: Epoch) -> Result<Vec<(VoterIndex, OldSeal)>, Interruption> {
-        let own_seal = self.own_seal.as_ref();
-        if let Some(seal) = own_seal {
+        if let Some(seal) = &self.own_seal {
             self.publish_message(epoch, || Ok(seal.clone()))?;
         }
         let voters = self.plan.list_voters().difference(self.plan.replaced);
-        let seals = Vec::from_iter(
-            voters
-                .iter()
-                .zip(self.collect_messages::<OldSeal>(epoch, voters)?),
-        );
-        for (voter, old) in &seals {
+        let seals = self.collect_messages::<OldSeal>(epoch, voters)?;
+        Ok(voters.iter().zip(seals).collect())
+    }
+
+    /// Checks the old identities' signatures and this voter's own seal. Returns the digest of all seals.
+    fn verify_seals(&self, seals: &[(VoterIndex, OldSeal)]) -> Result<Digest, SetupError> {
+        let own_seal = self.own_seal.as_ref();
+        let check_seal = |(voter, old): &(VoterIndex, OldSeal)| {
             let author = &self.plan.parent.manifest.roster.participants[usize::from(*voter)];
             let digest = self.hash_seal(&old.seal, &old.mask_key);
             let reason = if !author.identity.verify(&digest, &old.signature) {
@@ -279,11 +284,12 @@ impl Handover {
             } else if *voter == self.plan.voter && own_seal != Some(old) {
                 format!("this voter's records have changed since its seal; {DRAIN_ADVICE}")
             } else {
-                continue;
+                return Ok((*voter, digest));
             };
-            return Err(SetupError::Rotation(reason).into());
-        }
-        Ok(seals)
+            Err(SetupError::Rotation(reason))
+        };
+        let digests: Vec<_> = seals.par_iter().map(check_seal).collect::<Result<_, _>>()?;
+        Ok(hash_tagged("lnquorum/rotation-seals/v1", &digests))
     }
 
     fn publish_shares(
@@ -327,6 +333,11 @@ impl Handover {
         targets: &[CarryTarget],
     ) -> Result<CarriedSecrets, Interruption> {
         let threshold = self.plan.manifest.roster.threshold;
+        let point_files = (threshold.devices().iter())
+            .map(|device| self.format_file_name::<Vec<Point>>(epoch, device));
+        let share_files = (self.carriers.iter())
+            .map(|device| self.format_file_name::<Vec<CorrectionShare>>(epoch, device));
+        self.require_files(point_files.chain(share_files).collect())?;
         let points = self.collect_lists::<Point>(epoch, threshold.devices(), targets.len())?;
         let shares = self.collect_lists::<CorrectionShare>(epoch, self.carriers, targets.len())?;
         let secrets = targets.par_iter().enumerate().map(|(index, target)| {
@@ -412,7 +423,7 @@ impl Handover {
     }
 
     /// Reads and authenticates the message of each of `authors`.
-    fn collect_messages<T: Record>(
+    fn collect_messages<T: Record + Send>(
         &self,
         epoch: Epoch,
         authors: VoterSet,
@@ -429,10 +440,13 @@ impl Handover {
             }
             Ok(message)
         };
-        authors.iter().map(read_message).collect()
+        (Vec::from_iter(authors.iter())
+            .into_par_iter()
+            .map(read_message))
+        .collect()
     }
 
-    fn collect_lists<T>(
+    fn collect_lists<T: Send>(
         &self,
         epoch: Epoch,
         authors: DeviceSet,

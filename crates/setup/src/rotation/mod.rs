@@ -54,6 +54,11 @@ impl VoterDirectory {
     }
 }
 
+/// Tells whether the voter of `directory` is between `rotation init` and the end of that rotation.
+pub fn is_rotating(directory: &Path) -> bool {
+    directory.join(ROTATION_DIRECTORY).exists()
+}
+
 /// Refuses a `directory` whose keys and manifest a crash may have left of different rosters.
 pub fn refuse_unfinished_switch(directory: &Path) -> Result<(), SetupError> {
     if !get_rotation_path(directory, MANIFEST_FILE).exists() {

@@ -316,24 +316,39 @@ async fn voter_that_becomes_unreachable_after_key_generation_is_replaced() {
     fixture.check_forwarding().await;
 }
 
+/// Device 0 is stopped and device 1 runs. Device 2 is left as a crash before the erasure would leave it.
 #[tokio::test]
 async fn switch_erases_deleted_records_from_the_free_pages() {
     const SECRET: &[u8] = b"a term of the old keys";
     let mut fixture = start_fixture().await;
+    let root = fixture.cluster.directory().to_owned();
     let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
     rotation.drain_and_stop(&mut fixture.cluster);
-    let directory = (fixture.cluster.get_directory(Process::Voter(0))).join("data/store");
-    let (mut insertion, mut deletion) = (Batch::default(), Batch::default());
-    insertion.put(Table(255), b"key", SECRET.repeat(1000));
-    deletion.delete(Table(255), b"key");
-    for batch in [insertion, deletion] {
-        Store::open(&directory).unwrap().commit(batch).unwrap();
-    }
-    let has_secret = || {
-        let bytes = fs::read(directory.join("records.db")).unwrap();
+    let get_store = |device: u8| root.join(format!("device{device}/data/store"));
+    let has_secret = |device| {
+        let bytes = fs::read(get_store(device).join("records.db")).unwrap();
         bytes.windows(SECRET.len()).any(|window| window == SECRET)
     };
-    assert!(has_secret());
+    let leave_secret = |device| {
+        let (mut insertion, mut deletion) = (Batch::default(), Batch::default());
+        insertion.put(Table(255), b"key", SECRET.repeat(1000));
+        deletion.delete(Table(255), b"key");
+        for batch in [insertion, deletion] {
+            let store = Store::open(get_store(device)).unwrap();
+            store.commit(batch).unwrap();
+        }
+        assert!(has_secret(device));
+    };
+    (0..2).for_each(leave_secret);
+    fixture.cluster.start(Process::Voter(1)).unwrap();
+    (fixture.cluster.wait_until_listening(Process::Voter(1))).unwrap();
     rotation.run_on_all_voters("switch", COMPLETE_TEXT);
-    assert!(!has_secret());
+    assert!(!has_secret(0) && !has_secret(1));
+
+    leave_secret(2);
+    let marker_path = root.join("device2/data/erasure.pending");
+    fs::write(&marker_path, []).unwrap();
+    fixture.cluster.start(Process::Voter(2)).unwrap();
+    crate::command::wait_until("the erasure", || !marker_path.exists());
+    assert!(!has_secret(2));
 }

@@ -44,7 +44,7 @@ it had signed, and coordinators installed a manifest that could still be aborted
 
 The votes could still split if the operator aborted on three voters while three others committed, and all then stayed sealed.
 So an abort now starts with a round of requests. Of seven honest voters, either five request it, or three commit and the others follow.
-Two commits, four requests and a failed voter still block; only ballots would end that. The model does not have the requests.
+Two commits, four requests and a failed voter still block; only ballots would end that. `model/src/rotation_votes.rs` finds that split, and none without a failure.
 
 ## A start during the installation
 

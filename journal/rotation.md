@@ -13,7 +13,7 @@ quorum can intersect only in voters that lie in one of them.
 | A checkpoint that a quorum certifies, then a quorum of seals that every new voter adopts; slots with unfinished steps become close-only. | The first design. It runs beside updates, but the voter needs rules for old locks, entries, promises and proposals, and a hostile node can split the checkpoint vote. |
 | Every continuing voter seals, and the rotation proceeds only if all have whatever may be decided. | Chosen. All of them must take part in key generation anyway, so unanimity costs no availability. A voter adopts nothing from a seal, so a liar can only stop the rotation. |
 
-The price is a pause of the cluster, in which the node disconnects its peers. A sealed voter cannot vote on closes, so between the seals and the installation only a recovery closes.
+The price is a pause of the cluster, in which updates wait. A sealed voter cannot vote on closes, so between the seals and the installation only a recovery closes.
 
 The first version needed every voter stopped by hand, so the pause was as long as the operator's way between seven consoles. Now a
 command holds a file lock, at which the running process closes its stores, and loads its directory again once the lock is free. The
@@ -53,7 +53,7 @@ One run of `stolen_phone.toml`, with about five runnable threads for each core:
 | installation, and the node's takeover | 2.9 |
 
 No phase dominates, so tuning cannot reach a pause that peers do not notice. That needs a client that changes its roster in place and replaces
-the old points in steps that its callers have prepared, and voters that carry a slot's nine constant secrets before the drain. Neither is built.
+the old points in steps that its callers have prepared, and voters that carry a slot's nine constant secrets before the drain. The first is built below.
 
 Later runs at a high priority, timed by the files of each phase, in seconds. Other jobs kept the load average far above the number of cores.
 
@@ -70,6 +70,62 @@ The erasure probably explains the longer installation, but the runs did not alte
 After its restart the node also refuses forwards until a watchtower has completed a pass.
 Queueing the arrivals in the simulated peers would report no refusal and repair nothing, because real peers are disconnected.
 
+## Keeping the peers
+
+| Option | Verdict |
+|---|---|
+| Keep the peers' sockets, and restart everything behind them. | No. Every channel would need `channel_reestablish`, which only a new connection allows. |
+| Replace the client inside the running node. | No. It reloads the log, and needs a takeover and promises for every slot. |
+| Change the roster inside the client, and replace the old points in prepared steps. | Not needed: if the drain waits for each channel's task, no prepared step exists. |
+| Hold the channels' tasks, and change the roster inside the client. | Chosen. |
+
+The client keeps its epoch and its ownership of each sequence number. It drops the points, nonces, free slots, promises and decisions of the old roster.
+Earlier manifests stay in memory until the process ends, because callers borrow them. Every failure ends the run, which is the earlier behaviour:
+the files of an attempt have the epoch in their names, so a node must not resume with the old roster under that epoch.
+
+Keeping the peers did not end the refusals by itself. In the first run, on an overloaded machine, the node took the backlog for an overload. It refused 352 arrivals
+in the two seconds after it, with `slow_steps`, and admitted old HTLCs only in the background, the last after 26 s. With a catch-up period as long as the pause,
+no run had a refusal before the workload's closes.
+
+## The phases on an idle machine
+
+Each row has the seconds until the slowest voter had finished it, from timestamps added to the rotation of `7aca376`. Each column is one run on 32 cores.
+
+| Phase | 2,000 channels | 2,000 | 100,000 |
+|---|---|---|---|
+| drain | 0.17 | 0.17 | 1.3 |
+| stopping the voter, and closing its store | 0.65 | 0.90 | 2.5 |
+| loading the store, and the seal | 0.08 | 0.06 | 3.2 |
+| exchanging and checking the seals | 0.20 | 0.24 | 13.1 |
+| share points and summands | 0.21 | 0.23 | 6.8 |
+| checking the corrections | 0.36 | 0.37 | 14.2 |
+| signatures, commits and the manifest | 0.11 | 0.11 | 2.9 |
+| rewriting the records, and installing the keys | 0.12 | 0.14 | 6.3 |
+| closing the store again, and reading the manifest | 0.29 | 0.29 | 12.0 |
+| starting the voters, and their reports | 0.21 | 0.18 | 4.3 |
+| pause | 2.40 | 2.69 | 66.5 |
+| erasure, after the pause | 0.03 | 0.03 | 4.1 |
+
+No size limit was reached with 100,000 channels. The node logged a refusal with `no_watchtower` at an unknown time of that run, but no arrival was refused.
+On an overloaded machine such a run did not get through its set-up. The exchange has about 19 KB a slot, of which the seals are 12, so a relay's 4 GiB end near 220,000 slots.
+
+The changes to the voters were timed only together, and not against their parent on an idle machine.
+
+- The erasure's `VACUUM` runs in the resumed voter. A marker file makes the next start repeat it.
+- Slots without an output, a pending step or a stored step are not rewritten. That is every slot of a witness.
+- Seals and shares are read in parallel, and the polls take 5 ms in place of 20 and 100.
+- From `rotation init` on, the voter flushes its journal every second. The guess was that this would hide the first close. In the benchmark
+  only 0.2 s pass between that command and the drain, so the voter's stop waited for the first flush. An operator takes minutes, but that case is not measured.
+
+An arrival within 2 s needs about one second less. Not built:
+
+| Option | Estimated gain at 2,000 channels, s | Cost |
+|---|---|---|
+| Carry the nine constant secrets of each slot before the drain. | 0.4 | A further round, and a list of targets that all voters share before any seal. |
+| Close the store without moving its journal into the table. | 0.4 | Each open then recovers and loads the journal. |
+| Seal and install inside the running voter. | 1.1 | The store's lock would no longer exclude a vote between the seal and the signature. |
+| Send only digests in the seals. | 0.15 | A replacement needs the targets from another file. |
+
 ## The model
 
 `crates/model/src/rotation.rs` has one channel and one sequence number, with a role for each voter: stolen, retired, Byzantine in both
@@ -79,3 +135,6 @@ is a property: no K honest holders of one roster's keys are unaware of a revocat
 The largest instance of 2-of-3 has 8.9 million states. 3-of-5 passes with steps and no witnesses (152,976), and with ballots and two witnesses
 (222,838). With steps and two witnesses it did not end in four minutes.
 Each of nine mutations violates a property.
+
+`rotation_votes.rs` has the signatures, requests, commits and aborts, without a channel. For seven shapes from 2-of-3 to ten voters (at most 2,404 states),
+both quorums never form, also with K-1 Byzantine voters, and working voters always reach one. One permanent failure can split them. Each of four mutations violates a property.

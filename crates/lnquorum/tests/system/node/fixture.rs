@@ -117,7 +117,6 @@ impl Fixture {
         prepare: impl FnOnce(&mut LocalCluster),
     ) -> Self {
         let mut fixture = Self::resume(configure, async |cluster| prepare(cluster), &[]).await;
-        wait_for_all_voters(&fixture.control, &fixture.ledger).await;
         (fixture.incoming, fixture.outgoing) =
             tokio::join!(fixture.open_from_peer(0), fixture.open_from_peer(1));
         wait_for_all_voters(&fixture.control, &fixture.ledger).await;
@@ -178,6 +177,9 @@ impl Fixture {
             next_id: AtomicU32::new(1),
             _directory: directory,
         };
+        // A resumed channel can have an HTLC to forward, which the node refuses without these views.
+        wait_for_all_voters(&fixture.control, &fixture.ledger).await;
+        fixture.wait_for_watchtower_state(true).await;
         fixture.start_peers(saved_channels).await;
         fixture
     }

@@ -84,7 +84,8 @@ first two were reproduced on the unchanged code. The others were found by readin
 3. **A preimage on the ledger was passed on only through the forward's record.** The peer claimed the
    forward, waited out the contest delay, and failed it off chain, which removed that record. A
    watchtower that restarted afterwards never claimed the incoming HTLC. Preimages now go to every
-   incoming HTLC with their hash.
+   incoming HTLC with their hash. That still failed once the voters had deleted the history, so they
+   are now also read from the spends of outputs that no record explains.
 4. **The node could empty the wallet:** all but the anchor reserve into a channel, and the reserve
    into the fee of an anchor spend. HTLC transactions have no fee of their own, so the watchtower
    could not confirm one. The node must now leave half of the reserve as change. Requiring all of it

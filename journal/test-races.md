@@ -18,3 +18,30 @@ A model's reading of the tests named seven more, none reproduced. Most were a fo
 
 Wrong guess: the first failure looked like a fee fault, because the devices logged `claim_fee` refusals. The claims' classes showed that the
 confirmed commitment was the peer's.
+
+## Second pass
+
+The suites ran in loops on 32 cores at a load average of 200 to 700, which stretched every interval about tenfold.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| An attack stole a forward (2 of 2 loaded runs). | **A product fault.** The voters deleted a history before the peer's revocation arrived. A restarted watchtower then could not identify the HTLC's output, and missed its preimage. Unloaded, the revocation came first. | Spends of unknown outputs are searched for preimages. A second attack waits for the deletion. |
+| Spawns failed with `EAGAIN`. | Each process had pools of one thread per core, so a cluster had about 600 threads. 50 clusters reached `pid_max`, and the tests start one or two per core. | The tests' processes get pools of 4 threads. |
+| A closed connection reported an I/O error (32 of 34 loaded runs). | A large frame took over 100 ms, so the closing side had an unread heartbeat and sent a reset. | A reset counts as a close. |
+| Two attacks failed although their rule was removed. | The watchtower polled during the late forward, saw its expired HTLC and closed. It could also read a pending step before the only device with it was killed. | It is down during both. |
+
+Found by reading, and not reproduced:
+
+| Race | Fix |
+|---|---|
+| The block timer of `cluster run` confirmed transactions and moved heights during the Python cases. Two earlier fixes had each protected one case. | `--block-interval-s 0` |
+| An HTLC could precede the coordinator's first view of a watchtower, of an amendment, or the voters' view of a block. | Starts, amendments and mined blocks wait for those views. The gateway's `GetInfo` reports two of them. |
+| Python cases processed messages for 1 to 8 s, and then assumed an idle channel. | They wait until the node has stored the last secret. |
+| A `status` command ran inside the peer's handshake timeout. | The node id is read once. |
+| The peers of a resumed snapshot could connect before the node had a ledger view. | They start afterwards. |
+| Two tests released a port, and had a child bind it. | They hold a bound socket. |
+
+The remaining sleeps of the Python cases are part of the scenario, or bound the wait for an event that must not happen. Delays can only make those pass.
+The stored formats pass with the clock 1,100 days ahead, and the payment tests across midnight UTC.
+
+Wrong guess: a child's inherited descriptor could keep a store locked between `fork` and `exec`. The store already unlocks explicitly.

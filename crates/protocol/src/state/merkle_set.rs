@@ -238,9 +238,14 @@ impl<T> Default for MerkleSet<T> {
 impl<T: SetEntry> FromIterator<T> for MerkleSet<T> {
     fn from_iter<I: IntoIterator<Item = T>>(entries: I) -> Self {
         let mut set = Self::default();
-        // In ascending order, no insertion moves an entry.
-        for entry in BTreeSet::from_iter(entries) {
-            set.insert(entry);
+        let sorted = Vec::from_iter(BTreeSet::from_iter(entries));
+        let get_leaf_prefix = |entry: &T| entry.get_key() >> LEVEL_BITS;
+        // Appending in ascending order keeps each leaf sorted.
+        for chunk in sorted.chunk_by(|left, right| get_leaf_prefix(left) == get_leaf_prefix(right))
+        {
+            (set.0).modify_leaf(chunk[0].get_key(), ROOT_SHIFT, |entries| {
+                entries.extend(chunk)
+            });
         }
         set
     }

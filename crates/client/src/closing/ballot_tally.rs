@@ -13,11 +13,12 @@ use lnquorum_protocol::{
 pub struct VersionCandidates {
     /// The highest lock on each commitment number, in the order of the numbers.
     locks: Vec<Arc<BallotLock>>,
-    /// The valid hold of the highest rank, with that rank and its version.
-    hold: Option<(u64, Hold, ClosingVersion)>,
+    /// The valid hold of the highest rank, with that rank and its version. It is boxed, like the next
+    /// field, because a watchtower keeps a record of every slot.
+    hold: Option<(u64, Box<(Hold, ClosingVersion)>)>,
     /// The highest version that a voter claims a recovery has chosen. Only a recovery, whose
     /// devices are honest, follows it.
-    recovery_choice: Option<(BallotProposal, ClosingVersion)>,
+    recovery_choice: Option<Box<(BallotProposal, ClosingVersion)>>,
 }
 
 /// The voters' latest verified entries, and the versions that they have reported.
@@ -56,10 +57,10 @@ impl VersionCandidates {
         if let Some(proposal) = &report.recovery_proposal
             && proposal.get_slot() == report.slot
             && let Ok(version) = proposal.validate(cluster)
-            && (self.recovery_choice.as_ref())
+            && (self.recovery_choice.as_deref())
                 .is_none_or(|(_, known)| known.get_number() < version.get_number())
         {
-            self.recovery_choice = Some((BallotProposal::clone(proposal), version));
+            self.recovery_choice = Some(Box::new((BallotProposal::clone(proposal), version)));
         }
         let Some(parent) = parent else {
             return;
@@ -69,7 +70,7 @@ impl VersionCandidates {
             if self.hold.as_ref().is_none_or(|(known, ..)| *known < rank)
                 && let Ok(version) = hold.validate(cluster, parent)
             {
-                self.hold = Some((rank, hold, version));
+                self.hold = Some((rank, Box::new((hold, version))));
             }
         }
     }
@@ -82,7 +83,7 @@ impl VersionCandidates {
     /// Lists the versions that a ballot has prepared or a recovery has chosen.
     pub fn list_decided_versions(&self) -> impl Iterator<Item = &ClosingVersion> {
         let locked = self.locks.iter().map(|lock| &lock.version);
-        locked.chain(self.recovery_choice.iter().map(|(_, version)| version))
+        locked.chain(self.recovery_choice.as_deref().map(|(_, version)| version))
     }
 
     /// Lists the locks, and the hold if it is on `certified`, each with its version.
@@ -94,7 +95,8 @@ impl VersionCandidates {
             .map(|lock| (BallotProposal::Locked(lock.clone()), lock.version.clone()));
         let min_rank = compute_rank(certified.state.sequence + 1, None);
         let hold = self.hold.clone().filter(|(rank, ..)| *rank >= min_rank);
-        let hold = hold.map(|(_, hold, version)| {
+        let hold = hold.map(|(_, held)| {
+            let (hold, version) = *held;
             let (certified, hold) = (certified.clone(), Some(hold));
             (BallotProposal::Fresh { certified, hold }, version)
         });
@@ -108,7 +110,7 @@ impl VersionCandidates {
         certified: &Arc<CertifiedState>,
     ) -> Vec<(BallotProposal, ClosingVersion)> {
         let mut proposals = self.list_proposals(certified);
-        if let Some(choice) = &self.recovery_choice {
+        if let Some(choice) = self.recovery_choice.as_deref() {
             proposals.retain(|(_, version)| version.get_number() != choice.1.get_number());
             proposals.insert(0, choice.clone());
         }

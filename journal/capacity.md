@@ -77,3 +77,37 @@ The first set-up took 77 s against 38, for an unknown reason; with 100,000 chann
 
 **Pacing the watchtower was reverted** (`47eb59a`, at most one read in 5 s at 100,000 channels). In that last run no pass was current three times, and 6,556 forwards
 were refused. Whether pacing caused that is not established: blocks came every 1.3 s, against 1.6 s and 3.3 s in the runs without such refusals. A pass still visits every channel.
+
+## Settings of the client that gain nothing
+
+One run at `419a734` with a scratch build that changed one setting every 15 s, with 100,000 channels on the same hosts. From the sixth stage on, one device's host often lost two cores to other guests.
+
+| Setting | At 2,500/s: p50, p99 in ms | Cores: node, device 0 | At 5,500/s offered: steps/s |
+|---|---|---|---|
+| the defaults, three times each | 339, 675; 183, 311; 182, 325 | 4.1 to 4.3; 4.8 to 5.1 | 4,700 to 5,300 |
+| log commits 5 ms apart, not 2 | 221, 433 | 4.2; 5.3 | |
+| 10 ms apart | 224, 394 | 4.1; 4.9 | |
+| 5 or 8 ms apart, and frames 4 ms apart: 1,200 frames/s, not 4,300 | 201, 405 | 4.2; 5.3 | 5,050 to 5,130 |
+| 100 or 200 ms more until a second session or a standby vote | 207, 374 | 4.1; 5.0 | 4,830 to 4,860 |
+| signers by their queues from 24 requests, not 128 | 238, 466 | 4.3; 5.3 | 4,980 to 5,200 |
+| a window with 250 ms of queue, not 100 | | | 4,720 to 5,160 |
+| the window, commits, frames and timeouts together | | | 5,080 to 5,460 |
+
+None is outside the spread of the defaults, so none was kept. **No serial task of the node was found.** No thread took more than half a core. The log writer is busy 80% of the time, but only because
+it commits as often as it can: at 10 ms it is busy 44%, with the same result. At saturation the node has 4.3 cores, its host's network 1.1 more, and 1.7 are idle. The devices have 5.3 to 6.1, and 1.5 to 2.1 idle.
+Witnesses answer in about 30 ms and devices in 50 to 120, so steps queue at the devices. That is why eight cores on the node gain nothing over four. Why a saturated device leaves a fifth idle was not established.
+
+**The floor.** An arrival is two steps, each with one sync of the node, one round trip and one sync of each voter: 48 ms with these links and disks, against a median of 77 at 1,000/s. The five devices take about 10 ms
+an arrival together, so 4,000/s need all of their 40 cores. Even at the estimated 1.0 ms a device, they would be half loaded. The node's profile at 2,500/s: kernel 24%, curve arithmetic about 25%, allocation and copies 11%, and no
+function of the client above 0.8%. Its required curve work is one batch verification for each commitment, one point for each revealed secret, and the voters' signatures.
+
+On `peak.toml`, a node with 3 worker threads instead of 32 was tried once. The machine was overloaded by other work, so the run says nothing.
+
+## At `9cf88fc`
+
+`docs/performance.md` has the run, which passed its check. It was **slower than the two scratch runs before it** on nearly the same machines: at 2,500/s a median of 286 ms, against 150 and 183. Other guests took 0.4 to 1.2 of the node's
+cores, against at most 0.4, and the devices were idler. That suggests the host, but the build also has a witness send the watchtowers' states and changes to the transport. No run separated those. Neither scratch run finished its check.
+
+In the set-up, which mines up to 20 blocks a second, no watchtower is current for a while, and four to eight untimed forwards were refused.
+
+After its power loss a device showed 1,400 MB/s in `write_bytes`, against 57 before. Its disk took 45 MB/s and another device's 52, so the counter overstates after a restart, probably by whole large folios.

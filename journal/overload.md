@@ -120,3 +120,24 @@ The steps in flight are limited to what the cluster handles without queueing, pl
 - Once a channel has waited `max_mean_step_ms`, new HTLCs go first. The oldest get every eighth admission and the spare capacity, up to half of the total.
 - A forward is refused after waiting 5 s, or a fifth of `max_mean_step_ms` if other work ends its wait.
 - All new forwards and payments fail if steps average `max_mean_step_ms` with 32 in flight, or a quarter of it at twice the limit.
+
+## Refusals after an overload, and a bound on the backlog
+
+**New forwards were refused for 49 s after an overload** because of the order of the backlog. A new HTLC that found the window full for 100 ms went behind all of it, and was too old at its turn.
+Spare capacity now goes first to channels whose newest HTLC can still be forwarded. `burst.last_refusal_ms` fell from 48,707 to 6, in single runs on different hosts.
+
+**Two attempts at the backlog gained nothing,** on separate machines with 100,000 channels, 5,500 arrivals/s offered and a capacity of about 2,700. Each is one run.
+
+| Rule | Goodput | Refusals a second | Longest wait, s | Median while the backlog drains, ms |
+|---|---|---|---|---|
+| kept: the oldest channel gets 1 of 8 admissions; 120 s | 2,250 to 2,680 | 240 to 580 | 140 | 145 |
+| refuse earlier: it gets 1 of 2; 80 s | falls to 1,610 | 530 to 680 | 82 | 172 to 186, and not drained after 40 s |
+| drain up to 85% of the capacity, not 50% | | 670 to 940 after the overload, against 470 to 500 | | 166 and 227, above twice the normal 77 |
+
+In `9cf88fc` the backlog took 88 s, and an arrival waited up to 181 s. The target of 2 s is **missed**, and cannot be met beside the goodput.
+
+**The floor.** A peer's signed HTLC must be committed and then failed: two signatures and two revocations of ours, half of a forward. With capacity C, load 2C and goodput G, the backlog grows by C - G/2 less the spare C - G, which is G/2 each second.
+At G = 0.8 C that is 48 s of the whole cluster after 120 s, less what merges. Only G = 0 has no backlog.
+
+**Backpressure on the sockets was again not built.** An HTLC that waits in a socket is signed all the same, and its peer retransmits it after a disconnection. It would move the backlog without shortening it.
+Only a peer that offers no HTLC makes a refusal free. That needs gossip with disabled channels, which neither the reference node nor the simulated peers have.

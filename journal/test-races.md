@@ -39,6 +39,7 @@ Found by reading, and not reproduced:
 | Python cases processed messages for 1 to 8 s, and then assumed an idle channel. | They wait until the node has stored the last secret. |
 | A `status` command ran inside the peer's handshake timeout. | The node id is read once. |
 | The peers of a resumed snapshot could connect before the node had a ledger view. | They start afterwards. |
+| A poll of the watchtower could catch up the voters that a forking attack needs to lag. | It is down during the fork. |
 | Two tests released a port, and had a child bind it. | They hold a bound socket. |
 
 The remaining sleeps of the Python cases are part of the scenario, or bound the wait for an event that must not happen. Delays can only make those pass.

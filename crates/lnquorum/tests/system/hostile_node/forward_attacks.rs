@@ -71,13 +71,17 @@ fn forward_twice(testbed: &mut Testbed, is_fork: bool) -> AttackResult {
     testbed.receive_htlc(INCOMING_EXPIRY)?;
     let parent = testbed.node.certified[&1].clone();
     let honest_count = testbed.node.cluster.quorums().update - COLLUDERS.len();
+    // A poll of the watchtower would give the second quorum the state of the first.
+    testbed.cluster.kill(Process::Watchtower);
     testbed.node.targets = HONEST_VOTERS[..honest_count].into();
     testbed.forward_htlc(build_route(2))?;
     if is_fork {
         testbed.node.certified.insert(1, parent);
     }
     testbed.node.targets = HONEST_VOTERS[HONEST_VOTERS.len() - honest_count..].into();
-    testbed.forward_htlc(build_route(3))
+    let result = testbed.forward_htlc(build_route(3));
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    result
 }
 
 /// Fails the incoming HTLC in a step whose certificate stays hidden. Every voter then has the old

@@ -42,6 +42,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [On-chain resolution without stored state](on-chain-resolution.md)
 - [The fee reserve](fee-reserve.md)
 - [Shares of the fee reserve](reserve-shares.md)
+- [Half of a forward for each channel](half-shares.md)
 - [Who pays on-chain fees](who-pays-fees.md)
 - [Pinning and missing fee estimates](mempool-pinning.md)
 - [Following Bitcoin Core 31](bitcoin-core-31.md)
@@ -100,6 +101,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [100,000 seeds on 0.4.0](seed-sweep.md)
 - [Attacks by a hostile node](hostile-node.md)
 - [The promise check on separate machines](promise-check.md)
+- [Races in the process tests](test-races.md)
 - [The manual, followed on separate machines](runbook-check.md)
 - [A fixture that can be resumed](stored-fixture.md)
 
@@ -113,3 +115,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of the thin node and the other throughput changes](throughput-review.md)
 - [Review of the allowlist, the gateway's resolver, the history and the last fixes](late-changes-review.md)
 - [Review of rotation and the relay](rotation-review.md)
+- [Review of step checks, fee shares and aborts](paid-forward-review.md)

@@ -11,7 +11,9 @@ higher cap, the requests before a rotation's abort, and the erasure of supersede
   the withheld revocation failed before the fix; that of the confirmed claim ran only after it.
 - **A share that was counted twice.** The outgoing share moved whole, even after it had paid for a close. Found by reading.
 
-## What remains
+## What remained
+
+Both are [fixed](half-shares.md), which also removed the moving of shares.
 
 - A peer can fill the outgoing commitment instead, while other allowances hold the rest of the reserve and the wallet is
   empty. That close has only a fifth of the forward. Reproduced at 60 sat/vB: the channel was still open when the incoming HTLC expired.

@@ -1,6 +1,6 @@
 # Shares of the fee reserve
 
-A model-run review of on-chain fees, zero-fee commitments and the recovery from keys.
+A model-run review of on-chain fees, zero-fee commitments and the recovery from keys. The sizes of the shares have since [changed](half-shares.md).
 
 ## Reproduced
 

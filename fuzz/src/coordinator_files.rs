@@ -187,5 +187,8 @@ pub fn build_fee_budget_seeds() -> Vec<Vec<u8>> {
     };
     // The slot, the outpoint, the fee's source, the height and the fee.
     let entries = vec![(1u32, vec![0u8; 36], 0u8, 100u32, 500u64)];
-    vec![borsh::to_vec(&(entries, vec![(allowance, 2u32, 1000u64)])).unwrap()]
+    // The allowance, the HTLC's id, the slot, the HTLC's value and the share.
+    let shares = vec![(allowance, 0u64, 2u32, 5000u64, 2500u64)];
+    let arrival_indexes = vec![(allowance, 0u64)];
+    vec![borsh::to_vec(&(entries, shares, arrival_indexes)).unwrap()]
 }

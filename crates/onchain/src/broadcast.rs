@@ -12,7 +12,7 @@ use lnquorum_protocol::spend::{
     Account, ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey, Purpose, SpendRequest,
     WALLET_INPUT_WEIGHT,
 };
-use lnquorum_protocol::{Limits, compute_reserve_fee_sat};
+use lnquorum_protocol::{Limits, compute_share_sat};
 
 use crate::escalation::{Escalation, FeeAttempt};
 use crate::fee_payment::FeePayment;
@@ -64,22 +64,27 @@ impl Broadcaster<'_> {
             .iter()
             .map(|output| output.input.outpoint)
             .collect();
+        let shares = self.wallet.fee_budget.get_shares(self.record.state.slot);
         let mut groups: BTreeMap<_, Vec<Claimable>> = BTreeMap::new();
         for (output, original) in claimable
             .into_iter()
             .zip(find_spenders(self.rpc, &outpoints).await)
         {
-            let budget_sat = compute_reserve_fee_sat(output.forward_sat);
-            let is_backed = budget_sat > 0 && {
+            // Whether the reserve may pay the output's fee, and whether a share guarantees that.
+            let mut backing = [false; 2];
+            if output.forward_sat > 0 {
                 let estimate = self.estimate_feerate(output.deadline).await;
-                budget_sat >= compute_fee_sat(estimate.get_feerate(), HTLC_WEIGHT)
-            };
+                let fee_sat = compute_fee_sat(estimate.get_feerate(), HTLC_WEIGHT);
+                let share_sat = shares.get_htlc_share_sat(output.input.value_sat);
+                backing = [compute_share_sat(output.forward_sat), share_sat]
+                    .map(|budget_sat| budget_sat >= fee_sat);
+            }
             groups
                 .entry((
                     Reverse(output.compute_magnitude()),
                     output.class,
                     original,
-                    is_backed,
+                    backing,
                     output.is_locked_for_peer(self.height),
                 ))
                 .or_default()

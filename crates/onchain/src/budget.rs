@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_ledger::{Follower, LedgerView};
 use lnquorum_protocol::spend::Account;
@@ -13,7 +14,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::coins::Coins;
 use crate::mempool::{find_entry, find_spenders};
-use crate::shares::{Amounts, ReserveShares, ShareDemands};
+use crate::shares::{CertifiedShares, ChannelShares, ReserveShares, ShareDemands};
 use crate::stake::ReserveDemand;
 use crate::{OnChainError, Role};
 
@@ -21,8 +22,7 @@ const DAY_BLOCKS: u32 = 144;
 /// The part of the reserve that a day's anchor spends leave for HTLC transactions. A hostile node
 /// can report forwards that no device has signed, whose anchor spends gain nothing.
 const HTLC_TRANSACTION_PERCENT: u64 = 25;
-/// The part of the reserve that pays for all forwards that devices can sign at its balance. The
-/// records do not show the newest of them.
+/// The part of the reserve that is kept for the newest forwards, which the records do not show yet.
 const BACKING_PERCENT: u64 = 75;
 
 /// The funds that pay a fee.
@@ -53,6 +53,8 @@ pub(super) struct Expense {
     pub source: FeeSource,
     pub is_anchor_spend: bool,
     pub fee_sat: u64,
+    /// The fee that the shares of its HTLCs guarantee.
+    pub share_sat: u64,
     pub height: u32,
     /// The part of the reserve that backs the HTLCs of all records.
     pub backed_sat: u64,
@@ -68,6 +70,8 @@ pub(super) struct FeeBudget {
     reserve_coins: Arc<Coins>,
     follower: Follower,
     table: Mutex<ExpenseTable>,
+    /// Changed only under the lock of `table`.
+    shares: parking_lot::Mutex<ReserveShares>,
     /// The last height that needed the demand, and the demand then.
     demand: parking_lot::Mutex<Option<(u32, ReserveDemand)>>,
 }
@@ -76,7 +80,8 @@ pub(super) struct FeeBudget {
 struct ExpenseTable {
     /// The height and the highest fee of each transaction of the last [`DAY_BLOCKS`].
     entries: BTreeMap<(Slot, OutPoint, FeeSource), (u32, u64)>,
-    shares: ReserveShares,
+    /// The total of [`FeeBudget::shares`].
+    shared_sat: u64,
     /// The height at which `reserve_sat` was read.
     height: Option<u32>,
     /// The reserve's balance, less the fees of the mempool's and this process's transactions.
@@ -87,7 +92,7 @@ struct ExpenseTable {
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct BudgetSnapshot {
     entries: Vec<StoredEntry>,
-    shares: Amounts,
+    shares: CertifiedShares,
 }
 
 /// A key and a value of [`ExpenseTable::entries`].
@@ -99,6 +104,7 @@ impl FeeBudget {
             reserve_coins,
             follower,
             table: Mutex::default(),
+            shares: parking_lot::Mutex::default(),
             demand: parking_lot::Mutex::default(),
         }
     }
@@ -121,7 +127,7 @@ impl FeeBudget {
         });
         BudgetSnapshot {
             entries: entries.collect(),
-            shares: table.shares.certified.clone(),
+            shares: self.shares.lock().certified.clone(),
         }
     }
 
@@ -130,7 +136,8 @@ impl FeeBudget {
         let mut table = self.table.lock().await;
         let entries = (snapshot.entries.into_iter())
             .map(|(slot, contested, source, value)| ((slot, contested.0, source), value));
-        (table.entries, table.shares.certified) = (entries.collect(), snapshot.shares);
+        table.entries = entries.collect();
+        self.shares.lock().certified = snapshot.shares;
     }
 
     /// Divides the reserve among the channels, for the `demands` of the newest records.
@@ -141,13 +148,11 @@ impl FeeBudget {
             true => table.reserve_sat,
             false => self.read_reserve_sat().await,
         };
-        let mut spent_sat = BTreeMap::new();
-        for (&(slot, _, source), &(_, fee_sat)) in &table.entries {
-            if source == FeeSource::BackedReserve {
-                *spent_sat.entry(slot).or_default() += fee_sat;
-            }
-        }
-        table.shares.update_shares(demands, reserve_sat, spent_sat);
+        table.shared_sat = self.shares.lock().update_shares(demands, reserve_sat);
+    }
+
+    pub fn get_shares(&self, slot: Slot) -> ChannelShares {
+        self.shares.lock().get_channel_shares(slot)
     }
 
     /// Records `expense` if it is within the budget. Returns what it adds to its earlier versions.
@@ -172,9 +177,9 @@ impl FeeBudget {
         table.compute_affordable_sat(expense, limits, role)
     }
 
-    /// Returns the largest fee of an anchor spend that a share guarantees.
-    pub async fn find_max_anchor_share_sat(&self) -> u64 {
-        self.table.lock().await.shares.find_max_anchor_sat()
+    /// Returns an upper bound on the fee that the shares guarantee to one transaction.
+    pub fn find_max_share_sat(&self) -> u64 {
+        self.shares.lock().find_max_channel_total_sat()
     }
 
     /// Locks the table, and reads the reserve's balance once for each `height`.
@@ -203,13 +208,13 @@ impl FeeBudget {
         let (rpc, outputs) = (self.follower.get_rpc(), self.reserve_coins.list_outputs());
         let outpoints = Vec::from_iter(outputs.iter().map(|(outpoint, _)| *outpoint));
         let spenders = find_spenders(rpc, &outpoints).await;
-        let mut balance_sat: u64 = outputs.iter().map(|(_, value)| value.to_sat()).sum();
-        for txid in BTreeSet::from_iter(spenders.into_iter().flatten()) {
-            if let Some(entry) = find_entry(rpc, Some(txid)).await {
-                balance_sat = balance_sat.saturating_sub(entry.fees.descendant.to_sat());
-            }
-        }
-        balance_sat
+        let balance_sat: u64 = outputs.iter().map(|(_, value)| value.to_sat()).sum();
+        // Concurrent calls that hang cost one timeout in total.
+        let txids = BTreeSet::from_iter(spenders.into_iter().flatten());
+        let entries = join_all(txids.into_iter().map(|txid| find_entry(rpc, Some(txid)))).await;
+        (entries.into_iter().flatten())
+            .map(|entry| entry.fees.descendant.to_sat())
+            .fold(balance_sat, u64::saturating_sub)
     }
 }
 
@@ -248,7 +253,7 @@ impl ExpenseTable {
         let floor_sat = self.compute_floor_sat(expense, limits, role);
         let unshared_sat =
             (self.reserve_sat + self.get_charged_sat(expense)).saturating_sub(floor_sat);
-        (expense.fee_sat).min(unshared_sat.max(self.compute_remaining_share_sat(expense)))
+        (expense.fee_sat).min(unshared_sat.max(expense.share_sat))
     }
 
     /// Returns the highest fee among the earlier versions of `expense`.
@@ -261,7 +266,7 @@ impl ExpenseTable {
         let spent_sat = self.sum_fees_sat(|source| source != FeeSource::Wallet);
         let initial_sat = (self.reserve_sat + spent_sat).min(limits.fee_reserve_sat);
         let floor_sat = match expense.source {
-            FeeSource::BackedReserve if self.is_within_share(expense) => return 0,
+            FeeSource::BackedReserve if expense.fee_sat <= expense.share_sat => return 0,
             FeeSource::BackedReserve if expense.is_anchor_spend => {
                 initial_sat / 100 * HTLC_TRANSACTION_PERCENT
             }
@@ -270,30 +275,7 @@ impl ExpenseTable {
             FeeSource::FreeReserve => (expense.backed_sat).max(initial_sat / 100 * BACKING_PERCENT),
             FeeSource::BackedReserve | FeeSource::Wallet => 0,
         };
-        floor_sat.max(self.shares.get_total_sat() - self.compute_usable_share_sat(expense))
-    }
-
-    /// An anchor spend leaves the part of its channel's share that is for HTLC transactions.
-    fn compute_usable_share_sat(&self, expense: &Expense) -> u64 {
-        let share = self.shares.get_share(expense.slot);
-        match expense.is_anchor_spend {
-            true => share.anchor_sat,
-            false => share.total_sat,
-        }
-    }
-
-    /// Tells whether its channel's share pays for `expense` and the channel's other transactions.
-    fn is_within_share(&self, expense: &Expense) -> bool {
-        expense.fee_sat <= self.compute_remaining_share_sat(expense)
-    }
-
-    /// Returns what the channel's other transactions have left of the share for `expense`.
-    fn compute_remaining_share_sat(&self, expense: &Expense) -> u64 {
-        let others = (self.entries.iter()).filter(|&(&(slot, contested, source), _)| {
-            (slot, source) == (expense.slot, expense.source) && contested != expense.contested
-        });
-        let spent_sat: u64 = others.map(|(_, (_, fee_sat))| fee_sat).sum();
-        (self.compute_usable_share_sat(expense)).saturating_sub(spent_sat)
+        floor_sat.max(self.shared_sat.saturating_sub(expense.share_sat))
     }
 
     fn sum_fees_sat(&self, is_selected: impl Fn(FeeSource) -> bool) -> u64 {
@@ -330,6 +312,7 @@ mod tests {
             source,
             is_anchor_spend: true,
             fee_sat: FEE_SAT,
+            share_sat: 0,
             height: 1,
             backed_sat,
         }
@@ -372,6 +355,27 @@ mod tests {
         (table.charge_expense(&expense, &Limits::default(), role)).unwrap_err();
         expense.is_anchor_spend = false;
         (table.charge_expense(&expense, &Limits::default(), role)).unwrap();
+    }
+
+    #[test]
+    fn fee_takes_its_own_share_and_the_unshared_reserve_but_no_other_share() {
+        for (shared_sat, share_sat, expected_sat) in [
+            (RESERVE_SAT, 0, 0),
+            (RESERVE_SAT, 60_000, 60_000),
+            (RESERVE_SAT - 30_000, 60_000, 90_000),
+            (2 * RESERVE_SAT, 60_000, 60_000),
+        ] {
+            let (limits, role) = (&Limits::default(), Role::Watchtower);
+            let mut table = build_table(RESERVE_SAT);
+            let mut expense = build_expense(FeeSource::BackedReserve, 0);
+            (table.shared_sat, expense.share_sat) = (shared_sat, share_sat);
+            let affordable_sat = table.compute_affordable_sat(&expense, limits, role);
+            assert_eq!(affordable_sat, expected_sat);
+            for (fee_sat, is_paid) in [(expected_sat + 1, false), (expected_sat, true)] {
+                let result = table.charge_expense(&Expense { fee_sat, ..expense }, limits, role);
+                assert_eq!(result.is_ok(), is_paid, "fee_sat {fee_sat}");
+            }
+        }
     }
 
     #[test]
@@ -425,11 +429,7 @@ mod tests {
         follower.get_rpc().send_transaction(&spend).await.unwrap();
 
         let budget = FeeBudget::new(Coins::new(follower.clone(), script), follower);
-        let demands = ShareDemands {
-            certified: build_demands(&[1, 2]),
-            ..ShareDemands::default()
-        };
-        budget.update_shares(&demands).await;
-        assert_eq!(budget.table.lock().await.shares.get_total_sat(), 600);
+        budget.update_shares(&build_demands(&[1, 2], &[])).await;
+        assert_eq!(budget.table.lock().await.shared_sat, 600);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use lnquorum_protocol::spend::{MAX_EXTRA_CHANGE_COUNT, MIN_EXTRA_CHANGE_SAT};
 
-/// A forward that has no share yet is guaranteed a fee of a fifth of up to 125% of the balance.
+/// The part of the balance that stays in one output, for forwards that have no share yet.
 const RETAINED_PERCENT: u64 = 25;
 
 /// The transactions that found no fee input.

@@ -1,9 +1,8 @@
 //! The inputs that pay for an anchor spend or an HTLC transaction.
 
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
-use lnquorum_protocol::compute_reserve_fee_sat;
 use lnquorum_protocol::spend::{
-    Account, ChannelClaims, ClaimCosts, MIN_EXTRA_CHANGE_SAT, Purpose, SpendRequest,
+    Account, ChannelClaims, ClaimCosts, CommitmentKey, MIN_EXTRA_CHANGE_SAT, Purpose, SpendRequest,
     TAPROOT_OUTPUT_WEIGHT, WALLET_INPUT_WEIGHT,
 };
 
@@ -12,7 +11,10 @@ use crate::budget::{Expense, FeeSource};
 use crate::change_split::{compute_extra_change_sat, compute_retained_sat};
 use crate::coins::{Lease, SpendingLimit, Unconfirmed};
 use crate::escalation::URGENT_BLOCKS;
-use crate::fees::{FeeTarget, compute_descendant_budget_sat, compute_package_feerate};
+use crate::fees::{
+    FeeTarget, compute_descendant_budget_sat, compute_max_replaceable_fee_sat,
+    compute_package_feerate,
+};
 use crate::wallet::DUST_LIMIT_SAT;
 use crate::{OnChainError, Role, mempool};
 
@@ -41,9 +43,28 @@ struct Attempt {
     source: FeeSource,
     target: FeeTarget,
     terms: ClaimCosts,
+    /// Whether several inputs may pay the whole cap of `terms`.
+    is_multi_input: bool,
 }
 
 impl Attempt {
+    fn new(source: FeeSource, target: FeeTarget, terms: ClaimCosts) -> Self {
+        Self {
+            source,
+            target,
+            terms,
+            is_multi_input: false,
+        }
+    }
+
+    /// Returns the fallback for an account without one sufficient output, if it can differ from `self`.
+    fn build_multi_input_attempt(mut self) -> Option<Self> {
+        let is_limited = self.compute_max_input_count() < MAX_FEE_INPUT_COUNT;
+        self.terms.max_fee_sat = compute_max_replaceable_fee_sat(&self.terms);
+        self.is_multi_input = true;
+        (is_limited && self.terms.max_fee_sat > 0).then_some(self)
+    }
+
     fn compute_fee_sat(&self, input_count: usize) -> Option<u64> {
         (self.target).compute_claim_fee_sat(&self.terms, WALLET_INPUT_WEIGHT * input_count as u64)
     }
@@ -59,11 +80,11 @@ impl Attempt {
             .filter(|fee_sat| *fee_sat <= self.terms.max_fee_sat / 2)
     }
 
-    /// Several inputs pay at most half of the cap, so that a version with one can replace them.
+    /// Several inputs pay over half of the cap only in the fallback, because they lower its feerate.
     fn compute_max_input_count(&self) -> usize {
         let is_replaceable = |input_count: &usize| {
             (self.compute_fee_sat(*input_count))
-                .is_some_and(|fee_sat| fee_sat <= self.terms.max_fee_sat / 2)
+                .is_some_and(|fee_sat| self.is_multi_input || fee_sat <= self.terms.max_fee_sat / 2)
         };
         (2..=MAX_FEE_INPUT_COUNT).rfind(is_replaceable).unwrap_or(1)
     }
@@ -115,19 +136,12 @@ impl Broadcaster<'_> {
 
     /// The reserve is first, because a hostile node can double-spend the wallet's outputs.
     async fn list_attempts(&self, payment: &FeePayment<'_>) -> Vec<Attempt> {
-        let build_attempt = |source| Attempt {
-            source,
-            target: payment.target,
-            terms: payment.terms,
-        };
+        let build_attempt = |source| Attempt::new(source, payment.target, payment.terms);
         if self.role == Role::Node {
             // Fundings and other closes wait for the wallet's output.
             let target = (payment.target).with_min_feerate(self.estimate_urgent_feerate().await);
-            return vec![Attempt {
-                target,
-                terms: self.limit_node_fee(payment.terms, 1).await,
-                source: FeeSource::Wallet,
-            }];
+            let terms = self.limit_node_fee(payment.terms, 1).await;
+            return vec![Attempt::new(FeeSource::Wallet, target, terms)];
         }
         let mut attempts = vec![build_attempt(FeeSource::FreeReserve)];
         if payment.deadline.is_none() {
@@ -141,51 +155,59 @@ impl Broadcaster<'_> {
         if payment.deadline.is_some() || self.role == Role::Recovery {
             attempts.push(build_attempt(FeeSource::Wallet));
         }
-        let budget_sat = compute_reserve_fee_sat(payment.forward_sat);
-        if payment.deadline.is_some() && budget_sat > 0 {
-            let mut backed = build_attempt(FeeSource::BackedReserve);
-            let is_sufficient = backed.compute_fee_sat(1) <= Some(budget_sat);
-            let feerate = (payment.target).compute_feerate(&payment.terms, WALLET_INPUT_WEIGHT);
-            backed.target = payment.target.with_min_feerate(feerate);
-            backed.terms.max_fee_sat = backed.terms.max_fee_sat.min(budget_sat);
+        if let Some(backed) = self.build_backed_attempt(payment).await {
+            let is_sufficient = attempts[0].compute_fee_sat(1) <= Some(backed.terms.max_fee_sat);
             // The free part of the reserve pays for a split that the HTLCs' share cannot.
             let missing_count = self.count_missing_outputs(Account::FeeReserve);
             let hinders_split =
                 missing_count > 0 && backed.compute_split_fee_sat(missing_count).is_none();
-            let index = if is_sufficient {
-                hinders_split.into()
-            } else {
-                attempts.extend(self.raise_backed_cap(payment, backed).await);
-                attempts.len()
+            let index = match is_sufficient {
+                true => hinders_split.into(),
+                false => attempts.len(),
             };
             attempts.insert(index, backed);
+            attempts.extend(backed.build_multi_input_attempt());
         }
         attempts
     }
 
-    /// Raises the cap of `attempt` towards `max_claim_fee_percent` of the forwards, as far as the
-    /// other channels' shares allow. A concurrent payment can take those funds first.
-    async fn raise_backed_cap(
-        &self,
-        payment: &FeePayment<'_>,
-        mut attempt: Attempt,
-    ) -> Option<Attempt> {
+    /// Caps the fee at `max_claim_fee_percent` of the forwards, and at their shares and the unshared
+    /// reserve. If a concurrent payment takes the unshared part first, the next pass has a lower cap.
+    async fn build_backed_attempt(&self, payment: &FeePayment<'_>) -> Option<Attempt> {
+        payment.deadline?;
+        let (source, mut terms) = (FeeSource::BackedReserve, payment.terms);
+        let feerate = payment.target.compute_feerate(&terms, WALLET_INPUT_WEIGHT);
         let cap_sat = self.limits.compute_max_claim_fee_sat(payment.forward_sat);
-        let expense = self.build_expense(
-            payment,
-            attempt.source,
-            cap_sat.min(payment.terms.max_fee_sat),
-        );
+        let expense = self.build_expense(payment, source, cap_sat.min(terms.max_fee_sat));
         let budget = &self.wallet.fee_budget;
-        let max_fee_sat = (budget.compute_affordable_sat(&expense, self.limits, self.role)).await;
-        let is_raised = max_fee_sat > attempt.terms.max_fee_sat;
-        attempt.terms.max_fee_sat = max_fee_sat;
-        is_raised.then_some(attempt)
+        terms.max_fee_sat = (budget.compute_affordable_sat(&expense, self.limits, self.role)).await;
+        let target = payment.target.with_min_feerate(feerate);
+        (terms.max_fee_sat > 0).then_some(Attempt::new(source, target, terms))
+    }
+
+    /// Returns what the channel's shares guarantee to `payment`.
+    fn compute_guaranteed_fee_sat(&self, payment: &FeePayment<'_>) -> Option<u64> {
+        let shares = self.wallet.fee_budget.get_shares(self.record.state.slot);
+        if payment.parent.is_some() {
+            return Some(shares.compute_anchor_fee_sat(&payment.terms));
+        }
+        let CommitmentKey::Commitment {
+            transaction,
+            local_point,
+        } = &payment.claims.key
+        else {
+            return None;
+        };
+        let anchor = self.find_anchor(transaction, *local_point)?;
+        let anchor_terms = anchor.compute_terms(&self.record.state, self.limits).ok()?;
+        let values_sat = payment.claims.inputs.iter().map(|input| input.value_sat);
+        Some((values_sat.map(|sat| shares.compute_htlc_fee_sat(&anchor_terms, sat))).sum())
     }
 
     fn build_expense(&self, payment: &FeePayment<'_>, source: FeeSource, fee_sat: u64) -> Expense {
         Expense {
             slot: self.record.state.slot,
+            share_sat: self.compute_guaranteed_fee_sat(payment).unwrap_or(0),
             contested: payment.contested[0],
             source,
             is_anchor_spend: payment.parent.is_some(),
@@ -205,8 +227,8 @@ impl Broadcaster<'_> {
     }
 
     /// Returns the values of the outputs that `attempt` splits off the change of `lease`.
-    async fn plan_extra_change(&self, attempt: &Attempt, lease: &Lease) -> Option<Vec<u64>> {
-        let max_share_sat = self.wallet.fee_budget.find_max_anchor_share_sat().await;
+    fn plan_extra_change(&self, attempt: &Attempt, lease: &Lease) -> Option<Vec<u64>> {
+        let max_share_sat = self.wallet.fee_budget.find_max_share_sat();
         let (account, fee_sat) = (attempt.source.get_account(), attempt.compute_fee_sat(1)?);
         let ([input], missing_count @ 1..) =
             (&lease.inputs[..], self.count_missing_outputs(account))
@@ -325,10 +347,7 @@ impl Broadcaster<'_> {
             && claims.may_split_change(account)
             && (account == Account::FeeReserve || self.role == Role::Recovery)
         {
-            claims.extra_change_sat = self
-                .plan_extra_change(&attempt, &lease)
-                .await
-                .unwrap_or_default();
+            claims.extra_change_sat = self.plan_extra_change(&attempt, &lease).unwrap_or_default();
         }
         let attempt = attempt.with_extra_change(claims.extra_change_sat.len());
         let terms = &attempt.terms;
@@ -378,20 +397,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn several_inputs_pay_at_most_half_of_the_cap() {
+    fn several_inputs_pay_over_half_of_the_cap_only_in_the_fallback() {
         for (sat_per_vb, expected_count) in [(25, 4), (80, 3), (95, 2), (120, 1)] {
             let feerate = FeeRate::from_sat_per_vb_u32(sat_per_vb);
-            let attempt = Attempt {
-                source: FeeSource::BackedReserve,
-                target: FeeTarget::new(feerate, None, None).unwrap(),
-                terms: ClaimCosts {
-                    weight: 800,
-                    parent_weight: 0,
-                    parent_fee_sat: 0,
-                    max_fee_sat: 60_000,
-                },
+            let target = FeeTarget::new(feerate, None, None).unwrap();
+            let terms = ClaimCosts {
+                weight: 800,
+                parent_weight: 0,
+                parent_fee_sat: 0,
+                max_fee_sat: 60_000,
             };
+            let attempt = Attempt::new(FeeSource::BackedReserve, target, terms);
             assert_eq!(attempt.compute_max_input_count(), expected_count);
+            let fallback = (attempt.build_multi_input_attempt()).map(|fallback| {
+                (
+                    fallback.compute_max_input_count(),
+                    fallback.terms.max_fee_sat,
+                )
+            });
+            assert_eq!(fallback, (expected_count < 4).then_some((4, 59_742)));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lnquorum_channel::Side;
-use lnquorum_protocol::{Backing, Limits, Route, SlotState, compute_reserve_fee_sat};
+use lnquorum_protocol::{Backing, Limits, Route, SlotState};
 
 use crate::ChannelRecord;
 use crate::preimages::IncomingPreimages;
@@ -12,8 +12,6 @@ use crate::record::get_protected_msat;
 
 /// A commitment and its HTLC transaction need one block each.
 const MIN_CLAIM_BLOCKS: u32 = 2;
-/// The reserve backs a forward with the budgets of its three transactions, and one more as a margin.
-const BACKING_BUDGET_COUNT: u64 = 4;
 
 /// What we lose if no commitment of a channel confirms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -121,9 +119,8 @@ impl ReserveDemand {
                 incoming_sat = incoming_sat.saturating_add(htlc.amount_msat / 1000);
             }
         }
-        let backed_sat = BACKING_BUDGET_COUNT * compute_reserve_fee_sat(incoming_sat);
         Self {
-            backed_sat: backed_sat.min(limits.fee_reserve_sat),
+            backed_sat: incoming_sat.min(limits.fee_reserve_sat),
             has_near_expiry,
         }
     }

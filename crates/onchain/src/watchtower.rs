@@ -123,12 +123,8 @@ async fn load_records(
 ) -> Result<usize, OnChainError> {
     let (scheduler, voter_count) = (&onchain.scheduler, client.cluster().quorums().close);
     let changed_slots = client.refresh_records(records, voter_count).await?;
-    let all_records = Vec::from_iter(records.values().cloned());
-    let demands = ShareDemands::from_records(
-        &all_records,
-        &scheduler.follower,
-        &client.get_settings().limits,
-    );
+    let demands =
+        ShareDemands::from_records(records, &scheduler.follower, &client.get_settings().limits);
     scheduler.wallet.fee_budget.update_shares(&demands).await;
     let changed_records = changed_slots.iter().filter_map(|slot| records.get(slot));
     onchain.update_records((changed_records.cloned()).filter_map(ChannelRecord::from_slot_record));

@@ -1,8 +1,8 @@
 //! The fee reserve: funds that only a watchtower can spend, and that back the HTLCs in flight.
 //!
 //! With R the reserve's confirmed balance, up to `fee_reserve_sat`, a device signs a forward only if an
-//! allowance covers the incoming HTLC, and all allowances total at most 1.25 R. A forward needs at most
-//! two anchor spends and one HTLC transaction, and the reserve pays a fifth of its amount for each.
+//! allowance covers the incoming HTLC, and all allowances total at most R. Half of an allowance pays for
+//! the close and the HTLC transaction of the incoming channel, and half for those of the outgoing one.
 
 use lnquorum_channel::{Htlc, compute_commitment_weight, is_htlc_trimmed};
 
@@ -12,27 +12,24 @@ use crate::{
     Channel, IncomingHtlc, Limits, Missing, Refusal, Rule, Slot, ValidationContext, Violation,
 };
 
-/// The transactions that the reserve pays for one forward.
-const CLAIM_COUNT: u64 = 3;
+/// The incoming and the outgoing channel of a forward.
+const SHARE_COUNT: u64 = 2;
+/// An anchor spend and an HTLC transaction.
+const CLAIMS_PER_SHARE: u64 = 2;
 /// An upper bound on the weight for which devices sign the fee of an HTLC transaction, or of an anchor
 /// spend and its commitment's witness.
 const MAX_CLAIM_WEIGHT: u64 = 1_500;
-/// What the reserve pays for one transaction, relative to the HTLCs that it protects.
-const RESERVE_FEE_PERCENT: u64 = 20;
-/// The total of all allowances, relative to the reserve.
-const MAX_ALLOWANCE_PERCENT: u64 = 125;
-const _: () = assert!(CLAIM_COUNT * RESERVE_FEE_PERCENT * MAX_ALLOWANCE_PERCENT <= 100 * 100);
 
-/// Returns the largest fee that the reserve pays for a transaction that protects `forward_sat`.
-pub fn compute_reserve_fee_sat(forward_sat: u64) -> u64 {
-    forward_sat / 100 * RESERVE_FEE_PERCENT
+/// Returns the part of the reserve that pays for HTLCs of `forward_sat` in one of their channels.
+pub fn compute_share_sat(forward_sat: u64) -> u64 {
+    forward_sat / SHARE_COUNT
 }
 
 impl Limits {
     /// Requires that a reserve of `fee_reserve_sat` backs allowances of `total_msat`.
     pub fn check_allowance_total(&self, total_msat: u64) -> Result<(), Violation> {
-        let max_sat = self.fee_reserve_sat.saturating_mul(MAX_ALLOWANCE_PERCENT) / 100;
-        Rule::FeeReserve.require_at_most("sat of allowances", total_msat.div_ceil(1000), max_sat)
+        let total_sat = total_msat.div_ceil(1000);
+        Rule::FeeReserve.require_at_most("sat of allowances", total_sat, self.fee_reserve_sat)
     }
 
     /// Describes the incoming `htlc` of `channel`, whose slot is `slot`, if it needs an allowance: no fee
@@ -46,10 +43,9 @@ impl Limits {
         outgoing: Option<&Channel>,
     ) -> Option<IncomingHtlc<'a>> {
         let weight = compute_largest_weight(channel)
-            + compute_largest_weight(outgoing.unwrap_or(channel))
-            + CLAIM_COUNT * MAX_CLAIM_WEIGHT;
-        let max_fees_msat = weight * u64::from(self.max_bump_feerate_per_kw);
-        let max_msat = (max_fees_msat.div_ceil(CLAIM_COUNT * RESERVE_FEE_PERCENT)) * 100;
+            .max(compute_largest_weight(outgoing.unwrap_or(channel)))
+            + CLAIMS_PER_SHARE * MAX_CLAIM_WEIGHT;
+        let max_msat = SHARE_COUNT * weight * u64::from(self.max_bump_feerate_per_kw);
         let dust_limit_sat = channel.parameters().local_config.dust_limit_sat;
         (!is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)).then_some(IncomingHtlc {
             slot,
@@ -73,7 +69,7 @@ impl ValidationContext<'_> {
     pub fn get_allowance_limit_msat(&self) -> u64 {
         let reserve_sat =
             (self.get_reserve_balance_sat()).min(self.settings.limits.fee_reserve_sat);
-        reserve_sat.saturating_mul(MAX_ALLOWANCE_PERCENT * 10)
+        reserve_sat.saturating_mul(1000)
     }
 
     /// Requires that the fee reserve backs allowances of `total_msat`.
@@ -84,7 +80,7 @@ impl ValidationContext<'_> {
         let result = Rule::FeeReserve.require_at_least(
             "sat in the fee reserve",
             self.get_reserve_balance_sat(),
-            total_msat.div_ceil(MAX_ALLOWANCE_PERCENT * 10),
+            total_msat.div_ceil(1000),
         );
         // An unknown balance is a lower bound.
         result.map_err(|violation| match is_known {

@@ -119,7 +119,7 @@ fn jamming_peers_get_half_of_the_allowances_and_cause_no_refusal() {
     let get_sat = |key| report["jam"][key].as_u64().unwrap();
     assert!(get_sat("offered_sat") > 39_000_000, "{report}");
     assert!(
-        (6_200_000..=6_250_000).contains(&get_sat("held_sat")),
+        (4_950_000..=5_000_000).contains(&get_sat("held_sat")),
         "{report}"
     );
 }

@@ -7,7 +7,7 @@ use crate::Limits;
 /// The most that a claim of the node pays, relative to a device's estimate for the next block.
 const NODE_FEERATE_FACTOR: u64 = 2;
 /// An upper bound on the weight of an HTLC transaction with one HTLC, one fee input and change.
-const HTLC_TRANSACTION_WEIGHT: u64 = 1_124;
+pub const HTLC_TRANSACTION_WEIGHT: u64 = 1_124;
 
 impl Limits {
     /// Returns the most that a transaction pays to rescue `stake_sat`.

@@ -15,6 +15,7 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
 
+pub use self::caps::HTLC_TRANSACTION_WEIGHT;
 pub use self::claims::{
     ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey, MAX_EXTRA_CHANGE_COUNT,
     MIN_EXTRA_CHANGE_SAT,

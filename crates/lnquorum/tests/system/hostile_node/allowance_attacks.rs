@@ -153,7 +153,7 @@ fn reserve_backs_its_own_amount_until_the_incoming_htlc_is_settled() {
         testbed,
         2,
         AMOUNT_MSAT,
-        "rule fee_reserve: expected sat of allowances at most 1250000, got 2000000",
+        "rule fee_reserve: expected sat of allowances at most 1000000, got 2000000",
     );
 }
 
@@ -166,14 +166,14 @@ fn allowances_follow_a_balance_below_the_limit() {
         slot: 2,
         first_htlc_id: 0,
         htlc_count: 1,
-        amount_msat: RESERVE_SAT * 1250 - AMOUNT_MSAT,
+        amount_msat: RESERVE_SAT * 1000 - AMOUNT_MSAT,
         cltv_expiry: INCOMING_EXPIRY,
     };
     grant_allowance(testbed, other);
     forward_payment(testbed, 0).unwrap();
     assert_refused(
         forward_payment(testbed, 1),
-        "rule fee_reserve: expected sat in the fee reserve at least 9800000, got 9000000",
+        "rule fee_reserve: expected sat in the fee reserve at least 10000000, got 9000000",
     );
 }
 
@@ -188,8 +188,8 @@ fn limit_of_zero_backs_nothing() {
     );
 }
 
-/// Two commitments of 966 HTLCs and three claims have at most 338,740 weight units. The reserve pays
-/// 60% of an allowance.
+/// A commitment of 966 HTLCs and two claims have at most 170,120 weight units. Half of an allowance
+/// pays for them.
 #[test]
 fn htlc_counts_no_more_than_its_claims_can_cost() {
     let testbed = &mut Testbed::start();
@@ -199,7 +199,7 @@ fn htlc_counts_no_more_than_its_claims_can_cost() {
     testbed.open_channels(2).unwrap();
     forward_payment(testbed, 0).unwrap();
     forward_payment(testbed, 1).unwrap();
-    assert_allowance_is_refused(testbed, 2, 564_566_700, "at most 1250000, got 1693701");
+    assert_allowance_is_refused(testbed, 2, 340_240_000, "at most 1000000, got 1020720");
 }
 
 #[test]

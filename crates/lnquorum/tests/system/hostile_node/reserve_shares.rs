@@ -1,5 +1,7 @@
 //! Attacks on the part of the fee reserve that backs a signed forward, on zero-fee channels.
 
+use std::ops::Range;
+
 use bitcoin::{Amount, TxOut};
 use lnquorum_channel::Claim;
 use lnquorum_protocol::spend::Account;
@@ -12,6 +14,9 @@ use super::testbed::*;
 use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
 use crate::onchain::ledger_account::find_output;
 
+/// From a watchtower's close of the outgoing channel to the deadline of its HTLC-timeout.
+const OUTGOING_CLOSE_HEIGHTS: Range<u32> = OUTGOING_EXPIRY + 4..OUTGOING_EXPIRY + 17;
+
 fn open_channels(testbed: &mut Testbed, slots: impl IntoIterator<Item = Slot>) {
     for slot in slots {
         (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
@@ -22,14 +27,20 @@ fn start_with_paid_forward() -> Testbed {
     start_with_forward(|testbed| testbed.fulfill_forward().unwrap())
 }
 
-/// Forwards from slot 1 to slot 2, with a reserve of that amount, calls `pay_forward` and empties the wallet.
 fn start_with_forward(pay_forward: fn(&mut Testbed)) -> Testbed {
+    start_with_reserve_outputs(1, pay_forward)
+}
+
+/// Forwards from slot 1 to slot 2, with a reserve of that amount, calls `pay_forward` and empties the wallet.
+fn start_with_reserve_outputs(output_count: u64, pay_forward: fn(&mut Testbed)) -> Testbed {
     let mut testbed = Testbed::start();
     withdraw_reserve(&mut testbed).unwrap();
-    testbed.confirm_output(TxOut {
-        value: Amount::from_sat(AMOUNT_SAT),
-        script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
-    });
+    for _ in 0..output_count {
+        testbed.confirm_output(TxOut {
+            value: Amount::from_sat(AMOUNT_SAT / output_count),
+            script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
+        });
+    }
     open_channels(&mut testbed, [1, 2]);
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
     testbed.forward_htlc(build_route(2)).unwrap();
@@ -49,13 +60,20 @@ fn mine_between_passes(testbed: &mut Testbed, block_count: u32) {
 #[track_caller]
 fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
-    let is_claimed = (INCOMING_CLOSE_HEIGHT..INCOMING_EXPIRY).any(|_| {
+    assert_htlc_is_claimed(testbed, 1, INCOMING_CLOSE_HEIGHT..INCOMING_EXPIRY);
+}
+
+/// Mines a block for each of `heights`, until the HTLC of `slot` has a confirmed claim.
+#[track_caller]
+fn assert_htlc_is_claimed(testbed: &mut Testbed, slot: Slot, mut heights: Range<u32>) {
+    let deadline = heights.end;
+    let is_claimed = heights.any(|_| {
         mine_between_passes(testbed, 1);
-        (testbed.get_spend(testbed.get_funding_outpoint(1)))
+        (testbed.get_spend(testbed.get_funding_outpoint(slot)))
             .and_then(|closing| testbed.get_spend(find_output(&closing, AMOUNT_SAT)))
             .is_some_and(|claim| claim.height.is_some())
     });
-    assert!(is_claimed, "the incoming HTLC is unclaimed at its expiry");
+    assert!(is_claimed, "slot {slot} has an HTLC at height {deadline}");
 }
 
 /// The node routes HTLCs into seven channels, and has no forward signed.
@@ -110,9 +128,9 @@ fn allowances_above_the_balance_leave_the_share_of_an_earlier_forward() {
 }
 
 /// The peer adds 113 HTLCs, so that the commitment and its anchor spend have about 5,300 vB.
-fn fill_incoming_commitment(testbed: &mut Testbed) {
+fn fill_commitment(testbed: &mut Testbed, slot: Slot) {
     let additions = (1..114).map(|id| build_add(id, 1_000_000, INCOMING_EXPIRY, ()));
-    let (channel, node) = testbed.get_channel(1);
+    let (channel, node) = testbed.get_channel(slot);
     channel.receive_updates(node, additions.collect()).unwrap();
 }
 
@@ -121,16 +139,16 @@ fn fill_incoming_commitment(testbed: &mut Testbed) {
 fn forward_is_claimed_on_a_commitment_that_the_peer_has_filled() {
     for sat_per_vb in [36, 60] {
         let testbed = &mut start_with_paid_forward();
-        fill_incoming_commitment(testbed);
+        fill_commitment(testbed, 1);
         testbed.set_feerate(sat_per_vb);
         assert_incoming_htlc_is_claimed(testbed);
     }
 }
 
 #[test]
-fn paid_forward_gets_its_whole_cap_while_later_allowances_hold_the_rest_of_the_reserve() {
+fn paid_forward_gets_its_whole_share_while_later_allowances_hold_the_rest_of_the_reserve() {
     let testbed = &mut start_with_paid_forward();
-    fill_incoming_commitment(testbed);
+    fill_commitment(testbed, 1);
     add_unsigned_forwards(testbed, true);
     testbed.set_feerate(90);
     assert_incoming_htlc_is_claimed(testbed);
@@ -139,14 +157,14 @@ fn paid_forward_gets_its_whole_cap_while_later_allowances_hold_the_rest_of_the_r
 /// The close of the incoming channel costs 32% of the forward.
 fn check_claim_on_filled_commitment(pay_forward: fn(&mut Testbed)) {
     let testbed = &mut start_with_forward(pay_forward);
-    fill_incoming_commitment(testbed);
+    fill_commitment(testbed, 1);
     add_unsigned_forwards(testbed, true);
     testbed.set_feerate(60);
     assert_incoming_htlc_is_claimed(testbed);
 }
 
 #[test]
-fn forward_counts_as_paid_before_the_outgoing_peer_revokes() {
+fn forward_is_claimed_before_the_outgoing_peer_revokes() {
     check_claim_on_filled_commitment(|testbed| {
         let (channel, node) = testbed.get_channel(2);
         channel.hold_local(node, vec![build_fulfill(0)]).unwrap();
@@ -155,7 +173,7 @@ fn forward_counts_as_paid_before_the_outgoing_peer_revokes() {
 }
 
 #[test]
-fn forward_counts_as_paid_once_the_outgoing_peer_claims_it_on_the_ledger() {
+fn forward_is_claimed_once_the_outgoing_peer_claims_it_on_the_ledger() {
     check_claim_on_filled_commitment(|testbed| {
         let peer = &testbed.channels[&2].peer;
         let signed = peer.commitments.last().unwrap();
@@ -170,6 +188,50 @@ fn forward_counts_as_paid_once_the_outgoing_peer_claims_it_on_the_ledger() {
         assert!(testbed.mine_transaction(&signed.transaction));
         assert!(testbed.mine_transaction(&success.unwrap()));
     });
+}
+
+/// Expires the unpaid forward on two filled commitments, while later allowances exceed the reserve.
+fn expire_forward_on_filled_commitments(testbed: &mut Testbed, sat_per_vb: u64) {
+    fill_commitment(testbed, 1);
+    fill_commitment(testbed, 2);
+    add_unsigned_forwards(testbed, true);
+    testbed.set_feerate(sat_per_vb);
+    testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
+}
+
+/// The close costs 32% of the forward.
+#[test]
+fn forward_is_timed_out_on_an_outgoing_commitment_that_the_peer_has_filled() {
+    let testbed = &mut start_with_forward(|_| ());
+    expire_forward_on_filled_commitments(testbed, 60);
+    assert_htlc_is_claimed(testbed, 2, OUTGOING_CLOSE_HEIGHTS);
+}
+
+/// Each close costs 45% of the forward.
+#[test]
+fn reserve_pays_for_both_closes_of_a_forward_on_filled_commitments() {
+    let testbed = &mut start_with_forward(|_| ());
+    expire_forward_on_filled_commitments(testbed, 85);
+    mine_between_passes(testbed, 1);
+    let closing = testbed.get_spend(testbed.get_funding_outpoint(2)).unwrap();
+    assert!(closing.height.is_some());
+    let state = testbed.node.get_state(2).unwrap();
+    let point = (state.get_newest_local_commitment().unwrap().content).per_commitment_point;
+    let claim = Claim::RemoteHtlcPreimage {
+        preimage: build_preimage(0),
+    };
+    let peer = &testbed.channels[&2].peer;
+    let spend = peer.build_claim(&state, &closing.transaction, &claim, point, None);
+    assert!(testbed.mine_transaction(&spend.unwrap()));
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+/// The close costs 32% of the forward, and each output of the reserve has 25%.
+#[test]
+fn several_outputs_of_the_reserve_pay_for_a_close_near_its_cap() {
+    let testbed = &mut start_with_reserve_outputs(4, |_| ());
+    expire_forward_on_filled_commitments(testbed, 60);
+    assert_htlc_is_claimed(testbed, 2, OUTGOING_CLOSE_HEIGHTS);
 }
 
 /// At 20 sat/vB a watchtower pays for no close that rescues only HTLCs below 11,240 sat.
@@ -195,4 +257,43 @@ fn devices_bound_every_forward_that_a_watchtower_abandons() {
         (testbed.send_update(2, build_forward(htlc_id, route))).map_err(|error| error.get_rule())
     });
     assert_eq!(results, [Ok(()), Ok(()), Err(Some(Rule::DustExposure))]);
+}
+
+/// Device 2 signs with a table that lacks the later allowances, which the watchtower has already seen.
+#[test]
+fn forward_that_is_routed_after_later_allowances_keeps_its_outgoing_share() {
+    let testbed = &mut Testbed::start();
+    withdraw_reserve(testbed).unwrap();
+    testbed.confirm_output(TxOut {
+        value: Amount::from_sat(AMOUNT_SAT),
+        script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
+    });
+    open_channels(testbed, [1, 2]);
+    lock_wallet_in_channel(testbed).unwrap();
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    add_unsigned_forwards(testbed, false);
+    let grant_allowance = |testbed: &mut Testbed, slot, cltv_expiry| {
+        let allowance = Allowance {
+            slot,
+            first_htlc_id: 0,
+            htlc_count: 1,
+            amount_msat: AMOUNT_MSAT,
+            cltv_expiry,
+        };
+        let update = AllowanceUpdate {
+            granted: [allowance].into(),
+            ..AllowanceUpdate::default()
+        };
+        testbed.node.update_allowances(update).unwrap();
+        testbed.mine(1);
+        testbed.wait_for_watchtower_pass();
+    };
+    grant_allowance(testbed, 1, INCOMING_EXPIRY);
+    testbed.node.targets.retain(|voter| *voter != 2);
+    grant_allowance(testbed, 4, INCOMING_EXPIRY + 100);
+    testbed.node.targets = HONEST_VOTERS.into();
+    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.set_feerate(100);
+    testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
+    assert_htlc_is_claimed(testbed, 2, OUTGOING_CLOSE_HEIGHTS.start..INCOMING_EXPIRY);
 }

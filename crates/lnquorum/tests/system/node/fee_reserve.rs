@@ -20,7 +20,7 @@ use super::proxy::Sender;
 use crate::admin::{amend_settings, approve_act, run_command};
 
 /// Gives each peer a quota of one forward at a time.
-const RESERVE_SAT: u64 = 4 * FORWARD_MSAT / 1000;
+const RESERVE_SAT: u64 = 5 * FORWARD_MSAT / 1000;
 const PAYMENT_SAT: u64 = 300_000;
 
 async fn run_forward(fixture: &Fixture) -> HtlcChange {
@@ -229,7 +229,7 @@ async fn the_node_forwards_only_what_the_reserve_backs() {
     );
     fixture.ledger.mine(1).await.unwrap();
     let change_sat: u64 = read_balance().trim().parse().unwrap();
-    assert!((34_000..35_000).contains(&change_sat), "{change_sat}");
+    assert!((44_000..45_000).contains(&change_sat), "{change_sat}");
 }
 
 #[tokio::test]

@@ -94,6 +94,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Bytes written](bytes-written.md)
 - [A channel with 966 HTLCs, and the cost of the simulated peers](full-channel.md)
 - [The node's serial bottlenecks](node-bottlenecks.md)
+- [What a watchtower's pass reads](watchtower-passes.md)
 
 ## Tests
 

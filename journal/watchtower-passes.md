@@ -36,7 +36,7 @@ The first column is of a run with a block every 3.25 s, and the others of one wi
 
 So the lag is gone, and the **CPU a second rose**, because every block now gets its pass. A third of it is the main task, mostly the shares. The allowance table changes
 several times a second, so every voter still sends it in every pass. Two later changes were not measured: the table is decoded a leaf at a time, for which the profile had 6%, and the kept records
-are smaller. Neither was the move of the first reporter from the fastest voter to a witness.
+are smaller and no longer cloned for the shares. Nor was the move of the first reporter from the fastest voter to a witness, or the new shares of `1d8c8a6`.
 
 ## Wrong guesses
 

@@ -117,3 +117,4 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Review of the allowlist, the gateway's resolver, the history and the last fixes](late-changes-review.md)
 - [Review of rotation and the relay](rotation-review.md)
 - [Review of step checks, fee shares and aborts](paid-forward-review.md)
+- [Review of the shares, the incremental watchtower and the shorter rotation](stale-table-review.md)

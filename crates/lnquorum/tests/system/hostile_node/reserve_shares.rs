@@ -259,6 +259,36 @@ fn devices_bound_every_forward_that_a_watchtower_abandons() {
     assert_eq!(results, [Ok(()), Ok(()), Err(Some(Rule::DustExposure))]);
 }
 
+/// The slot, the id and the expiry of an incoming HTLC of `AMOUNT_MSAT`.
+type HtlcTerms = (Slot, u64, u32);
+
+/// Grants an allowance for each of `htlcs` in one step, and waits until the watchtower has read it.
+fn grant_allowances(testbed: &mut Testbed, htlcs: impl IntoIterator<Item = HtlcTerms>) {
+    let build_allowance = |(slot, first_htlc_id, cltv_expiry)| Allowance {
+        slot,
+        first_htlc_id,
+        htlc_count: 1,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry,
+    };
+    let update = AllowanceUpdate {
+        granted: htlcs.into_iter().map(build_allowance).collect(),
+        ..AllowanceUpdate::default()
+    };
+    testbed.node.update_allowances(update).unwrap();
+    testbed.mine(1);
+    testbed.wait_for_watchtower_pass();
+}
+
+fn grant_allowances_without_device_2(
+    testbed: &mut Testbed,
+    htlcs: impl IntoIterator<Item = HtlcTerms>,
+) {
+    testbed.node.targets.retain(|voter| *voter != 2);
+    grant_allowances(testbed, htlcs);
+    testbed.node.targets = HONEST_VOTERS.into();
+}
+
 /// Device 2 signs with a table that lacks the later allowances, which the watchtower has already seen.
 #[test]
 fn forward_that_is_routed_after_later_allowances_keeps_its_outgoing_share() {
@@ -272,28 +302,42 @@ fn forward_that_is_routed_after_later_allowances_keeps_its_outgoing_share() {
     lock_wallet_in_channel(testbed).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
     add_unsigned_forwards(testbed, false);
-    let grant_allowance = |testbed: &mut Testbed, slot, cltv_expiry| {
-        let allowance = Allowance {
-            slot,
-            first_htlc_id: 0,
-            htlc_count: 1,
-            amount_msat: AMOUNT_MSAT,
-            cltv_expiry,
-        };
-        let update = AllowanceUpdate {
-            granted: [allowance].into(),
-            ..AllowanceUpdate::default()
-        };
-        testbed.node.update_allowances(update).unwrap();
-        testbed.mine(1);
-        testbed.wait_for_watchtower_pass();
-    };
-    grant_allowance(testbed, 1, INCOMING_EXPIRY);
-    testbed.node.targets.retain(|voter| *voter != 2);
-    grant_allowance(testbed, 4, INCOMING_EXPIRY + 100);
-    testbed.node.targets = HONEST_VOTERS.into();
+    grant_allowances(testbed, [(1, 0, INCOMING_EXPIRY)]);
+    grant_allowances_without_device_2(testbed, [(4, 0, INCOMING_EXPIRY + 100)]);
     testbed.forward_htlc(build_route(2)).unwrap();
     testbed.set_feerate(100);
     testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
     assert_htlc_is_claimed(testbed, 2, OUTGOING_CLOSE_HEIGHTS.start..INCOMING_EXPIRY);
+}
+
+/// The reserve starts at `fee_reserve_sat`. Later allowances take the rest of it, and their unsigned
+/// forwards spend more than the outgoing share before device 2 signs.
+#[test]
+#[ignore = "known loss; see journal/stale-table-review.md"]
+fn forward_that_is_routed_after_later_shares_are_spent_keeps_its_outgoing_share() {
+    let (outgoing_expiry, incoming_expiry) = (OUTGOING_EXPIRY + 30, INCOMING_EXPIRY + 30);
+    let testbed = &mut Testbed::start();
+    open_channels(testbed, [1, 2]);
+    lock_wallet_in_channel(testbed).unwrap();
+    testbed.receive_htlc(incoming_expiry).unwrap();
+    add_unsigned_forwards(testbed, false);
+    grant_allowances(testbed, [(1, 0, incoming_expiry)]);
+    // HTLC 0 gets a second allowance, so that the table totals `fee_reserve_sat`.
+    let later_htlcs = (0..8).map(|index| (4, index % 7, INCOMING_EXPIRY + 100 + index as u32));
+    grant_allowances_without_device_2(testbed, later_htlcs);
+    testbed.set_feerate(400);
+    testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
+    mine_between_passes(testbed, 5);
+    let route = Route {
+        cltv_expiry: outgoing_expiry,
+        ..build_route(2)
+    };
+    testbed.forward_htlc(route).unwrap();
+    testbed.set_feerate(100);
+    for height in (outgoing_expiry + 4..incoming_expiry - 3).step_by(10) {
+        testbed.mine_to_height(height);
+        mine_between_passes(testbed, 1);
+    }
+    testbed.mine_to_height(incoming_expiry - 3);
+    assert_htlc_is_claimed(testbed, 2, incoming_expiry - 3..incoming_expiry);
 }

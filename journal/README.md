@@ -87,6 +87,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [Reducing the curve work of an update](curve-costs.md)
 - [What a voter spends besides secp256k1](voter-overhead.md)
 - [Lighter devices](lighter-devices.md)
+- [A device's memory, and the floors of its CPU time and writes](device-memory.md)
 - [A node that repeats no curve work, and warm channels](thin-node.md)
 - [Devices that stand by](standby-devices.md)
 - [What a round costs above its floor](round-latency.md)

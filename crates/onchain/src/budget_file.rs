@@ -83,6 +83,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn budget_of_the_format_4_fixture_decodes() {
+        let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../../fixtures/format-4/rotated/watchtower/data");
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        fs::copy(fixture_directory.join(FILE_NAME), &path).unwrap();
+        assert!(read_budget(&path).unwrap().unwrap() != BudgetSnapshot::default());
+    }
+
+    #[test]
     fn old_empty_or_missing_budget_is_an_error_that_names_it() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);

@@ -142,9 +142,11 @@ pub(crate) fn encode_row(key: i64, value: &impl BorshSerialize) -> io::Result<Ve
 
 /// Reverses [`encode_row`]. Returns `None` if `bytes` is corrupt or belongs to another key.
 pub(crate) fn decode_row<T: BorshDeserialize>(key: i64, bytes: &[u8]) -> Option<T> {
+    borsh::from_slice(verify_row(key, bytes)?).ok()
+}
+
+/// Returns the serialized value in `bytes`, if its checksum binds it to `key`.
+pub(crate) fn verify_row(key: i64, bytes: &[u8]) -> Option<&[u8]> {
     let (value, checksum) = bytes.split_last_chunk()?;
-    if compute_checksum(&key.to_le_bytes(), value) != u32::from_le_bytes(*checksum) {
-        return None;
-    }
-    borsh::from_slice(value).ok()
+    (compute_checksum(&key.to_le_bytes(), value) == u32::from_le_bytes(*checksum)).then_some(value)
 }

@@ -46,3 +46,6 @@ The remaining sleeps of the Python cases are part of the scenario, or bound the 
 The stored formats pass with the clock 1,100 days ahead, and the payment tests across midnight UTC.
 
 Wrong guess: a child's inherited descriptor could keep a store locked between `fork` and `exec`. The store already unlocks explicitly.
+
+The test of damaged files flips bits at positions that depend on the data, and one such flip hid a snapshot's row. After that fix, about 298,000 flips
+at random positions of all stored files, 60,000 of them in a second sweep of the databases, each gave the right content or an error that names the file.

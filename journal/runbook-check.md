@@ -48,4 +48,18 @@ The other departures: copied release binaries in place of an installation, regte
 Set-up refused the first roster, correctly: the cloned machines had one machine id and host name.
 
 Not followed: `cargo install` and the packages, a real bitcoind, Prometheus, set-up by file copies (except on `058acfe`), a damaged `gateway` directory or
-watermark, a dead node without a backup, and most rows of the three tables of interruptions.
+watermark, and most rows of the three tables of interruptions.
+
+## The repetition on 54f9234
+
+The entries whose text or code had changed ran again in the same way, with the voters 20 ms from the rest. Each succeeded as written, with the same number of commands.
+
+| Entry | Result |
+|---|---|
+| set-up | `enroll` asked for the new passphrase twice, and no more. |
+| a stolen device | `drain` took 2.5 s. `switch`, `join` and `drain` each asked once, before their wait. |
+| a lost disk, after the unit had failed | With `reset-failed`, the voter started and caught up. |
+| recovery with a phone, after both of those | 13,022,332 of 13,025,000 sat |
+| a dead node without a backup | `channel close --all --force` exited with 3, because the wallet had one output for four closes. Later the wallet had 2,468,773 of 2,470,000 sat; the pending HTLC was not followed to its expiry. |
+
+The upgrade and the failover ran again only in the [promise check](promise-check.md#the-check-of-54f9234), without systemd.

@@ -114,7 +114,7 @@ define_searches! {
     no_approval_order: SYSTEM_SEEDS, "violation of Balance";
     lookup_error_stales_view: SYSTEM_SEEDS, "violation of Balance";
     no_mempool_preimages: SYSTEM_SEEDS, "violation of Balance";
-    reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance";
+    reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance", 6_688;
     no_fee_escalation: SYSTEM_SEEDS, "violation of Balance";
     no_remote_anchor: SYSTEM_SEEDS, "violation of Balance";
 }

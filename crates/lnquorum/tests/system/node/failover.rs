@@ -11,6 +11,7 @@ use lnquorum_testkit::cluster::{Process, Standby};
 use lnquorum_testkit::link::LinkConditions;
 use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
 
+use super::faults::wait_for_pending_step;
 use super::fixture::{
     FORWARD_MSAT, FUNDING_SAT, Fixture, PUSH_SAT, connect_control, wait_for_ledger_view, wait_until,
 };
@@ -283,6 +284,10 @@ async fn channel_whose_opening_step_the_successor_finishes_is_known_to_it() {
         )
     })
     .await;
+    // The successor reads five voters, which need not include a step that fewer than three have.
+    for voter in 0..3 {
+        wait_for_pending_step(&operator, voter, slot).await;
+    }
     pair.fail_over().await;
     wait_until("the new channel", async || {
         let mut summaries = pair.fixture.control.list_channels().await.ok()?.into_iter();

@@ -274,7 +274,7 @@ async fn wait_for_pending_revocation(watchtower: &Client, voter: u8, slot: Slot)
 }
 
 /// Returns the operations of the step on `slot` that `voter` has voted for without a certificate.
-async fn wait_for_pending_step(watchtower: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
+pub async fn wait_for_pending_step(watchtower: &Client, voter: u8, slot: Slot) -> Vec<Operation> {
     wait_until("a vote", async || {
         match watchtower
             .request(voter, lnquorum_protocol::Request::GetRecord(slot))

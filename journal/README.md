@@ -96,6 +96,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [A channel with 966 HTLCs, and the cost of the simulated peers](full-channel.md)
 - [The node's serial bottlenecks](node-bottlenecks.md)
 - [What a watchtower's pass reads](watchtower-passes.md)
+- [The figures of 0.4.0, and those that they replace](release-figures.md)
 
 ## Tests
 

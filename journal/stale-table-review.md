@@ -28,7 +28,7 @@ Changes to the watchtower alone were judged by reasoning, and none is complete:
 | Stop counting spent shares, by reading the ledger. | It keeps underpaying anchor spends in the mempool, or spends A's outgoing half on a decoy route. |
 | Let an older allowance take from later ones. | Its own old allowance, routed repeatedly, drains later signed forwards. |
 
-Two changes to the protocol are candidates. Neither has been built or modelled.
+Two changes to the protocol are candidates. Neither has been built or modelled, and [neither suffices](reserve-race.md).
 
 - **A fresh table at the signer.** Each vote on a route or a forward names the newest table step for which its voter has voted. A device signs only with a table
   at least that new. The two quorums share an honest voter, so the device sees every allowance that preceded the forward. The vote still depends on no balance.

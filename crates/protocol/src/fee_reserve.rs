@@ -19,6 +19,9 @@ const CLAIMS_PER_SHARE: u64 = 2;
 /// An upper bound on the weight for which devices sign the fee of an HTLC transaction, or of an anchor
 /// spend and its commitment's witness.
 const MAX_CLAIM_WEIGHT: u64 = 1_500;
+/// The largest ratio of an HTLC's amount to its allowance, and so of all forwards in flight to R.
+/// It bounds the loss if no fee can be paid.
+const MAX_AMOUNT_RATIO: u64 = 4;
 
 /// Returns the part of the reserve that pays for HTLCs of `forward_sat` in one of their channels.
 pub fn compute_share_sat(forward_sat: u64) -> u64 {
@@ -45,7 +48,8 @@ impl Limits {
         let weight = compute_largest_weight(channel)
             .max(compute_largest_weight(outgoing.unwrap_or(channel)))
             + CLAIMS_PER_SHARE * MAX_CLAIM_WEIGHT;
-        let max_msat = SHARE_COUNT * weight * u64::from(self.max_bump_feerate_per_kw);
+        let max_msat = (SHARE_COUNT * weight * u64::from(self.max_bump_feerate_per_kw))
+            .max(htlc.amount_msat.div_ceil(MAX_AMOUNT_RATIO));
         let dust_limit_sat = channel.parameters().local_config.dust_limit_sat;
         (!is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)).then_some(IncomingHtlc {
             slot,

@@ -202,6 +202,21 @@ fn htlc_counts_no_more_than_its_claims_can_cost() {
     assert_allowance_is_refused(testbed, 2, 340_240_000, "at most 1000000, got 1020720");
 }
 
+/// The claims of one HTLC can cost only 86,081 sat, but each counts a quarter of its amount.
+#[test]
+fn forwards_in_flight_total_at_most_four_times_the_limit() {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| {
+        (limits.fee_reserve_sat, limits.max_bump_feerate_per_kw) = (AMOUNT_SAT / 2, 253)
+    });
+    testbed.open_channels(2).unwrap();
+    forward_payment(testbed, 0).unwrap();
+    prefer_signer(testbed, HONEST_DEVICES[1]);
+    forward_payment(testbed, 1).unwrap();
+    prefer_signer(testbed, HONEST_DEVICES[2]);
+    assert_allowance_is_refused(testbed, 2, AMOUNT_MSAT / 4, "at most 500000, got 750000");
+}
+
 #[test]
 fn allowance_of_an_unrouted_htlc_is_released_only_after_a_bar() {
     let testbed = &mut start_with_full_reserve();

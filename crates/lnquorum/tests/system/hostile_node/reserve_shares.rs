@@ -23,6 +23,16 @@ fn open_channels(testbed: &mut Testbed, slots: impl IntoIterator<Item = Slot>) {
     }
 }
 
+fn replace_reserve(testbed: &mut Testbed, total_sat: u64, output_count: u64) {
+    withdraw_reserve(testbed).unwrap();
+    for _ in 0..output_count {
+        testbed.confirm_output(TxOut {
+            value: Amount::from_sat(total_sat / output_count),
+            script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
+        });
+    }
+}
+
 fn start_with_paid_forward() -> Testbed {
     start_with_forward(|testbed| testbed.fulfill_forward().unwrap())
 }
@@ -34,13 +44,7 @@ fn start_with_forward(pay_forward: fn(&mut Testbed)) -> Testbed {
 /// Forwards from slot 1 to slot 2, with a reserve of that amount, calls `pay_forward` and empties the wallet.
 fn start_with_reserve_outputs(output_count: u64, pay_forward: fn(&mut Testbed)) -> Testbed {
     let mut testbed = Testbed::start();
-    withdraw_reserve(&mut testbed).unwrap();
-    for _ in 0..output_count {
-        testbed.confirm_output(TxOut {
-            value: Amount::from_sat(AMOUNT_SAT / output_count),
-            script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
-        });
-    }
+    replace_reserve(&mut testbed, AMOUNT_SAT, output_count);
     open_channels(&mut testbed, [1, 2]);
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
     testbed.forward_htlc(build_route(2)).unwrap();
@@ -293,11 +297,7 @@ fn grant_allowances_without_device_2(
 #[test]
 fn forward_that_is_routed_after_later_allowances_keeps_its_outgoing_share() {
     let testbed = &mut Testbed::start();
-    withdraw_reserve(testbed).unwrap();
-    testbed.confirm_output(TxOut {
-        value: Amount::from_sat(AMOUNT_SAT),
-        script_pubkey: testbed.node.cluster.get_script(Account::FeeReserve).clone(),
-    });
+    replace_reserve(testbed, AMOUNT_SAT, 1);
     open_channels(testbed, [1, 2]);
     lock_wallet_in_channel(testbed).unwrap();
     testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
@@ -311,12 +311,11 @@ fn forward_that_is_routed_after_later_allowances_keeps_its_outgoing_share() {
 }
 
 /// The reserve starts at `fee_reserve_sat`. Later allowances take the rest of it, and their unsigned
-/// forwards spend more than the outgoing share before device 2 signs.
-#[test]
-#[ignore = "known loss; see journal/stale-table-review.md"]
-fn forward_that_is_routed_after_later_shares_are_spent_keeps_its_outgoing_share() {
+/// forwards spend more than the outgoing share, `block_count` blocks before device 2 signs.
+fn forward_after_later_shares_are_spent(is_table_stale: bool, block_count: u32) {
     let (outgoing_expiry, incoming_expiry) = (OUTGOING_EXPIRY + 30, INCOMING_EXPIRY + 30);
     let testbed = &mut Testbed::start();
+    replace_reserve(testbed, RESERVE_SAT, 9);
     open_channels(testbed, [1, 2]);
     lock_wallet_in_channel(testbed).unwrap();
     testbed.receive_htlc(incoming_expiry).unwrap();
@@ -324,10 +323,14 @@ fn forward_that_is_routed_after_later_shares_are_spent_keeps_its_outgoing_share(
     grant_allowances(testbed, [(1, 0, incoming_expiry)]);
     // HTLC 0 gets a second allowance, so that the table totals `fee_reserve_sat`.
     let later_htlcs = (0..8).map(|index| (4, index % 7, INCOMING_EXPIRY + 100 + index as u32));
-    grant_allowances_without_device_2(testbed, later_htlcs);
+    match is_table_stale {
+        true => grant_allowances_without_device_2(testbed, later_htlcs),
+        false => grant_allowances(testbed, later_htlcs),
+    }
     testbed.set_feerate(400);
     testbed.mine_to_height(OUTGOING_CLOSE_HEIGHTS.start);
-    mine_between_passes(testbed, 5);
+    mine_between_passes(testbed, block_count);
+    testbed.wait_for_watchtower_pass();
     let route = Route {
         cltv_expiry: outgoing_expiry,
         ..build_route(2)
@@ -340,4 +343,16 @@ fn forward_that_is_routed_after_later_shares_are_spent_keeps_its_outgoing_share(
     }
     testbed.mine_to_height(incoming_expiry - 3);
     assert_htlc_is_claimed(testbed, 2, incoming_expiry - 3..incoming_expiry);
+}
+
+#[test]
+#[ignore = "known loss; see journal/reserve-race.md"]
+fn forward_that_is_signed_with_a_stale_table_after_later_shares_are_spent_keeps_its_share() {
+    forward_after_later_shares_are_spent(true, 5);
+}
+
+#[test]
+#[ignore = "known loss; see journal/reserve-race.md"]
+fn forward_that_is_signed_after_later_shares_are_spent_in_the_mempool_keeps_its_share() {
+    forward_after_later_shares_are_spent(false, 0);
 }

@@ -33,14 +33,18 @@ These were judged by reasoning only.
 | Devices deduct the fees in their mempools. | A release, a grant and a forward take less time than a transaction's relay. |
 | Watchtowers cap their unconfirmed fees, and allowances leave that margin. | Underpaying closes fill the cap, and block all others. |
 
-One design had no counterexample, and is neither built nor modelled:
+The most complete design has four parts, and is neither built nor modelled:
 
-- A watchtower records each fee from the reserve on a close quorum, reads the records again, and only then broadcasts.
-- A voter gives its key for the vote lock of a forward only if its balance covers its newest table and the recorded fees that are unconfirmed.
-  It votes in either case, so no vote splits. Outputs that are requested with a certificate must then be locked too.
-- Watchtowers deduct the recorded fees from the shares that paid them.
+1. **An update quorum checks the reserve.** A voter gives its key for a forward's vote lock only if its certified table has the allowance, and its balance covers
+   its newest table. It votes in either case, so no vote splits. Outputs that are requested with a certificate, and the statements on offered HTLCs, need
+   that quorum too. This also removes the hidden certificate, and with it the shares of pending allowances.
+2. **A watchtower announces each fee.** It records the balance after the fee on a close quorum, reads the records again, and only then broadcasts.
+   Voters use the lower balance.
+3. **The table stores the order of its entries.** Otherwise allowances that follow the signature still dilute it, if a watchtower first sees them together.
+4. **Spent shares are no longer set aside.** Otherwise a second watchtower that sees a fee before a forward underfunds that forward.
 
-It needs a new stored record and new messages. It would leave the hidden certificate and the fragmented reserve of `docs/security.md`, which have the same bound.
+Any one part leaves an attack of the same size. Together they change a stored format, add a durable record and a round on the slow path, and make each fee
+wait for a close quorum where K devices suffice now. The fragmented reserve of `docs/security.md` would remain.
 
 ## The bound
 

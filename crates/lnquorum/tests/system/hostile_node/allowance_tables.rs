@@ -1,0 +1,239 @@
+//! Attacks through an allowance table of format 3 or on a former `allowance_slot`, and the rate at
+//! which allowances expire.
+
+use lnquorum_protocol::spend::{Account, Purpose, SpendRequest};
+use lnquorum_protocol::{
+    Allowance, AllowanceUpdate, Charge, Operation, PAYMENT_SLOT, Route, Rule, Slot,
+};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::script::{ChannelOptions, build_add};
+
+use super::AttackResult;
+use super::allowance_attacks::amend_limits;
+use super::reserve_attacks::lock_wallet_in_channel;
+use super::testbed::*;
+use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
+use crate::onchain::ledger_account::find_output;
+
+type TableUpdater = fn(&mut Testbed, AllowanceUpdate) -> AttackResult;
+
+const NEW_TABLE_SLOT: Slot = 20;
+
+/// Covers HTLC 0 of slot 1.
+const FORWARD_ALLOWANCE: Allowance = Allowance {
+    slot: 1,
+    first_htlc_id: 0,
+    htlc_count: 1,
+    amount_msat: AMOUNT_MSAT,
+    cltv_expiry: INCOMING_EXPIRY,
+};
+
+/// Has the amount of the whole reserve, names a slot without a channel, and never expires.
+const UNUSED_ALLOWANCE: Allowance = Allowance {
+    slot: 99,
+    amount_msat: RESERVE_SAT * 1000,
+    cltv_expiry: u32::MAX,
+    ..FORWARD_ALLOWANCE
+};
+
+fn build_grant(allowance: Allowance) -> AllowanceUpdate {
+    AllowanceUpdate {
+        granted: [allowance].into(),
+        ..AllowanceUpdate::default()
+    }
+}
+
+fn update_legacy_table(testbed: &mut Testbed, update: AllowanceUpdate) -> AttackResult {
+    let operation = Operation::UpdateLegacyAllowances(Box::new(update));
+    testbed.submit(PAYMENT_SLOT, operation)
+}
+
+fn update_current_table(testbed: &mut Testbed, update: AllowanceUpdate) -> AttackResult {
+    testbed.node.update_allowances(update)
+}
+
+/// Opens slots 1 and 2, and funds slot 3 with the wallet. `update_table` adds the funding charge.
+fn start_with_empty_wallet(update_table: TableUpdater) -> Testbed {
+    let mut testbed = Testbed::start();
+    for slot in [1, 2] {
+        (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
+    }
+    testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
+    testbed.node.maintains_allowances = false;
+    lock_wallet_in_channel(&mut testbed).unwrap_err();
+    let request = SpendRequest {
+        account: Account::Wallet,
+        purpose: Purpose::Funding(vec![3]),
+        wallet_inputs: testbed.deposits.into(),
+        fee_sat: FEE_SAT,
+    };
+    let charge = (testbed.node).with_validation_context(&Ledger::new(), 0, |validation_context| {
+        Charge::from_spend(&request, validation_context, u64::MAX).unwrap()
+    });
+    let update = AllowanceUpdate {
+        charged: Vec::from_iter(charge),
+        ..AllowanceUpdate::default()
+    };
+    update_table(&mut testbed, update).unwrap();
+    (testbed.spend(request.purpose, &request.wallet_inputs, FEE_SAT)).unwrap();
+    testbed
+}
+
+fn pay_forward(testbed: &mut Testbed) {
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.fulfill_forward().unwrap();
+    mine_and_wait_for_pass(testbed);
+}
+
+fn mine_and_wait_for_pass(testbed: &mut Testbed) {
+    testbed.mine(1);
+    testbed.wait_for_watchtower_pass();
+}
+
+/// At 100 sat/vB, the close costs more than `anchor_reserve_sat`.
+#[track_caller]
+fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
+    testbed.set_feerate(100);
+    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
+    testbed.wait_for_watchtower_pass();
+    let is_claimed = (INCOMING_CLOSE_HEIGHT..INCOMING_EXPIRY).any(|_| {
+        mine_and_wait_for_pass(testbed);
+        (testbed.get_spend(testbed.get_funding_outpoint(1)))
+            .and_then(|closing| testbed.get_spend(find_output(&closing, AMOUNT_SAT)))
+            .is_some_and(|claim| claim.height.is_some())
+    });
+    let [_, reserve_sat] = testbed.get_balances_sat();
+    assert!(
+        is_claimed,
+        "slot 1 has an HTLC at height {INCOMING_EXPIRY}, with {reserve_sat} sat in the reserve"
+    );
+}
+
+/// Requests that the allowance of a paid forward is dropped before its expiry, and replaced.
+fn drop_allowance_early(update_table: TableUpdater) {
+    let testbed = &mut start_with_empty_wallet(update_table);
+    update_table(testbed, build_grant(FORWARD_ALLOWANCE)).unwrap();
+    pay_forward(testbed);
+    let update = AllowanceUpdate {
+        min_height: INCOMING_EXPIRY + 1,
+        ..build_grant(UNUSED_ALLOWANCE)
+    };
+    let result = update_table(testbed, update);
+    println!("result of the early drop: {result:?}");
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+#[test]
+fn current_update_drops_no_allowance_of_a_paid_forward() {
+    drop_allowance_early(update_current_table);
+}
+
+#[test]
+#[ignore = "known loss: UpdateLegacyAllowances skips the checks of min_height and of the total"]
+fn legacy_update_drops_no_allowance_of_a_paid_forward() {
+    drop_allowance_early(update_legacy_table);
+}
+
+/// Moves a table with an allowance of `amount_msat`. Every later request is that of an honest node.
+fn forward_after_table_is_moved(amount_msat: u64) {
+    let testbed = &mut start_with_empty_wallet(update_current_table);
+    let update = build_grant(Allowance {
+        amount_msat,
+        ..UNUSED_ALLOWANCE
+    });
+    testbed.node.update_allowances(update).unwrap();
+    mine_and_wait_for_pass(testbed);
+    amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
+    testbed.cluster.restart(Process::Watchtower).unwrap();
+    update_current_table(testbed, build_grant(FORWARD_ALLOWANCE)).unwrap();
+    pay_forward(testbed);
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+#[test]
+fn forward_gets_its_share_after_an_almost_empty_table_is_moved() {
+    forward_after_table_is_moved(AMOUNT_MSAT);
+}
+
+#[test]
+#[ignore = "known loss: watchtowers count the tables of all slots, and devices only the current one"]
+fn forward_gets_its_share_after_a_full_table_is_moved() {
+    forward_after_table_is_moved(RESERVE_SAT * 1000);
+}
+
+#[test]
+#[ignore = "known loss: watchtowers count the tables of all slots, and devices only the current one"]
+fn forward_gets_its_share_after_the_former_table_is_filled_under_older_settings() {
+    let testbed = &mut start_with_empty_wallet(update_current_table);
+    let older_settings = testbed.node.settings.clone();
+    amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
+    let current_settings = std::mem::replace(&mut testbed.node.settings, older_settings);
+    let result = update_current_table(testbed, build_grant(UNUSED_ALLOWANCE));
+    println!("result of the grant under older settings: {result:?}");
+    testbed.node.settings = current_settings;
+    mine_and_wait_for_pass(testbed);
+    update_current_table(testbed, build_grant(FORWARD_ALLOWANCE)).unwrap();
+    pay_forward(testbed);
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+/// Starts a cluster without a watchtower, in which `AMOUNT_SAT` is four times `fee_reserve_sat`.
+fn start_with_limit_of_one_forward() -> Testbed {
+    let mut testbed = Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    amend_limits(&mut testbed, |limits| {
+        (limits.fee_reserve_sat, limits.max_bump_feerate_per_kw) = (AMOUNT_SAT / 4, 253)
+    });
+    testbed.open_channels(2).unwrap();
+    testbed
+}
+
+/// Forwards HTLC `htlc_id` of slot 1 to slot 2, with the earliest expiries that devices sign.
+fn forward_with_min_expiry(testbed: &mut Testbed, htlc_id: u64) -> AttackResult {
+    let (height, limits) = (testbed.mine(0), &testbed.node.settings.limits);
+    let route = Route {
+        ticket: htlc_id,
+        cltv_expiry: height + limits.min_expiry_margin_blocks,
+        ..build_route(2)
+    };
+    let incoming_expiry = route.cltv_expiry + limits.min_expiry_gap_blocks;
+    testbed.receive_update(1, build_add(htlc_id, AMOUNT_MSAT, incoming_expiry, ()))?;
+    testbed.submit(1, Operation::RouteHtlc { htlc_id, route })?;
+    testbed.send_update(2, build_forward(htlc_id, route))
+}
+
+#[test]
+fn allowance_of_an_unresolved_forward_is_reused_only_after_44_blocks() {
+    let testbed = &mut start_with_limit_of_one_forward();
+    forward_with_min_expiry(testbed, 0).unwrap();
+    let route = Route {
+        ticket: 1,
+        cltv_expiry: OUTGOING_EXPIRY + 100,
+        ..build_route(2)
+    };
+    (testbed.receive_update(1, build_add(1, AMOUNT_MSAT, INCOMING_EXPIRY + 100, ()))).unwrap();
+    (testbed.submit(1, Operation::RouteHtlc { htlc_id: 1, route })).unwrap();
+    (testbed.send_update(2, build_forward(1, route))).unwrap_err();
+    let results = [44, 1].map(|block_count| {
+        let update = AllowanceUpdate {
+            min_height: testbed.mine(block_count),
+            ..AllowanceUpdate::default()
+        };
+        let (channel, node) = testbed.get_channel(2);
+        node.update_allowances(update).unwrap();
+        (channel.send_signatures(node)).map_err(|error| error.get_rule())
+    });
+    assert_eq!(results, [Err(Some(Rule::FeeReserve)), Ok(())]);
+}
+
+#[test]
+#[ignore = "known fault: a moved table starts without the allowances of the forwards in flight"]
+fn forwards_in_flight_total_at_most_four_times_the_limit_after_the_table_is_moved() {
+    let testbed = &mut start_with_limit_of_one_forward();
+    forward_with_min_expiry(testbed, 0).unwrap();
+    amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
+    let result = forward_with_min_expiry(testbed, 1).map_err(|error| error.get_rule());
+    assert_eq!(result, Err(Some(Rule::FeeReserve)));
+}

@@ -59,3 +59,16 @@ a third forward of 1,000,000 sat signed.
 
 With 30 HTLCs on each side, it changes only HTLCs above 14,288,000 sat. A peer's quota, a quarter of F, then admits one HTLC of F.
 The change is one division for each allowance check.
+
+## Review of the bound
+
+A model-run review confirmed the bound and its rate of 44 blocks for one table and current ledgers. It reproduced four other faults:
+
+| Fault | Loss | Outcome |
+|---|---|---|
+| Voters accepted the table operation of format 3 in new steps. It lacks the checks of `min_height` and of the total. | 1,000,000 sat, with the reserve untouched | Only a stored step may have it. Adding the checks instead would stall a pending release of format 3. |
+| Watchtowers gave shares to the tables of all slots, so one entry in a former table took the reserve for good. | The same, also with an honest node | Former tables divide only the unshared reserve. |
+| A release by the ledger did not raise `min_height`, so a device that lagged by 47 blocks signed one forward after another. | Nine times F | Such a release needs a `min_height` of the channel's close. |
+| A moved table starts empty. | Twice the bound in flight | Documented. The move needs an approval. |
+
+Its controls confirmed the causes of the two ignored tests. Devices refuse if the table is fresh and the fees are confirmed, and the forward survives cheap decoy closes.

@@ -34,7 +34,7 @@ pub(super) type Amounts = BTreeMap<ShareKey, u64>;
 #[derive(Default)]
 pub(super) struct ShareDemands {
     pub certified: Amounts,
-    /// Of allowances in pending steps, which a device may not have counted.
+    /// Of allowances in pending steps or in a former `allowance_slot`, which a device may not have counted.
     pub pending: Amounts,
     /// Each unfinished certified allowance, with the part of it that no HTLC or route needs yet.
     pub unassigned: BTreeMap<Allowance, u64>,
@@ -47,9 +47,13 @@ impl ShareDemands {
         limits: &Limits,
     ) -> Self {
         let certified_states = (records.values()).filter_map(|record| record.certified.as_ref());
-        let certified = collect_allowances(certified_states.map(|certified| &*certified.state));
+        let certified_states = certified_states.map(|certified| &*certified.state);
+        let certified = collect_allowances(
+            (certified_states.clone()).filter(|state| state.slot == limits.allowance_slot),
+        );
         let pending_states = records.values().flat_map(|record| &record.pending_states);
-        let pending = &collect_allowances(pending_states.map(|state| &**state)) - &certified;
+        let all_states = certified_states.chain(pending_states.map(|state| &**state));
+        let pending = &collect_allowances(all_states) - &certified;
         let mut demands = Self::default();
         for allowance in certified.iter().chain(&pending) {
             let record = records.get(&allowance.slot);

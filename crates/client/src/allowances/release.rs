@@ -27,7 +27,11 @@ impl Plan {
         now: Instant,
         validation_context: &ValidationContext,
     ) {
-        self.drop_expired(validation_context);
+        let height = validation_context.ledger.get_height().unwrap_or(0);
+        self.drop_expired(
+            height.saturating_sub(EXPIRY_MARGIN_BLOCKS),
+            validation_context,
+        );
         let candidates = &mut self.release_candidates;
         let due_count =
             candidates.partition_point(|candidate| now - candidate.queued_at >= min_age);
@@ -61,22 +65,30 @@ impl Plan {
 
     /// Searches the next few allowances, and also accepts the ledger as evidence.
     pub fn release_resolved(&mut self, validation_context: &ValidationContext) {
+        let (ledger, limits) = (
+            validation_context.ledger,
+            &validation_context.settings.limits,
+        );
+        let mut min_height = 0;
         let is_unneeded = |allowance: &Allowance, channel: &Channel| {
-            allowance.is_finished(channel)
-                || allowance.is_resolved(
-                    channel,
-                    validation_context.ledger,
-                    &validation_context.settings.limits,
-                )
+            if allowance.is_finished(channel) {
+                return true;
+            }
+            let closing_height = (channel.find_closing_height(ledger))
+                .filter(|_| allowance.is_resolved(channel, ledger, limits));
+            min_height = min_height.max(closing_height.unwrap_or(0));
+            closing_height.is_some()
         };
         self.search_allowances(LEDGER_SEARCH_LENGTH, validation_context, is_unneeded);
+        self.queued.min_height = self.queued.min_height.max(min_height);
+        self.drop_expired(min_height, validation_context);
     }
 
     fn search_allowances(
         &mut self,
         search_length: usize,
         validation_context: &ValidationContext,
-        is_unneeded: impl Fn(&Allowance, &Channel) -> bool,
+        mut is_unneeded: impl FnMut(&Allowance, &Channel) -> bool,
     ) {
         let allowances = &self.table.allowances;
         let is_partial = allowances.count_entries() > search_length;
@@ -114,9 +126,7 @@ impl Plan {
         }
     }
 
-    fn drop_expired(&mut self, validation_context: &ValidationContext) {
-        let height = validation_context.ledger.get_height().unwrap_or(0);
-        let min_expiry = height.saturating_sub(EXPIRY_MARGIN_BLOCKS);
+    fn drop_expired(&mut self, min_expiry: u32, validation_context: &ValidationContext) {
         for allowance in self.table.allowances.remove_expired(min_expiry.into()) {
             (self.quotas).remove_allowance(find_peer(&allowance, validation_context), &allowance);
             self.queued.min_height = self.queued.min_height.max(allowance.cltv_expiry + 1);

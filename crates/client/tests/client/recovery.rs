@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use lnquorum_client::{ClientError, LogError, LogWrite, MemoryLog, StepLog, StoreLog};
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, CoordinatorSignature, Operation, Response, Settings, SignedStep, SlotState, Step,
-    StoredRecord, Update, VoteRecord,
+    Act, ChargeSubject, CoordinatorSignature, Operation, PAYMENT_SLOT, Response, Settings,
+    SignedStep, SlotState, Step, StoredRecord, Update, VoteRecord, hash_operations,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -102,31 +102,7 @@ async fn resume_after_step_of_format_2(voter_count: u8, outage: Duration) {
     channel.client.shut_down().await;
 
     let step = Step { header, operations };
-    let signature = CoordinatorSignature {
-        key: cluster.node_key.public_identity(),
-        attestation: (cluster.node_key).attest(&cluster.cluster.hash_request(&header)),
-    };
-    let votes = VoteRecord {
-        pending: vec![Arc::new(SignedStep {
-            step: step.clone(),
-            signature,
-        })],
-        ..VoteRecord::default()
-    };
-    sleep(Duration::from_secs(1)).await;
-    for voter in 0..voter_count {
-        let record = StoredRecord::Votes(channel.slot, votes.clone());
-        cluster.lock_host(voter).disk.extend([record.encode()]);
-        cluster.crash_voter(voter, true);
-    }
-    // The key of a step, and the variant `StepV2` with an empty note.
-    let key = [&[1], &channel.slot.to_be_bytes()[..]].concat();
-    let record = (4u8, step, Vec::<u8>::new());
-    let write = (
-        key.try_into().unwrap(),
-        Some(borsh::to_vec(&record).unwrap()),
-    );
-    log.commit(vec![write]).await.unwrap();
+    store_pending_step(&cluster, &log, step, voter_count).await;
     cluster.lock_host(0).drops_requests = !outage.is_zero();
     let channel = TestChannel {
         client: cluster.start_node(&log).await,
@@ -144,6 +120,68 @@ async fn resume_after_step_of_format_2(voter_count: u8, outage: Duration) {
     }
     channel.store_secret_and_hold().await;
     channel.revoke_local().await.unwrap();
+}
+
+/// Leaves `step` in the node's `log` and on the disks of the first `voter_count` voters.
+async fn store_pending_step(cluster: &TestCluster, log: &MemoryLog, step: Step, voter_count: u8) {
+    let header = step.header;
+    let signature = CoordinatorSignature {
+        key: cluster.node_key.public_identity(),
+        attestation: (cluster.node_key).attest(&cluster.cluster.hash_request(&header)),
+    };
+    let votes = VoteRecord {
+        pending: vec![Arc::new(SignedStep {
+            step: step.clone(),
+            signature,
+        })],
+        ..VoteRecord::default()
+    };
+    sleep(Duration::from_secs(1)).await;
+    for voter in 0..voter_count {
+        let record = StoredRecord::Votes(header.slot, votes.clone());
+        cluster.lock_host(voter).disk.extend([record.encode()]);
+        cluster.crash_voter(voter, true);
+    }
+    // The key of a step, and the variant `StepV2` with an empty note.
+    let key = [&[1], &header.slot.to_be_bytes()[..]].concat();
+    let record = (4u8, step, Vec::<u8>::new());
+    let write = (
+        key.try_into().unwrap(),
+        Some(borsh::to_vec(&record).unwrap()),
+    );
+    log.commit(vec![write]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn allowance_table_continues_however_many_voters_have_a_pending_update_of_format_3() {
+    for voter_count in 0..=7 {
+        let (cluster, log) = (TestCluster::new(2), Arc::default());
+        let client = cluster.start_node(&log).await;
+        client.reserve_payment_slot().await.unwrap();
+        let build_operations = |build: fn(_) -> Operation| vec![build(Box::default())];
+        let transition = client
+            .dry_run(PAYMENT_SLOT, &build_operations(Operation::UpdateAllowances))
+            .unwrap();
+        let (mut header, mut state) = (transition.header, SlotState::clone(&transition.state));
+        // An empty table of version 1 follows its marker.
+        let bytes = borsh::to_vec(&(0u64, u32::MAX, [0u8; 32])).unwrap();
+        state.payments = borsh::from_slice(&bytes).unwrap();
+        let operations = build_operations(Operation::UpdateLegacyAllowances);
+        (header.state, header.operations) = (state.compute_digest(), hash_operations(&operations));
+        client.shut_down().await;
+        store_pending_step(&cluster, &log, Step { header, operations }, voter_count).await;
+
+        let client = cluster.start_node(&log).await;
+        client
+            .obtain_charge(ChargeSubject::Funding(1), 1)
+            .await
+            .unwrap();
+        assert_eq!(
+            client.get_state(PAYMENT_SLOT).unwrap().sequence,
+            header.sequence + u64::from(voter_count >= 3),
+            "voter_count {voter_count}"
+        );
+    }
 }
 
 /// Keeps a copy of the log after each commit.

@@ -1,4 +1,4 @@
-//! Steps that were accepted before, possibly under the rules of format 1 or 2.
+//! Steps that were accepted before, possibly under the rules of an earlier format.
 
 use lnquorum_crypto::Digest;
 
@@ -10,7 +10,7 @@ pub enum RuleSet {
     /// The rules for every new vote.
     Current,
     /// Without `peak_fee_exposure_sat`, and without the checks of fees and of opening terms that
-    /// formats 1 and 2 lacked.
+    /// formats 1 and 2 lacked. It also allows [`crate::Operation::UpdateLegacyAllowances`] of format 3.
     Format2,
 }
 

@@ -31,7 +31,7 @@ pub struct IncomingHtlc<'a> {
     pub channel: &'a Channel,
     /// The HTLC.
     pub htlc: &'a Htlc,
-    /// Its amount, or less if that suffices for the largest fees of its claims.
+    /// Its amount, or down to a quarter of it if that suffices for the largest fees of its claims.
     pub counted_msat: u64,
 }
 
@@ -54,6 +54,15 @@ impl LiveHtlc {
     pub fn may_need_reserve(&self) -> bool {
         matches!(self.link, HtlcRouting::Incoming(_))
             && (self.removal.is_none() || self.is_fulfilled())
+    }
+}
+
+impl Channel {
+    /// Returns the height of the block that spends the funding output, or a greater one if a block
+    /// arrives during the call.
+    pub fn find_closing_height(&self, ledger: &dyn LedgerView) -> Option<u32> {
+        let closing = ledger.get_spend(&self.parameters().funding_outpoint)?;
+        (ledger.get_height()? + 1).checked_sub(closing.depth)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::links::require_evidence;
-use super::{Draft, LinkCheck};
+use super::{Draft, LinkCheck, RuleSet};
 use crate::{
     Allowance, AllowanceTable, AllowanceUpdate, MAX_CHARGE_COUNT, Refusal, Rule, ValidationContext,
     Violation, legacy,
@@ -14,12 +14,11 @@ impl Draft<'_> {
     /// with others above the limit, nor drop one before its expiry.
     pub(super) fn update_allowances(&mut self, update: &AllowanceUpdate) -> Result<(), Violation> {
         let previous_msat = self.get_allowance_total_msat();
-        self.replace_allowance_table(update, |table, update| {
-            let mut table = table.cloned().unwrap_or_default();
-            legacy::allowance_table::upgrade_table(&mut table);
-            table.apply_update(update);
-            Ok(table)
-        })?;
+        let mut table = (self.state.payments.allowances.as_deref().cloned()).unwrap_or_default();
+        legacy::allowance_table::upgrade_table(&mut table);
+        table.apply_update(update);
+        self.add_release_checks(update, table.min_height);
+        self.replace_allowance_table(update, table)?;
         if update.min_height > 0 {
             (self.effects.link_checks).push(LinkCheck::Height(update.min_height));
         }
@@ -36,45 +35,64 @@ impl Draft<'_> {
             .map_or(0, |table| table.allowances.get_total_msat())
     }
 
+    /// It lacks the checks of [`Self::update_allowances`], so only a stored step may have it.
     pub(super) fn update_legacy_allowances(
         &mut self,
         update: &AllowanceUpdate,
     ) -> Result<(), Violation> {
-        self.replace_allowance_table(update, legacy::allowance_table::update_table)
+        Rule::FeeReserve.require(
+            self.rules != RuleSet::Current,
+            "UpdateAllowances",
+            "UpdateLegacyAllowances in a new step",
+        )?;
+        let table = self.state.payments.allowances.as_deref();
+        let table = legacy::allowance_table::update_table(table, update)?;
+        self.add_release_checks(update, u32::MAX);
+        self.replace_allowance_table(update, table)
+    }
+
+    fn add_release_checks(&mut self, update: &AllowanceUpdate, min_height: u32) {
+        let checks = update
+            .released
+            .iter()
+            .map(|&allowance| LinkCheck::Allowance {
+                allowance,
+                min_height,
+            });
+        self.effects.link_checks.extend(checks);
     }
 
     fn replace_allowance_table(
         &mut self,
         update: &AllowanceUpdate,
-        build_table: fn(
-            Option<&AllowanceTable>,
-            &AllowanceUpdate,
-        ) -> Result<AllowanceTable, Violation>,
+        table: AllowanceTable,
     ) -> Result<(), Violation> {
         let slot = self.limits.allowance_slot;
         Rule::FeeReserve.require_equal("allowance_slot", self.state.slot, slot)?;
         Rule::DailyLimit.require_at_most("new charges", update.charged.len(), MAX_CHARGE_COUNT)?;
-        let table = build_table(self.state.payments.allowances.as_deref(), update)?;
         table.check_size()?;
         self.state.payments.allowances = Some(Arc::new(table));
-        let releases = update.released.iter().copied().map(LinkCheck::Allowance);
-        self.effects.link_checks.extend(releases);
         Ok(())
     }
 }
 
 /// Requires that no HTLC of `allowance` can need a fee any more. That stays true once it is true.
+///
+/// With evidence from the ledger, the table's `min_height` must have reached the channel's close.
+/// Otherwise a device whose view lacks that close could sign one forward after another.
 pub(super) fn check_allowance_release(
     validation_context: &ValidationContext,
     allowance: &Allowance,
+    min_height: u32,
 ) -> Result<(), Refusal> {
     let state = validation_context.get_state(allowance.slot)?;
     let channel = state.get_channel()?;
+    let (ledger, limits) = (
+        validation_context.ledger,
+        &validation_context.settings.limits,
+    );
     let is_unneeded = allowance.is_finished(channel)
-        || allowance.is_resolved(
-            channel,
-            validation_context.ledger,
-            &validation_context.settings.limits,
-        );
+        || (allowance.is_resolved(channel, ledger, limits)
+            && (channel.find_closing_height(ledger)).is_some_and(|height| height <= min_height));
     require_evidence(Rule::FeeReserve, is_unneeded, allowance.slot)
 }

@@ -45,8 +45,11 @@ pub(super) enum LinkCheck {
     },
     /// `source` needs its preimage no longer.
     Settlement { source: Source, evidence: Evidence },
-    /// No HTLC of the allowance can need a fee any more.
-    Allowance(Allowance),
+    /// No HTLC of `allowance` can need a fee any more, in a table with `min_height`.
+    Allowance {
+        allowance: Allowance,
+        min_height: u32,
+    },
     /// The ledger has reached this height.
     Height(u32),
     /// The limits allow a new channel with this format.
@@ -111,9 +114,10 @@ impl Transition {
                 LinkCheck::Format(format) => {
                     Ok(validation_context.settings.limits.check_format(format)?)
                 }
-                LinkCheck::Allowance(allowance) => {
-                    check_allowance_release(validation_context, &allowance)
-                }
+                LinkCheck::Allowance {
+                    allowance,
+                    min_height,
+                } => check_allowance_release(validation_context, &allowance, min_height),
             })
     }
 

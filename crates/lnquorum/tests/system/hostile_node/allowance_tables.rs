@@ -16,8 +16,6 @@ use super::testbed::*;
 use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
 use crate::onchain::ledger_account::find_output;
 
-type TableUpdater = fn(&mut Testbed, AllowanceUpdate) -> AttackResult;
-
 const NEW_TABLE_SLOT: Slot = 20;
 
 /// Covers HTLC 0 of slot 1.
@@ -44,17 +42,8 @@ fn build_grant(allowance: Allowance) -> AllowanceUpdate {
     }
 }
 
-fn update_legacy_table(testbed: &mut Testbed, update: AllowanceUpdate) -> AttackResult {
-    let operation = Operation::UpdateLegacyAllowances(Box::new(update));
-    testbed.submit(PAYMENT_SLOT, operation)
-}
-
-fn update_current_table(testbed: &mut Testbed, update: AllowanceUpdate) -> AttackResult {
-    testbed.node.update_allowances(update)
-}
-
-/// Opens slots 1 and 2, and funds slot 3 with the wallet. `update_table` adds the funding charge.
-fn start_with_empty_wallet(update_table: TableUpdater) -> Testbed {
+/// Opens slots 1 and 2, and funds slot 3 with the wallet.
+fn start_with_empty_wallet() -> Testbed {
     let mut testbed = Testbed::start();
     for slot in [1, 2] {
         (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
@@ -75,7 +64,7 @@ fn start_with_empty_wallet(update_table: TableUpdater) -> Testbed {
         charged: Vec::from_iter(charge),
         ..AllowanceUpdate::default()
     };
-    update_table(&mut testbed, update).unwrap();
+    testbed.node.update_allowances(update).unwrap();
     (testbed.spend(request.purpose, &request.wallet_inputs, FEE_SAT)).unwrap();
     testbed
 }
@@ -111,34 +100,35 @@ fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
     );
 }
 
-/// Requests that the allowance of a paid forward is dropped before its expiry, and replaced.
-fn drop_allowance_early(update_table: TableUpdater) {
-    let testbed = &mut start_with_empty_wallet(update_table);
-    update_table(testbed, build_grant(FORWARD_ALLOWANCE)).unwrap();
+#[test]
+fn allowance_of_a_paid_forward_is_not_dropped_before_its_expiry() {
+    let testbed = &mut start_with_empty_wallet();
+    testbed
+        .node
+        .update_allowances(build_grant(FORWARD_ALLOWANCE))
+        .unwrap();
     pay_forward(testbed);
     let update = AllowanceUpdate {
         min_height: INCOMING_EXPIRY + 1,
         ..build_grant(UNUSED_ALLOWANCE)
     };
-    let result = update_table(testbed, update);
-    println!("result of the early drop: {result:?}");
+    testbed.node.update_allowances(update).unwrap_err();
     assert_incoming_htlc_is_claimed(testbed);
 }
 
+/// The operation of format 3 could drop any allowance, and grant any total.
 #[test]
-fn current_update_drops_no_allowance_of_a_paid_forward() {
-    drop_allowance_early(update_current_table);
-}
-
-#[test]
-#[ignore = "known loss: UpdateLegacyAllowances skips the checks of min_height and of the total"]
-fn legacy_update_drops_no_allowance_of_a_paid_forward() {
-    drop_allowance_early(update_legacy_table);
+fn new_step_with_a_legacy_update_is_refused() {
+    let testbed = &mut Testbed::start();
+    testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
+    let operation = Operation::UpdateLegacyAllowances(Box::new(build_grant(FORWARD_ALLOWANCE)));
+    let error = testbed.submit(PAYMENT_SLOT, operation).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::FeeReserve));
 }
 
 /// Moves a table with an allowance of `amount_msat`. Every later request is that of an honest node.
 fn forward_after_table_is_moved(amount_msat: u64) {
-    let testbed = &mut start_with_empty_wallet(update_current_table);
+    let testbed = &mut start_with_empty_wallet();
     let update = build_grant(Allowance {
         amount_msat,
         ..UNUSED_ALLOWANCE
@@ -147,7 +137,10 @@ fn forward_after_table_is_moved(amount_msat: u64) {
     mine_and_wait_for_pass(testbed);
     amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
     testbed.cluster.restart(Process::Watchtower).unwrap();
-    update_current_table(testbed, build_grant(FORWARD_ALLOWANCE)).unwrap();
+    testbed
+        .node
+        .update_allowances(build_grant(FORWARD_ALLOWANCE))
+        .unwrap();
     pay_forward(testbed);
     assert_incoming_htlc_is_claimed(testbed);
 }
@@ -158,23 +151,26 @@ fn forward_gets_its_share_after_an_almost_empty_table_is_moved() {
 }
 
 #[test]
-#[ignore = "known loss: watchtowers count the tables of all slots, and devices only the current one"]
 fn forward_gets_its_share_after_a_full_table_is_moved() {
     forward_after_table_is_moved(RESERVE_SAT * 1000);
 }
 
 #[test]
-#[ignore = "known loss: watchtowers count the tables of all slots, and devices only the current one"]
 fn forward_gets_its_share_after_the_former_table_is_filled_under_older_settings() {
-    let testbed = &mut start_with_empty_wallet(update_current_table);
+    let testbed = &mut start_with_empty_wallet();
     let older_settings = testbed.node.settings.clone();
     amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
     let current_settings = std::mem::replace(&mut testbed.node.settings, older_settings);
-    let result = update_current_table(testbed, build_grant(UNUSED_ALLOWANCE));
-    println!("result of the grant under older settings: {result:?}");
+    testbed
+        .node
+        .update_allowances(build_grant(UNUSED_ALLOWANCE))
+        .unwrap();
     testbed.node.settings = current_settings;
     mine_and_wait_for_pass(testbed);
-    update_current_table(testbed, build_grant(FORWARD_ALLOWANCE)).unwrap();
+    testbed
+        .node
+        .update_allowances(build_grant(FORWARD_ALLOWANCE))
+        .unwrap();
     pay_forward(testbed);
     assert_incoming_htlc_is_claimed(testbed);
 }
@@ -226,14 +222,4 @@ fn allowance_of_an_unresolved_forward_is_reused_only_after_44_blocks() {
         (channel.send_signatures(node)).map_err(|error| error.get_rule())
     });
     assert_eq!(results, [Err(Some(Rule::FeeReserve)), Ok(())]);
-}
-
-#[test]
-#[ignore = "known fault: a moved table starts without the allowances of the forwards in flight"]
-fn forwards_in_flight_total_at_most_four_times_the_limit_after_the_table_is_moved() {
-    let testbed = &mut start_with_limit_of_one_forward();
-    forward_with_min_expiry(testbed, 0).unwrap();
-    amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
-    let result = forward_with_min_expiry(testbed, 1).map_err(|error| error.get_rule());
-    assert_eq!(result, Err(Some(Rule::FeeReserve)));
 }

@@ -7,7 +7,7 @@ use bitcoin::{OutPoint, Script};
 use lnquorum_channel::Claim;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
-    AllowanceUpdate, Limits, MAX_TIP_AGE_S, Operation, PAYMENT_SLOT, Route, VoterIndex,
+    AllowanceUpdate, Limits, MAX_TIP_AGE_S, Operation, PAYMENT_SLOT, Route, Rule, VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::Ledger;
@@ -83,20 +83,19 @@ fn time_out_htlcs(ledger: &Ledger, node: &Coordinator, channel: &ScriptedChannel
     ledger.mine_transactions(&timeouts).unwrap();
 }
 
-/// Releases every allowance, and leaves the table's `min_height` at 0.
-fn release_allowances(node: &mut Coordinator) -> AttackResult {
+fn release_allowances(node: &mut Coordinator, min_height: u32) -> AttackResult {
     let state = node.get_state(PAYMENT_SLOT)?;
     let table = state.payments.allowances.as_ref().unwrap();
     node.update_allowances(AllowanceUpdate {
         released: table.allowances.iter().copied().collect(),
+        min_height,
         ..AllowanceUpdate::default()
     })
 }
 
 /// 47 blocks arrive within `MAX_TIP_AGE_S` of the lagging device's tip.
 #[test]
-#[ignore = "known loss: the release of a resolved allowance does not raise min_height"]
-fn lagging_device_loses_at_most_four_times_the_limit() {
+fn lagging_device_signs_no_forward_after_a_release_by_the_ledger() {
     let limits = Limits {
         fee_reserve_sat: FEE_RESERVE_SAT,
         ..build_test_limits()
@@ -126,6 +125,7 @@ fn lagging_device_loses_at_most_four_times_the_limit() {
         host.lock().now_s = ledger.get_tip_time_s().unwrap() + MAX_TIP_AGE_S;
     }
     ledger.mine(incoming_expiry - tip_height - 1);
+    let closing_height = ledger.get_height() + 1;
     time_out_htlcs(ledger, node, &incoming);
     ledger.mine(limits.confirmation_depth - 1);
 
@@ -141,12 +141,9 @@ fn lagging_device_loses_at_most_four_times_the_limit() {
         outgoing.send_updates(node, vec![build_forward(htlc_id, route)])?;
         outgoing.receive_updates(node, vec![build_fulfill(htlc_id)])?;
         lost_sat += HTLC_MSAT / 1000;
-        release_allowances(node)
+        release_allowances(node, closing_height - 1).unwrap_err();
+        release_allowances(node, closing_height)
     });
-    println!("result of the forwards: {result:?}");
-    let lag_blocks = ledger.get_height() - tip_height;
-    assert!(
-        lost_sat <= 4 * FEE_RESERVE_SAT,
-        "lost {lost_sat} sat with fee_reserve_sat {FEE_RESERVE_SAT} and a lag of {lag_blocks} blocks"
-    );
+    assert_eq!(result.unwrap_err().get_rule(), Some(Rule::FeeReserve));
+    assert_eq!(lost_sat, FEE_RESERVE_SAT);
 }

@@ -1,0 +1,178 @@
+//! New steps under an older settings version, or with an operation of format 3.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use lnquorum_protocol::{
+    Allowance, AllowanceUpdate, Backing, Charge, ChargeSubject, Evidence, Operation, PAYMENT_SLOT,
+    Route, Rule, RuleSet, SignedStep, Slot, SlotState, Source, Step, Transition, Update,
+    hash_operations,
+};
+use lnquorum_testkit::script::build_add;
+
+use super::AttackResult;
+use super::allowance_attacks::amend_limits;
+use super::testbed::*;
+
+const OUTGOING_SLOT: Slot = 3;
+
+/// Forwards HTLC 0 of `slot`, writes it off, and has the next peer fulfill the forward.
+fn steal_forward_by_write_off(testbed: &mut Testbed, slot: Slot) -> AttackResult {
+    let (htlc_id, ticket) = (0, u64::from(slot) - 1);
+    let source = Source { slot, htlc_id };
+    let route = Route {
+        ticket,
+        cltv_expiry: testbed.mine(0) + testbed.node.settings.limits.min_expiry_margin_blocks,
+        ..build_route(OUTGOING_SLOT)
+    };
+    testbed.receive_update(slot, build_add(ticket, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
+    testbed.submit(slot, Operation::RouteHtlc { htlc_id, route })?;
+    let funding = (ticket, Backing::Forward(source));
+    let forward = build_add(ticket, AMOUNT_MSAT, route.cltv_expiry, funding);
+    testbed.send_update(OUTGOING_SLOT, forward)?;
+    testbed.mine_to_height(route.cltv_expiry);
+    testbed.node.update_allowances(AllowanceUpdate {
+        charged: vec![Charge {
+            subject: ChargeSubject::WriteOff(source),
+            amount_msat: AMOUNT_MSAT,
+            valid_until_s: UNIX_EPOCH.elapsed().unwrap().as_secs() + 600,
+        }],
+        ..AllowanceUpdate::default()
+    })?;
+    let evidence = Evidence::WriteOff;
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ];
+    testbed.node.submit(slot, operations)?;
+    testbed.send_update(slot, Update::Fail { htlc_id })?;
+    testbed.receive_update(OUTGOING_SLOT, build_fulfill(ticket))
+}
+
+/// Amends `allowance_slot`, and then attempts one new forward and write-off under each settings version.
+fn count_write_offs(allowance_slot: Slot) -> usize {
+    let testbed = &mut Testbed::start();
+    amend_limits(testbed, |limits| {
+        (limits.small_forward_sat, limits.daily_write_off_limit_sat) = (2 * AMOUNT_SAT, AMOUNT_SAT)
+    });
+    testbed.open_channels(OUTGOING_SLOT).unwrap();
+    let older_settings = testbed.node.settings.clone();
+    amend_limits(testbed, |limits| limits.allowance_slot = allowance_slot);
+    // Devices read allowances from the current table, whichever version a step names.
+    let allowance = Allowance {
+        slot: 1,
+        first_htlc_id: 0,
+        htlc_count: 1,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: INCOMING_EXPIRY,
+    };
+    let update = AllowanceUpdate {
+        granted: [allowance].into(),
+        ..AllowanceUpdate::default()
+    };
+    if allowance_slot != older_settings.limits.allowance_slot {
+        testbed.node.update_allowances(update).unwrap();
+    }
+    let attempts = [(1, older_settings), (2, testbed.node.settings.clone())];
+    let results = attempts.map(|(slot, settings)| {
+        testbed.node.settings = settings;
+        steal_forward_by_write_off(testbed, slot)
+    });
+    println!("results of the write-offs: {results:?}");
+    results.iter().flatten().count()
+}
+
+#[test]
+fn write_offs_under_two_settings_versions_share_the_daily_limit() {
+    assert_eq!(count_write_offs(PAYMENT_SLOT), 1);
+}
+
+#[test]
+#[ignore = "known loss: each former table admits daily_write_off_limit_sat of new forwards"]
+fn write_offs_in_the_former_and_the_new_table_share_the_daily_limit() {
+    assert_eq!(count_write_offs(20), 1);
+}
+
+/// Version 1 raises `max_dust_exposure_sat`, and version 2 restores the default. Then the peer's fee
+/// updates name `fee_version`, the route names `route_version`, and all later steps name version 2.
+fn breach_with_high_fee_under(fee_version: usize, route_version: usize) {
+    let testbed = &mut Testbed::start();
+    testbed.open_channels(2).unwrap();
+    let mut versions = vec![testbed.node.settings.clone()];
+    for limit_sat in [5 * AMOUNT_SAT, versions[0].limits.max_dust_exposure_sat] {
+        amend_limits(testbed, |limits| limits.max_dust_exposure_sat = limit_sat);
+        versions.push(testbed.node.settings.clone());
+    }
+    testbed.closing_indexes.insert(1, Some(1));
+    testbed.node.settings = versions[fee_version].clone();
+    for feerate_per_kw in [5_000_000, 253] {
+        (testbed.receive_update(1, Update::Fee { feerate_per_kw })).unwrap();
+    }
+    testbed.node.settings = versions[route_version].clone();
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    let result = testbed.route_htlc(build_route(2)).and_then(|()| {
+        testbed.node.settings = versions[2].clone();
+        testbed.submit(1, Operation::ForgetRelease(0))?;
+        testbed.send_update(2, build_forward(0, build_route(2)))?;
+        testbed.fulfill_forward()?;
+        testbed.send_update(1, build_fulfill(0))
+    });
+    let outcome = testbed.resolve_channels();
+    assert!(
+        outcome.find_loss().is_none(),
+        "{outcome:?} after {result:?}"
+    );
+}
+
+#[test]
+fn fee_exposure_is_bounded_under_the_current_version() {
+    breach_with_high_fee_under(2, 2);
+}
+
+#[test]
+#[ignore = "known loss: peak_fee_exposure_sat omits a fee below an older max_dust_exposure_sat"]
+fn fee_exposure_is_bounded_after_a_fee_update_under_an_older_version() {
+    breach_with_high_fee_under(1, 2);
+}
+
+#[test]
+#[ignore = "known loss: no sign check repeats fee_exposure under the current limits"]
+fn fee_exposure_is_bounded_after_a_route_under_an_older_version() {
+    breach_with_high_fee_under(0, 1);
+}
+
+/// The step has the header that format 3 computes, and the votes of K-1 voters as its statements.
+#[test]
+fn new_legacy_update_with_a_valid_header_gets_no_honest_vote() {
+    let testbed = &mut Testbed::start();
+    let node = &mut testbed.node;
+    let parent = node.reserve_slot(PAYMENT_SLOT).unwrap();
+    let operations = vec![Operation::UpdateAllowances(Box::default())];
+    let mut prepared = node.prepare_step(PAYMENT_SLOT, operations);
+    let mut state = SlotState::clone(prepared.state.as_ref().unwrap());
+    // An empty table of version 1 follows its marker.
+    let bytes = borsh::to_vec(&(0u64, u32::MAX, [0u8; 32])).unwrap();
+    state.payments = borsh::from_slice(&bytes).unwrap();
+    let operations = vec![Operation::UpdateLegacyAllowances(Box::default())];
+    let mut header = prepared.signed.step.header;
+    (header.state, header.operations) = (state.compute_digest(), hash_operations(&operations));
+    let step = Step { header, operations };
+    let parent = Some((&*parent, header.parent_state));
+    Transition::replay_step(
+        &node.cluster,
+        &node.settings,
+        parent,
+        &step,
+        RuleSet::STORED,
+    )
+    .unwrap();
+
+    let signature = node.sign_request(&header);
+    prepared.signed = Arc::new(SignedStep { step, signature });
+    let votes = (node.colluders.iter()).map(|colluder| colluder.attest(header).vote);
+    prepared.statements = Arc::new(votes.collect());
+    let ballot = node.collect_votes(&prepared);
+    assert_eq!(ballot.refusals.len(), HONEST_VOTERS.len());
+    let error = node.certify_step(&prepared, &ballot).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::FeeReserve));
+}

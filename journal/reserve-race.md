@@ -68,7 +68,19 @@ A model-run review confirmed the bound and its rate of 44 blocks for one table a
 |---|---|---|
 | Voters accepted the table operation of format 3 in new steps. It lacks the checks of `min_height` and of the total. | 1,000,000 sat, with the reserve untouched | Only a stored step may have it. Adding the checks instead would stall a pending release of format 3. |
 | Watchtowers gave shares to the tables of all slots, so one entry in a former table took the reserve for good. | The same, also with an honest node | Former tables divide only the unshared reserve. |
-| A release by the ledger did not raise `min_height`, so a device that lagged by 47 blocks signed one forward after another. | Nine times F | Such a release needs a `min_height` of the channel's close. |
+| A release by the ledger did not raise `min_height`, so a device that lagged by 47 blocks signed one forward after another. | Nine times F | Such a release needs a `min_height` of the HTLC's spend. |
 | A moved table starts empty. | Twice the bound in flight | Documented. The move needs an approval. |
 
 Its controls confirmed the causes of the two ignored tests. Devices refuse if the table is fresh and the fees are confirmed, and the forward survives cheap decoy closes.
+
+## Review of those fixes
+
+A second model-run review reproduced five more cases.
+
+| Case | Outcome |
+|---|---|
+| The first fix required only the height of the close. Nine channels that closed in consecutive blocks still lost nine times F. | The release needs the height of the last spend. |
+| Each former table admitted another `daily_write_off_limit_sat`, under its settings version. | A moved table counts as a tightened limit. |
+| After a move, a hostile node fills the new table, and an earlier forward loses its share. The first fixes caused this. | Documented. Two tables can exceed the reserve, so one must lose. Keeping the earlier shares would let a replaced node's entries starve an honest one for weeks. |
+| After an upgrade, a table step of format 3 that exactly two voters have stalls the table while another voter is down. The first fixes caused this too. | The upgrade steps require all voters. It ends when the voter returns; with the alternative, a rarer stall would be permanent. |
+| After `max_dust_exposure_sat` is raised and lowered again, a hostile node keeps the higher limit for a peer's fee on keyed anchors: 841,075 sat. | **Not fixed,** and documented with the other older limits. A fix changes state digests. `cargo test --test system -- --ignored fee_exposure_is_bounded` reproduces it. |

@@ -95,7 +95,9 @@ fn compute_demands(
     else {
         return Some(Amounts::new());
     };
-    if allowance.is_finished(channel) || allowance.is_resolved(channel, ledger, limits) {
+    if allowance.is_finished(channel)
+        || (allowance.find_resolution_height(channel, ledger, limits)).is_some()
+    {
         return None;
     }
     let mut demands = Amounts::new();

@@ -136,7 +136,8 @@ fn find_tightened_limit(named: &Limits, current: &Limits) -> Option<&'static str
         confirmation_depth >,
         allow_anchor_channels <,
         small_forward_sat <,
-        daily_write_off_limit_sat <
+        daily_write_off_limit_sat <,
+        allowance_slot !=
     );
     (comparisons.into_iter()).find_map(|(name, is_stricter)| is_stricter.then_some(name))
 }

@@ -74,10 +74,9 @@ impl Plan {
             if allowance.is_finished(channel) {
                 return true;
             }
-            let closing_height = (channel.find_closing_height(ledger))
-                .filter(|_| allowance.is_resolved(channel, ledger, limits));
-            min_height = min_height.max(closing_height.unwrap_or(0));
-            closing_height.is_some()
+            let height = allowance.find_resolution_height(channel, ledger, limits);
+            min_height = min_height.max(height.unwrap_or(0));
+            height.is_some()
         };
         self.search_allowances(LEDGER_SEARCH_LENGTH, validation_context, is_unneeded);
         self.queued.min_height = self.queued.min_height.max(min_height);

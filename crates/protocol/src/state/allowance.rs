@@ -57,15 +57,6 @@ impl LiveHtlc {
     }
 }
 
-impl Channel {
-    /// Returns the height of the block that spends the funding output, or a greater one if a block
-    /// arrives during the call.
-    pub fn find_closing_height(&self, ledger: &dyn LedgerView) -> Option<u32> {
-        let closing = ledger.get_spend(&self.parameters().funding_outpoint)?;
-        (ledger.get_height()? + 1).checked_sub(closing.depth)
-    }
-}
-
 impl Allowance {
     /// Tells whether `channel` shows that none of the HTLCs can need the fee reserve any more.
     pub fn is_finished(&self, channel: &Channel) -> bool {
@@ -76,15 +67,18 @@ impl Allowance {
                     .any(LiveHtlc::may_need_reserve))
     }
 
-    /// Tells whether `channel` is closed at depth, and each output that can be one of the HTLCs is
-    /// spent at depth.
-    pub fn is_resolved(&self, channel: &Channel, ledger: &dyn LedgerView, limits: &Limits) -> bool {
+    /// Returns `None` unless `channel` is closed at depth, and each output that can be one of the HTLCs
+    /// is spent at depth. The height is that of the last spend, or greater if a block arrives meanwhile.
+    pub fn find_resolution_height(
+        &self,
+        channel: &Channel,
+        ledger: &dyn LedgerView,
+        limits: &Limits,
+    ) -> Option<u32> {
         let get_final_spend = |outpoint: &OutPoint| {
             (ledger.get_spend(outpoint)).filter(|spend| spend.depth >= limits.confirmation_depth)
         };
-        let Some(closing) = get_final_spend(&channel.parameters().funding_outpoint) else {
-            return false;
-        };
+        let closing = get_final_spend(&channel.parameters().funding_outpoint)?;
         let can_be_htlc = |value_sat: u64| {
             if self.is_used_up(channel) {
                 (self.list_live_htlcs(channel))
@@ -95,10 +89,13 @@ impl Allowance {
             }
         };
         let txid = closing.transaction.compute_txid();
-        (0..)
+        let depth = (0..)
             .zip(&closing.transaction.output)
             .filter(|(_, output)| can_be_htlc(output.value.to_sat()))
-            .all(|(vout, _)| get_final_spend(&OutPoint { txid, vout }).is_some())
+            .try_fold(closing.depth, |depth, (vout, _)| {
+                Some(depth.min(get_final_spend(&OutPoint { txid, vout })?.depth))
+            })?;
+        (ledger.get_height()? + 1).checked_sub(depth)
     }
 
     /// A state with `htlc` has every live HTLC with a lower id. So the check of the highest covered

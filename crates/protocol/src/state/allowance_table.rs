@@ -46,7 +46,7 @@ pub struct AllowanceTable {
 pub struct AllowanceUpdate {
     /// Allowances to add.
     pub granted: BTreeSet<Allowance>,
-    /// Allowances to remove, after the additions. Each must be finished, or resolved on a channel that closed by `min_height`.
+    /// Allowances to remove, after the additions. Each must be finished, or resolved by `min_height`.
     pub released: BTreeSet<Allowance>,
     /// Charges to add, or whose validity to extend.
     pub charged: Vec<Charge>,

@@ -78,8 +78,8 @@ impl Draft<'_> {
 
 /// Requires that no HTLC of `allowance` can need a fee any more. That stays true once it is true.
 ///
-/// With evidence from the ledger, the table's `min_height` must have reached the channel's close.
-/// Otherwise a device whose view lacks that close could sign one forward after another.
+/// With evidence from the ledger, the table's `min_height` must have reached its last block.
+/// Otherwise a device whose view lacks that block could sign one forward after another.
 pub(super) fn check_allowance_release(
     validation_context: &ValidationContext,
     allowance: &Allowance,
@@ -92,7 +92,7 @@ pub(super) fn check_allowance_release(
         &validation_context.settings.limits,
     );
     let is_unneeded = allowance.is_finished(channel)
-        || (allowance.is_resolved(channel, ledger, limits)
-            && (channel.find_closing_height(ledger)).is_some_and(|height| height <= min_height));
+        || (allowance.find_resolution_height(channel, ledger, limits))
+            .is_some_and(|height| height <= min_height);
     require_evidence(Rule::FeeReserve, is_unneeded, allowance.slot)
 }

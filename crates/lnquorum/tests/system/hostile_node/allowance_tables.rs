@@ -1,12 +1,7 @@
-//! Attacks through an allowance table of format 3 or on a former `allowance_slot`, and the rate at
-//! which allowances expire.
+//! Attacks through an allowance table on a former `allowance_slot`, and on the expiry of allowances.
 
-use lnquorum_protocol::spend::{Account, Purpose, SpendRequest};
-use lnquorum_protocol::{
-    Allowance, AllowanceUpdate, Charge, Operation, PAYMENT_SLOT, Route, Rule, Slot,
-};
+use lnquorum_protocol::{Allowance, AllowanceUpdate, Operation, Route, Rule, Slot};
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::script::{ChannelOptions, build_add};
 
 use super::AttackResult;
@@ -48,24 +43,8 @@ fn start_with_empty_wallet() -> Testbed {
     for slot in [1, 2] {
         (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
     }
-    testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
+    lock_wallet_in_channel(&mut testbed).unwrap();
     testbed.node.maintains_allowances = false;
-    lock_wallet_in_channel(&mut testbed).unwrap_err();
-    let request = SpendRequest {
-        account: Account::Wallet,
-        purpose: Purpose::Funding(vec![3]),
-        wallet_inputs: testbed.deposits.into(),
-        fee_sat: FEE_SAT,
-    };
-    let charge = (testbed.node).with_validation_context(&Ledger::new(), 0, |validation_context| {
-        Charge::from_spend(&request, validation_context, u64::MAX).unwrap()
-    });
-    let update = AllowanceUpdate {
-        charged: Vec::from_iter(charge),
-        ..AllowanceUpdate::default()
-    };
-    testbed.node.update_allowances(update).unwrap();
-    (testbed.spend(request.purpose, &request.wallet_inputs, FEE_SAT)).unwrap();
     testbed
 }
 
@@ -112,18 +91,9 @@ fn allowance_of_a_paid_forward_is_not_dropped_before_its_expiry() {
         min_height: INCOMING_EXPIRY + 1,
         ..build_grant(UNUSED_ALLOWANCE)
     };
-    testbed.node.update_allowances(update).unwrap_err();
+    let error = testbed.node.update_allowances(update).unwrap_err();
+    assert!(error.to_string().contains("ledger"), "{error}");
     assert_incoming_htlc_is_claimed(testbed);
-}
-
-/// The operation of format 3 could drop any allowance, and grant any total.
-#[test]
-fn new_step_with_a_legacy_update_is_refused() {
-    let testbed = &mut Testbed::start();
-    testbed.node.reserve_slot(PAYMENT_SLOT).unwrap();
-    let operation = Operation::UpdateLegacyAllowances(Box::new(build_grant(FORWARD_ALLOWANCE)));
-    let error = testbed.submit(PAYMENT_SLOT, operation).unwrap_err();
-    assert_eq!(error.get_rule(), Some(Rule::FeeReserve));
 }
 
 /// Moves a table with an allowance of `amount_msat`. Every later request is that of an honest node.
@@ -172,6 +142,19 @@ fn forward_gets_its_share_after_the_former_table_is_filled_under_older_settings(
         .update_allowances(build_grant(FORWARD_ALLOWANCE))
         .unwrap();
     pay_forward(testbed);
+    assert_incoming_htlc_is_claimed(testbed);
+}
+
+#[test]
+fn paid_forward_of_a_former_table_is_claimed_from_the_unshared_reserve() {
+    let testbed = &mut start_with_empty_wallet();
+    (testbed
+        .node
+        .update_allowances(build_grant(FORWARD_ALLOWANCE)))
+    .unwrap();
+    pay_forward(testbed);
+    amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
+    testbed.cluster.restart(Process::Watchtower).unwrap();
     assert_incoming_htlc_is_claimed(testbed);
 }
 

@@ -1,5 +1,4 @@
-//! Voters with a current ledger release the allowances of forwards that a lagging device signs.
-//! The voters run in this process, so that one can have its own view of the ledger.
+//! Incoming channels close in consecutive blocks, and a lagging device gets those blocks one at a time.
 
 use std::sync::Arc;
 
@@ -7,7 +6,8 @@ use bitcoin::{OutPoint, Script};
 use lnquorum_channel::Claim;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
-    AllowanceUpdate, Limits, MAX_TIP_AGE_S, Operation, PAYMENT_SLOT, Route, Rule, VoterIndex,
+    AllowanceUpdate, Backing, Limits, MAX_TIP_AGE_S, Operation, PAYMENT_SLOT, Route, Rule, Source,
+    VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::ledger::Ledger;
@@ -21,7 +21,9 @@ use super::testbed::*;
 const LAGGING_DEVICE: VoterIndex = HONEST_DEVICES[0];
 const FEE_RESERVE_SAT: u64 = 500_000;
 const HTLC_MSAT: u64 = FEE_RESERVE_SAT * 1000;
-const HTLC_COUNT: u64 = 9;
+const CHANNEL_COUNT: u32 = 9;
+/// `min_expiry_margin_blocks` plus `min_expiry_gap_blocks`.
+const EXPIRY_DISTANCE_BLOCKS: u32 = 44;
 
 /// The blocks of `ledger` up to `tip_height`.
 struct LaggingLedger {
@@ -64,10 +66,9 @@ impl LedgerView for LaggingLedger {
     }
 }
 
-/// Mines the peer's last commitment, and then its timeouts of all HTLCs.
+/// Mines the timeouts of all HTLCs on the peer's last commitment.
 fn time_out_htlcs(ledger: &Ledger, node: &Coordinator, channel: &ScriptedChannel) {
     let signed = channel.peer.commitments.last().unwrap();
-    (ledger.mine_transactions(std::slice::from_ref(&signed.transaction))).unwrap();
     let state = node.get_state(channel.slot).unwrap();
     let point = signed.content.per_commitment_point;
     let outputs = (signed.commitment.htlcs.iter()).zip(&signed.signatures.htlc_signatures);
@@ -93,9 +94,9 @@ fn release_allowances(node: &mut Coordinator, min_height: u32) -> AttackResult {
     })
 }
 
-/// 47 blocks arrive within `MAX_TIP_AGE_S` of the lagging device's tip.
-#[test]
-fn lagging_device_signs_no_forward_after_a_release_by_the_ledger() {
+/// Returns the sat of paid forwards whose incoming HTLC the peer has timed out. Each release raises
+/// `min_height` to the channel's closing height plus `min_height_offset`.
+fn measure_loss_sat(min_height_offset: u32, expected_text: &str) -> u64 {
     let limits = Limits {
         fee_reserve_sat: FEE_RESERVE_SAT,
         ..build_test_limits()
@@ -103,47 +104,72 @@ fn lagging_device_signs_no_forward_after_a_release_by_the_ledger() {
     let keys = ClusterKeys::generate((3, 5, 2), limits.clone(), 1).unwrap();
     let cluster = InProcessCluster::start(keys);
     let (ledger, node) = (&cluster.ledger, &mut cluster.connect_node());
-    let [mut incoming, mut outgoing] = [1, 2].map(|slot| {
+    let mut channels = Vec::from_iter((1..=CHANNEL_COUNT + 1).map(|slot| {
         let fund_output = |output| ledger.fund(&[output]).unwrap()[0];
         let channel = ScriptedChannel::open(node, slot, ChannelOptions::default(), fund_output);
         ledger.mine(limits.confirmation_depth);
         channel.unwrap()
-    });
+    }));
+    let mut outgoing = channels.pop().unwrap();
     let create_colluder = |voter| Arc::new(cluster.keys.create_colluder(voter).unwrap());
     node.colluders = COLLUDERS.map(create_colluder).into();
 
-    let tip_height = ledger.get_height();
-    let outgoing_expiry = tip_height + limits.min_expiry_margin_blocks;
-    let incoming_expiry = outgoing_expiry + limits.min_expiry_gap_blocks;
-    let additions = (0..HTLC_COUNT).map(|id| build_add(id, HTLC_MSAT, incoming_expiry, ()));
-    incoming.receive_updates(node, additions.collect()).unwrap();
-    cluster.hosts[usize::from(LAGGING_DEVICE)].lock().ledger = Arc::new(LaggingLedger {
-        ledger: ledger.clone(),
-        tip_height,
-    });
-    for host in cluster.hosts.iter() {
-        host.lock().now_s = ledger.get_tip_time_s().unwrap() + MAX_TIP_AGE_S;
+    let first_height = ledger.get_height();
+    for (index, incoming) in (0..).zip(&mut channels) {
+        let expiry = first_height + index + EXPIRY_DISTANCE_BLOCKS;
+        let addition = build_add(index.into(), HTLC_MSAT, expiry, ());
+        incoming.receive_updates(node, vec![addition]).unwrap();
     }
-    ledger.mine(incoming_expiry - tip_height - 1);
-    let closing_height = ledger.get_height() + 1;
-    time_out_htlcs(ledger, node, &incoming);
+    for incoming in &channels {
+        let signed = incoming.peer.commitments.last().unwrap();
+        (ledger.mine_transactions(std::slice::from_ref(&signed.transaction))).unwrap();
+    }
+    ledger.mine(EXPIRY_DISTANCE_BLOCKS - CHANNEL_COUNT);
+    for incoming in &channels {
+        time_out_htlcs(ledger, node, incoming);
+    }
     ledger.mine(limits.confirmation_depth - 1);
 
     let mut lost_sat = 0;
-    let result = (0..HTLC_COUNT).try_for_each(|htlc_id| {
+    let result = (0..).zip(&channels).try_for_each(|(index, incoming)| {
+        let (tip_height, ticket) = (first_height + index, u64::from(index));
+        cluster.hosts[usize::from(LAGGING_DEVICE)].lock().ledger = Arc::new(LaggingLedger {
+            ledger: ledger.clone(),
+            tip_height,
+        });
+        for host in cluster.hosts.iter() {
+            host.lock().now_s = ledger.get_block_time_s(tip_height).unwrap() + MAX_TIP_AGE_S;
+        }
         let route = Route {
             slot: outgoing.slot,
-            ticket: htlc_id,
+            ticket,
             amount_msat: HTLC_MSAT,
-            cltv_expiry: outgoing_expiry,
+            cltv_expiry: tip_height + limits.min_expiry_margin_blocks,
         };
-        node.submit(incoming.slot, vec![Operation::RouteHtlc { htlc_id, route }])?;
-        outgoing.send_updates(node, vec![build_forward(htlc_id, route)])?;
-        outgoing.receive_updates(node, vec![build_fulfill(htlc_id)])?;
+        let (slot, htlc_id) = (incoming.slot, 0);
+        node.submit(slot, vec![Operation::RouteHtlc { htlc_id, route }])?;
+        let funding = (ticket, Backing::Forward(Source { slot, htlc_id }));
+        let forward = build_add(ticket, HTLC_MSAT, route.cltv_expiry, funding);
+        outgoing.send_updates(node, vec![forward])?;
+        outgoing.receive_updates(node, vec![build_fulfill(ticket)])?;
         lost_sat += HTLC_MSAT / 1000;
-        release_allowances(node, closing_height - 1).unwrap_err();
-        release_allowances(node, closing_height)
+        let closing_height = tip_height + 1;
+        release_allowances(node, closing_height + min_height_offset)
     });
-    assert_eq!(result.unwrap_err().get_rule(), Some(Rule::FeeReserve));
-    assert_eq!(lost_sat, FEE_RESERVE_SAT);
+    let error = result.unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::FeeReserve), "{error}");
+    assert!(error.to_string().contains(expected_text), "{error}");
+    lost_sat
+}
+
+/// Voters refuse a release below the height of the HTLC's timeout, and the device refuses to sign after any other.
+#[test]
+fn release_by_the_ledger_admits_no_further_forward_on_a_lagging_device() {
+    for (offset, expected_text) in [
+        (0, "expected evidence"),
+        (EXPIRY_DISTANCE_BLOCKS - 1, "expected evidence"),
+        (EXPIRY_DISTANCE_BLOCKS, "height for the allowances"),
+    ] {
+        assert_eq!(measure_loss_sat(offset, expected_text), FEE_RESERVE_SAT);
+    }
 }

@@ -14,22 +14,20 @@ use super::AttackResult;
 use super::allowance_attacks::amend_limits;
 use super::testbed::*;
 
-const OUTGOING_SLOT: Slot = 3;
-
 /// Forwards HTLC 0 of `slot`, writes it off, and has the next peer fulfill the forward.
 fn steal_forward_by_write_off(testbed: &mut Testbed, slot: Slot) -> AttackResult {
-    let (htlc_id, ticket) = (0, u64::from(slot) - 1);
+    let (htlc_id, ticket, outgoing_slot) = (0, 0, slot + 2);
     let source = Source { slot, htlc_id };
     let route = Route {
         ticket,
         cltv_expiry: testbed.mine(0) + testbed.node.settings.limits.min_expiry_margin_blocks,
-        ..build_route(OUTGOING_SLOT)
+        ..build_route(outgoing_slot)
     };
     testbed.receive_update(slot, build_add(ticket, AMOUNT_MSAT, INCOMING_EXPIRY, ()))?;
     testbed.submit(slot, Operation::RouteHtlc { htlc_id, route })?;
     let funding = (ticket, Backing::Forward(source));
     let forward = build_add(ticket, AMOUNT_MSAT, route.cltv_expiry, funding);
-    testbed.send_update(OUTGOING_SLOT, forward)?;
+    testbed.send_update(outgoing_slot, forward)?;
     testbed.mine_to_height(route.cltv_expiry);
     testbed.node.update_allowances(AllowanceUpdate {
         charged: vec![Charge {
@@ -46,16 +44,16 @@ fn steal_forward_by_write_off(testbed: &mut Testbed, slot: Slot) -> AttackResult
     ];
     testbed.node.submit(slot, operations)?;
     testbed.send_update(slot, Update::Fail { htlc_id })?;
-    testbed.receive_update(OUTGOING_SLOT, build_fulfill(ticket))
+    testbed.receive_update(outgoing_slot, build_fulfill(ticket))
 }
 
 /// Amends `allowance_slot`, and then attempts one new forward and write-off under each settings version.
-fn count_write_offs(allowance_slot: Slot) -> usize {
+fn attempt_write_offs(allowance_slot: Slot) -> [Result<(), Option<Rule>>; 2] {
     let testbed = &mut Testbed::start();
     amend_limits(testbed, |limits| {
         (limits.small_forward_sat, limits.daily_write_off_limit_sat) = (2 * AMOUNT_SAT, AMOUNT_SAT)
     });
-    testbed.open_channels(OUTGOING_SLOT).unwrap();
+    testbed.open_channels(4).unwrap();
     let older_settings = testbed.node.settings.clone();
     amend_limits(testbed, |limits| limits.allowance_slot = allowance_slot);
     // Devices read allowances from the current table, whichever version a step names.
@@ -74,23 +72,26 @@ fn count_write_offs(allowance_slot: Slot) -> usize {
         testbed.node.update_allowances(update).unwrap();
     }
     let attempts = [(1, older_settings), (2, testbed.node.settings.clone())];
-    let results = attempts.map(|(slot, settings)| {
+    attempts.map(|(slot, settings)| {
         testbed.node.settings = settings;
-        steal_forward_by_write_off(testbed, slot)
-    });
-    println!("results of the write-offs: {results:?}");
-    results.iter().flatten().count()
+        steal_forward_by_write_off(testbed, slot).map_err(|error| error.get_rule())
+    })
 }
 
 #[test]
 fn write_offs_under_two_settings_versions_share_the_daily_limit() {
-    assert_eq!(count_write_offs(PAYMENT_SLOT), 1);
+    assert_eq!(
+        attempt_write_offs(PAYMENT_SLOT),
+        [Ok(()), Err(Some(Rule::DailyWriteOffLimit))]
+    );
 }
 
 #[test]
-#[ignore = "known loss: each former table admits daily_write_off_limit_sat of new forwards"]
 fn write_offs_in_the_former_and_the_new_table_share_the_daily_limit() {
-    assert_eq!(count_write_offs(20), 1);
+    assert_eq!(
+        attempt_write_offs(20),
+        [Err(Some(Rule::SettingsVersion)), Ok(())]
+    );
 }
 
 /// Version 1 raises `max_dust_exposure_sat`, and version 2 restores the default. Then the peer's fee
@@ -130,13 +131,13 @@ fn fee_exposure_is_bounded_under_the_current_version() {
 }
 
 #[test]
-#[ignore = "known loss: peak_fee_exposure_sat omits a fee below an older max_dust_exposure_sat"]
+#[ignore = "known loss; see journal/reserve-race.md"]
 fn fee_exposure_is_bounded_after_a_fee_update_under_an_older_version() {
     breach_with_high_fee_under(1, 2);
 }
 
 #[test]
-#[ignore = "known loss: no sign check repeats fee_exposure under the current limits"]
+#[ignore = "known loss; see journal/reserve-race.md"]
 fn fee_exposure_is_bounded_after_a_route_under_an_older_version() {
     breach_with_high_fee_under(0, 1);
 }

@@ -44,6 +44,16 @@ impl StepDriver {
     /// Tells whether to finish an earlier process's `step` that the promises do not require. Keys,
     /// other slots and the ledger may have changed since, and a decided step cannot be withdrawn.
     pub(super) async fn is_still_valid(&self, step: &Step) -> Result<bool> {
+        self.check_pending_step(step).await.or_else(|error| {
+            self.client.check_availability()?;
+            tracing::warn!(slot = self.slot, "abandoning a pending step: {error}");
+            Ok(false)
+        })
+    }
+
+    /// Returns `true` once an update quorum has signed the check of an earlier process's `step`, and
+    /// `false` if the client itself rejects it. The voters' refusals and the timeout are errors.
+    pub(super) async fn check_pending_step(&self, step: &Step) -> Result<bool> {
         // A step of format 3 has no attached checks, and a rotation invalidates them.
         let lacks_checks = (step.operations.iter())
             .any(|operation| matches!(operation, Operation::UnroutePayment { .. }))
@@ -51,16 +61,11 @@ impl StepDriver {
         if lacks_checks || self.client.has_expired_route(step) {
             return Ok(false);
         }
-        let result = tokio::select! {
+        tokio::select! {
             biased;
-            result = self.collect_checks(step) => result,
+            result = self.collect_checks(step) => result.map(|_| true),
             never = self.client.renew_write_off_charges(step) => match never {},
-        };
-        if let Err(error) = &result {
-            self.client.check_availability()?;
-            tracing::warn!(slot = self.slot, "abandoning a pending step: {error}");
         }
-        Ok(result.is_ok())
     }
 }
 

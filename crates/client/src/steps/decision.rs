@@ -3,6 +3,8 @@
 use std::mem;
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
     PromiseReport, PromiseVote, ProposalEpoch, Refusal, Request, Response, Rule, SlotReport, Step,
@@ -14,6 +16,7 @@ use crate::error::{ClientError, Result};
 use crate::links::exchange::Exchange;
 use crate::steps::driver::StepDriver;
 use crate::steps::promise_tally::{ListedStep, PromiseTally};
+use crate::steps::proposer::PromiseQuorum;
 use crate::steps::tally::PROGRESS_CHECK_INTERVAL;
 use crate::vote_collector::VoteCollector;
 
@@ -26,16 +29,19 @@ impl StepDriver {
             if !self.proposer.needs_promises(sequence) {
                 return Ok(());
             }
-            Box::pin(self.collect_promises(sequence, abandoned_headers)).await?;
+            let quorum = Box::pin(self.collect_promises(sequence, abandoned_headers)).await?;
+            if let Some(quorum) = quorum {
+                self.proposer.record_promises(sequence, quorum);
+            }
         }
     }
 
-    /// Also returns once `sequence` turns out to be certified.
+    /// Returns `None` once `sequence` turns out to be certified.
     async fn collect_promises(
-        &mut self,
+        &self,
         sequence: u64,
         abandoned_headers: &[StepHeader],
-    ) -> Result<()> {
+    ) -> Result<Option<PromiseQuorum>> {
         let (client, slot) = (&self.client, self.slot);
         let epoch = client.get_proposal_epoch()?;
         let request = Request::PromiseStep {
@@ -46,7 +52,7 @@ impl StepDriver {
         let mut exchange = Exchange::start(client, client.list_voters(), request);
         let mut tally = PromiseTally::new(client.cluster(), slot, sequence, epoch);
         let (mut idle_voters, deadline) = (VoterSet::EMPTY, client.compute_deadline());
-        let mut peer_fault = None;
+        let (mut peer_fault, mut checks) = (None, FuturesUnordered::new());
         while self.get_step_count() == sequence {
             client.check_unfenced()?;
             let now = Instant::now();
@@ -56,8 +62,7 @@ impl StepDriver {
                     pending_steps.retain(|pending| pending.header.sequence > sequence);
                     pending_steps.push(step);
                 }
-                self.proposer.record_promises(sequence, quorum);
-                break;
+                return Ok(Some(quorum));
             }
             if let Some(refusal) = peer_fault.take_if(|_| tally.has_quorum()) {
                 return Err(ClientError::Rejected(refusal));
@@ -78,7 +83,20 @@ impl StepDriver {
                     exchange.schedule_retry(voter);
                 }
             }
-            match exchange.receive(now + PROGRESS_CHECK_INTERVAL).await {
+            while let Some(step) = tally.take_step_to_check() {
+                checks.push(async move { (step.header, self.check_pending_step(&step).await) });
+            }
+            let received = tokio::select! {
+                biased;
+                Some((header, result)) = checks.next() => {
+                    if matches!(result, Ok(true)) {
+                        tally.record_passed_check(header);
+                    }
+                    continue;
+                }
+                received = exchange.receive(now + PROGRESS_CHECK_INTERVAL) => received,
+            };
+            match received {
                 Some((voter, Response::Promise(report)))
                     if tally.add_promise(voter, report.promise.clone(), Instant::now()) =>
                 {
@@ -95,7 +113,7 @@ impl StepDriver {
                 None => {}
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the one step that `report` lists, if a node process has signed it and it is valid. Sets

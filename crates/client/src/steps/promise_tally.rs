@@ -23,6 +23,10 @@ pub(crate) struct PromiseTally<'a> {
     /// The latest promise of each voter.
     promises: BTreeMap<VoterIndex, Attested<StepPromise>>,
     steps: Vec<ListedStep>,
+    /// The steps that [`Self::take_step_to_check`] has returned.
+    started_checks: Vec<StepHeader>,
+    /// The steps that an update quorum has found valid in this round.
+    passed_checks: Vec<StepHeader>,
     /// When an update quorum had promised.
     quorum_at: Option<Instant>,
 }
@@ -45,6 +49,8 @@ impl<'a> PromiseTally<'a> {
             epoch,
             promises: BTreeMap::new(),
             steps: Vec::new(),
+            started_checks: Vec::new(),
+            passed_checks: Vec::new(),
             quorum_at: None,
         }
     }
@@ -94,10 +100,30 @@ impl<'a> PromiseTally<'a> {
         self.quorum_at.is_some()
     }
 
+    /// Returns, once, a step that has the support of a quorum and is not deferred. If it is still
+    /// valid, [`Self::find_quorum`] need not wait for the empty promises of slow voters.
+    pub fn take_step_to_check(&mut self) -> Option<Step> {
+        let listed = self.steps.iter().find(|listed| {
+            let header = listed.step.header;
+            !listed.is_deferred
+                && !self.started_checks.contains(&header)
+                && self.iter_support(Some(header)).count() >= self.cluster.quorums().update
+        })?;
+        self.started_checks.push(listed.step.header);
+        Some(listed.step.clone())
+    }
+
+    /// Records that the step with `header`, from [`Self::take_step_to_check`], is still valid.
+    pub fn record_passed_check(&mut self, header: StepHeader) {
+        self.passed_checks.push(header);
+    }
+
     /// Returns a quorum of empty promises, or else one that lists a single step, with that step.
     pub fn find_quorum(&self, now: Instant) -> Option<(PromiseQuorum, Option<Step>)> {
         let quorum = self.cluster.quorums().update;
-        let steps = self.iter_due_steps(now).map(|listed| Some(&listed.step));
+        let valid_steps =
+            (self.steps.iter()).filter(|listed| self.passed_checks.contains(&listed.step.header));
+        let steps = (self.iter_due_steps(now).chain(valid_steps)).map(|listed| Some(&listed.step));
         let step = ([None].into_iter().chain(steps))
             .find(|step| self.iter_support(step.map(|step| step.header)).count() >= quorum)?;
         let header = step.map(|step| step.header);

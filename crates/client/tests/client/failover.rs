@@ -8,7 +8,7 @@ use bitcoin::transaction::Version;
 use bitcoin::{OutPoint, Transaction, TxIn, TxOut, Witness};
 use futures::future::try_join_all;
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::{Client, ClientError, MemoryLog, StepRequest};
+use lnquorum_client::{Client, ClientError, MemoryLog, StepRequest, VoterState};
 use lnquorum_protocol::{
     Act, ChargeSubject, CoordinatorSignature, Epoch, Evidence, Operation, PAYMENT_SLOT, Payment,
     ProposalEpoch, Refusal, Request, Response, Route, SignedStep, Slot, Source, Step, Update,
@@ -103,6 +103,35 @@ async fn lock_of_connected_voters_outside_the_first_quorum_of_reports_blocks_no_
     client.resume_slot(channel.slot).await.unwrap();
     set_reachable(&cluster, &[0, 1, 2, 5, 6]);
     TestChannel { client, ..channel }.run_update().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_of_a_minority_waits_for_a_slow_voter_only_if_its_check_fails() {
+    const SLOW_ROUND_TRIP: Duration = Duration::from_millis(300);
+    for (is_valid, expected_tickets) in [(true, vec![1000]), (false, vec![])] {
+        let (cluster, _, channel) = start_with_channel(2).await;
+        let step = build_request(channel.slot, vec![Operation::CancelTicket(1000)]);
+        crash_during_step(&cluster, &channel.client, step, &[3, 4]).await;
+        set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
+        for voter in 1..4 {
+            cluster.set_hook(voter, move |request, response| match request {
+                Request::CheckStep(_) if !is_valid => Some(Response::Refused(Refusal::Conflict)),
+                _ => Some(response),
+            });
+        }
+        let client = start_process(&cluster).await;
+        // Voter 0 accepts the epoch first. A quorum of empty promises then needs its late promise.
+        wait_until(|| client.get_health().voters[0].state == VoterState::Ready).await;
+        cluster.lock_host(0).round_trip = SLOW_ROUND_TRIP;
+        client.wait_until_recovered().await;
+        let (resumed, duration) = measure(client.resume_slot(channel.slot)).await;
+        let state = resumed.unwrap().state;
+        assert_eq!(
+            state.get_channel().unwrap().tickets.released,
+            expected_tickets
+        );
+        assert_eq!(duration < SLOW_ROUND_TRIP, is_valid, "{duration:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

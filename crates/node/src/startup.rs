@@ -11,6 +11,7 @@ use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
 use lnquorum_setup::{CoordinatorDirectory, NodeLimits, create_private_directory};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -27,6 +28,8 @@ use crate::rotation::RotationHandle;
 const LISTEN_BACKLOG: u32 = 8192;
 /// File descriptors for the log, the voters, the ledger and the control socket.
 const RESERVED_DESCRIPTOR_COUNT: usize = 512;
+/// The file descriptor table that the node preallocates, at 8 bytes of kernel memory an entry.
+const MAX_PREALLOCATED_DESCRIPTOR_COUNT: i32 = 1 << 16;
 
 /// Why the node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +70,7 @@ pub async fn run_node(
             format!("expected a loopback address, got {}", config.control_listen),
         ));
     }
+    tokio::task::spawn_blocking(preallocate_descriptor_table);
     let cluster = Cluster::new(directory.manifest.clone())
         .map_err(|error| NodeError::new("invalid manifest", error))?;
     let rpc = RpcClient::new(&directory.config.ledger)
@@ -176,6 +180,18 @@ fn fit_descriptor_limit(mut limits: NodeLimits) -> NodeLimits {
     limits
 }
 
+/// Grows the file descriptor table in one step. Linux otherwise doubles it on demand, and each time
+/// blocks `accept` for an RCU grace period. See `journal/reconnect-storm.md`.
+fn preallocate_descriptor_table() {
+    let descriptor_count = (getrlimit(Resource::Nofile).current)
+        .and_then(|count| i32::try_from(count).ok())
+        .unwrap_or(i32::MAX)
+        .min(MAX_PREALLOCATED_DESCRIPTOR_COUNT);
+    if let Err(error) = fcntl_dupfd_cloexec(io::stderr(), descriptor_count - 1) {
+        tracing::debug!(descriptor_count, %error, "cannot preallocate the descriptor table");
+    }
+}
+
 fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
     let bind = || -> io::Result<TcpListener> {
         let socket = if address.is_ipv4() {
@@ -188,4 +204,20 @@ fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().map_err(|error| NodeError::new(format_args!("cannot listen on {address}"), error))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn descriptor_table_is_preallocated_up_to_the_limit() {
+        preallocate_descriptor_table();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:"));
+        let table_size: u64 = table_size.unwrap().trim().parse().unwrap();
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let expected_size = limit.min(MAX_PREALLOCATED_DESCRIPTOR_COUNT as u64);
+        assert!(table_size >= expected_size, "FDSize is {table_size}");
+    }
 }

@@ -1,8 +1,8 @@
 //! `channel_reestablish` and `channel_ready`, after which a channel is usable.
 
-use futures::future::try_join;
+use futures::future::try_join3;
 use lnquorum_channel::wire::{ChannelReady, ChannelReestablish, Message};
-use lnquorum_client::RevocationSecret;
+use lnquorum_client::{CommitmentSignatures, RevocationSecret};
 use lnquorum_protocol::{Operation, Phase, RemoteSecret, SecretClaim, Verdict};
 use tokio::time::Instant;
 
@@ -28,8 +28,11 @@ impl ChannelTask {
         }
         let Some(claim) = claim else { return Ok(false) };
         let check = self.check_claimed_secret(&claim);
-        let ((), secret) = try_join(check, self.obtain_missed_secret(&claim)).await?;
-        let messages = self.build_retransmission(&claim, secret).await?;
+        let secret = self.obtain_missed_secret(&claim);
+        let signatures = async { Ok(self.prefetch_missed_signatures(&claim).await) };
+        // The peer gets neither output unless `check` passes.
+        let ((), secret, signatures) = try_join3(check, secret, signatures).await?;
+        let messages = (self.build_retransmission(&claim, secret, signatures)).await?;
         let needs_ready =
             claim.next_commitment_number == 1 && self.state.get_next_local_number() == 1;
         let is_ready = self.get_channel().phase != Phase::Opening;
@@ -111,17 +114,37 @@ impl ChannelTask {
         self.obtain_secret(None).await.map(Some)
     }
 
+    /// Tells whether the peer lacks our last `commitment_signed`.
+    fn has_missed_commitment(&self, claim: &ChannelReestablish) -> bool {
+        let channel = self.get_channel();
+        channel.is_awaiting_revocation()
+            && claim.next_commitment_number == channel.next_remote_number - 1
+    }
+
+    /// Makes one attempt to sign the commitment that the peer has missed. After an error,
+    /// [`Self::obtain_signatures`] repeats the request and handles its result.
+    async fn prefetch_missed_signatures(
+        &self,
+        claim: &ChannelReestablish,
+    ) -> Option<CommitmentSignatures> {
+        self.has_missed_commitment(claim).then_some(())?;
+        let (client, peer_nonce) = (&self.node.client, self.session.as_ref()?.peer_nonce?);
+        let signatures = client.sign_remote_commitment(self.handle.slot, peer_nonce);
+        // Boxed, so that it does not enlarge the future of every `advance`.
+        Box::pin(signatures).await.ok()
+    }
+
     /// Builds the messages that the peer has missed, in the order of their steps.
     async fn build_retransmission(
         &mut self,
         claim: &ChannelReestablish,
         missed_secret: Option<RevocationSecret>,
+        prefetched_signatures: Option<CommitmentSignatures>,
     ) -> Result<Vec<Message>, Interruption> {
         let channel = self.get_channel();
         let (claimed_number, next_number) =
             (claim.next_commitment_number, channel.next_remote_number);
-        let lacks_commitment =
-            channel.is_awaiting_revocation() && claimed_number == next_number - 1;
+        let lacks_commitment = self.has_missed_commitment(claim);
         if !lacks_commitment && claimed_number != next_number {
             return Err(Interruption::Violation(format!(
                 "channel_reestablish: expected next_commitment_number {next_number}, got {claimed_number}"
@@ -129,7 +152,10 @@ impl ChannelTask {
         }
         let mut messages = Vec::new();
         if lacks_commitment {
-            let signatures = self.obtain_signatures(None).await?;
+            let signatures = match prefetched_signatures {
+                Some(signatures) => signatures,
+                None => self.obtain_signatures(None).await?,
+            };
             messages = self.build_commitment_messages(signatures);
         }
         if let Some(secret) = missed_secret {

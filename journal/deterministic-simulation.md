@@ -137,7 +137,7 @@ without the mutation. Any change of the source moves it, so the tests search fro
 | a replayed recovery plan | `no_approval_order` | 1 | all funds go to the old destination |
 | one failed ledger call stops all | `lookup_error_stales_view` | 178 | an HTLC is lost |
 | a preimage pinned in the mempool | `no_mempool_preimages` | 43 | a forward is lost |
-| a received payment, with an empty wallet | `reserve_only_for_forwards` | 30; 6,688 with [half shares](half-shares.md) | the payment is lost |
+| a received payment, with an empty wallet | `reserve_only_for_forwards` | 30; 6,688 with [half shares](half-shares.md), until it got a [scenario](seed-sweep.md#scenarios-for-rare-injected-defects) | the payment is lost |
 | no fee estimate | `no_fee_escalation` | 308 | a forward is lost |
 | a pinned commitment | `no_remote_anchor` | 38 | forwards are lost |
 

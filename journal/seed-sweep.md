@@ -32,3 +32,36 @@ may pay half the stake, so a premature escalation would pass.
 
 A profile of 16 seeds is flat. The two largest entries are libsecp256k1's field multiplication and squaring, at 9.5% and 4.3%, and no other
 exceeds 3.3%. Much of it is the curve arithmetic under test, so nothing was changed.
+
+## The sweep at `ec6c303`
+
+31,000 seeds passed at `ec6c303`. That sweep was ended before it reached 100,000.
+
+## Scenarios for rare injected defects
+
+The search for `reserve_only_for_forwards` once ended at seed 30, and at `e96d8ab` only at seed 6,688, after 100 CPU minutes. Any change of the messages moves that seed.
+
+With the mutation, the close for a received payment has no share and no deadline. An empty wallet does not make that a loss, because the free reserve pays the estimate.
+But a fee without a deadline never escalates. In seed 6,688 the anchor spend paid once, from the free reserve, during a fee spike with failing ledger calls,
+and the peer timed the HTLC out. So the loss needs all of these:
+
+- the payer goes offline after the preimage is certified, and before the HTLC is removed;
+- no other HTLC gives that close a deadline;
+- the watchtower gets no estimate, and miners require more than its fallback of 20 sat/vB until the expiry;
+- the peer's timeout outbids our claim;
+- no penalty on another channel covers the shortfall.
+
+| Option | Verdict |
+|---|---|
+| Start the search at the known seed. | Removed. It lasts until the next change of a message. |
+| Raise the probability of each draw. | No. The product of so many stays small, and other losses need the opposite draws. |
+| Put scenarios into the plan, each of which fixes one such combination. | Chosen. The plan is drawn before any message. A run without scenarios is unchanged, and the regression seeds run without them. |
+
+No checker changed. 60% of the hostile seeds and 84% of the others have a scenario, so a sweep has fewer runs with independent draws only.
+
+Wrong first versions:
+
+- The hostile scripts added an HTLC before the balance checker had its floor, which it takes from a state without HTLCs. Seven mutations then had no hit in 100 seeds.
+- The invoice scenario hit in one of its four seeds. Late updates gave the close a deadline, or miners dropped their feerate in the last block.
+- A breach on the other channel hid the loss of a pinned forward.
+- Scenarios that close channels left fewer seeds for ballots: `ignored_locks` had 2 hits in 400 seeds until it got its own scenario.

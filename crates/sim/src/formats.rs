@@ -2,11 +2,19 @@
 
 use lnquorum_channel::CommitmentFormat;
 
+use crate::scenario::Scenario::{PinnedCommitment, PinnedOlderCommitment, SmallDeposits};
 use crate::simulation::Simulation;
 
 impl Simulation {
     pub fn draw_format(&self) -> CommitmentFormat {
-        let format = self.choose(&CommitmentFormat::ALL);
+        let format = match self.plan.has_any_scenario(&[
+            PinnedCommitment,
+            PinnedOlderCommitment,
+            SmallDeposits,
+        ]) {
+            true => CommitmentFormat::Anchors,
+            false => self.choose(&CommitmentFormat::ALL),
+        };
         self.count_event(&format!("seeds/peers with {format}"));
         format
     }

@@ -14,6 +14,7 @@ mod network;
 mod plan;
 mod process;
 mod rpc;
+mod scenario;
 mod simulation;
 mod system;
 mod watchtower;
@@ -126,7 +127,16 @@ pub fn get_mode(seed: u64) -> Mode {
 
 /// Runs one seed. The same seed and build give the same outcome.
 pub fn run_seed(seed: u64) -> SeedOutcome {
-    let result = catch_unwind(AssertUnwindSafe(|| run_plan(Plan::draw(seed))));
+    run_and_catch_panics(Plan::draw(seed))
+}
+
+/// Runs `seed` with independent draws only, so that a regression test outlasts changes of the scenarios.
+pub fn run_seed_without_scenarios(seed: u64) -> SeedOutcome {
+    run_and_catch_panics(Plan::draw_without_scenarios(seed).0)
+}
+
+fn run_and_catch_panics(plan: Plan) -> SeedOutcome {
+    let result = catch_unwind(AssertUnwindSafe(|| run_plan(plan)));
     let result = result.unwrap_or_else(|_| Err(Property::Execution.build_violation("a panic")));
     result.unwrap_or_else(|violation| SeedOutcome {
         violation: Some(violation),

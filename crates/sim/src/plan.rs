@@ -6,6 +6,8 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use crate::scenario::{Scenario, draw_scenarios};
+
 /// The daily spending limit of an honest node.
 pub(super) const DAILY_LIMIT_SAT: u64 = 700_000;
 
@@ -46,10 +48,28 @@ pub(super) struct Plan {
     pub mempool_policy: MempoolPolicy,
     /// Whether the operator of a real node attempts rotations.
     pub has_rotations: bool,
+    pub scenarios: Vec<Scenario>,
 }
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
+        use Scenario::*;
+        let (mut plan, mut rng) = Self::draw_without_scenarios(seed);
+        plan.scenarios = draw_scenarios(plan.mode, &mut rng);
+        if plan.has_any_scenario(&[WrongTemplate, WrongTermSums, ForwardOnOldTip]) {
+            plan.byzantine_voters = (0..plan.shape.0 - 1).collect();
+            plan.unreliable_voters.clear();
+        }
+        if plan.has_scenario(ContestedMergedSteps) && !plan.has_spare_voters() {
+            // Merged steps need 3K-2 voters.
+            let (k, n, _) = plan.shape;
+            plan.shape = (k, n, 3 * k - 2 - n);
+        }
+        plan
+    }
+
+    /// Also returns the generator, for further draws.
+    pub fn draw_without_scenarios(seed: u64) -> (Self, StdRng) {
         let mut rng = StdRng::seed_from_u64(seed);
         let shape = *SHAPES.choose(&mut rng).expect("SHAPES is not empty");
         let (k, n, witness_count) = shape;
@@ -62,7 +82,7 @@ impl Plan {
             0..5 => Mode::Chaos,
             _ => Mode::Hostile,
         };
-        Self {
+        let plan = Self {
             seed,
             mode,
             shape,
@@ -73,7 +93,24 @@ impl Plan {
                 false => MempoolPolicy::Core29,
             },
             has_rotations: rng.random_bool(0.25),
-        }
+            scenarios: Vec::new(),
+        };
+        (plan, rng)
+    }
+
+    pub fn has_scenario(&self, scenario: Scenario) -> bool {
+        self.scenarios.contains(&scenario)
+    }
+
+    pub fn has_any_scenario(&self, scenarios: &[Scenario]) -> bool {
+        scenarios
+            .iter()
+            .any(|&scenario| self.has_scenario(scenario))
+    }
+
+    /// Returns a device that is honest if a scenario has selected the byzantine voters.
+    pub fn get_last_device(&self) -> VoterIndex {
+        self.shape.1 - 1
     }
 
     pub fn build_limits(&self) -> Limits {

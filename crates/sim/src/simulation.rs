@@ -26,6 +26,7 @@ use super::checker::{Checker, Funds};
 use super::commit::QueuedReply;
 use super::network::{Delivery, LinkFaults};
 use super::plan::{Mode, Plan};
+use super::scenario::Scenario;
 use super::{Property, SeedOutcome, Violation};
 use lnquorum_testkit::ledger::Ledger;
 use lnquorum_testkit::script::{ClusterKeys, Colluder, Disk, VoterHost};
@@ -142,6 +143,9 @@ impl Simulation {
         let (k, n, witness_count) = simulation.plan.shape;
         simulation.count_event(&format!("seeds/{:?}", simulation.plan.mode).to_lowercase());
         simulation.count_event(&format!("seeds/{k}-of-{n} with {witness_count} witnesses"));
+        for scenario in &simulation.plan.scenarios {
+            simulation.count_event(&format!("scenarios/{scenario:?}"));
+        }
         Ok(simulation)
     }
 
@@ -175,6 +179,11 @@ impl Simulation {
 
     pub fn draw_bool(&self, probability: f64) -> bool {
         probability > 0.0 && self.get_rng().random_bool(probability)
+    }
+
+    /// Like [`Self::draw_bool`], but always true in a run with `scenario`.
+    pub fn draw_bool_for(&self, scenario: Scenario, probability: f64) -> bool {
+        self.plan.has_scenario(scenario) || self.draw_bool(probability)
     }
 
     pub fn draw_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {

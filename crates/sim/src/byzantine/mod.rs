@@ -11,6 +11,7 @@ use lnquorum_protocol::{
 use rand::RngExt;
 
 use super::plan::Mode;
+use super::scenario::Scenario;
 use super::simulation::Simulation;
 use lnquorum_testkit::script::Colluder;
 
@@ -23,6 +24,13 @@ pub(super) fn falsify_response(
     request: &Request,
     response: &mut Response,
 ) -> bool {
+    if simulation
+        .plan
+        .has_any_scenario(&[Scenario::WrongTemplate, Scenario::WrongTermSums])
+    {
+        falsify_for_scenario(simulation, voter, request, response);
+        return true;
+    }
     if !is_falsifiable(simulation.plan.seed, request) || !simulation.draw_bool(LIE_PROBABILITY) {
         return true;
     }
@@ -45,6 +53,38 @@ pub(super) fn falsify_response(
         (_, Some(byzantine_voter)) => corrupt_content(simulation, byzantine_voter, response),
     }
     true
+}
+
+/// Applies the one lie of the run's scenario to every response that it fits.
+fn falsify_for_scenario(
+    simulation: &Simulation,
+    voter: VoterIndex,
+    request: &Request,
+    response: &mut Response,
+) {
+    let (plan, checker) = (&simulation.plan, simulation.checker.borrow());
+    match (request, response) {
+        (_, Response::TermSums(sums)) if plan.has_scenario(Scenario::WrongTermSums) => {
+            sums.iter_mut().for_each(|sum| *sum = sum.negate())
+        }
+        (
+            Request::Propose {
+                step,
+                outputs: Some(outputs),
+                ..
+            },
+            Response::StepVote(vote),
+        ) if plan.has_scenario(Scenario::WrongTemplate)
+            && outputs.signing.is_some()
+            && let Some(device) = checker.find_byzantine_voter(voter)
+            && let Some(forged) =
+                outputs::forge_vote(simulation, device, step.step.header, vote) =>
+        {
+            **vote = forged
+        }
+        _ => return,
+    }
+    simulation.add_to_count("faults/lies", 1);
 }
 
 /// A device that is caught lying no longer signs or sums, so in some runs its first lie comes there.

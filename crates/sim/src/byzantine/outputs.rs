@@ -6,6 +6,7 @@ use lnquorum_protocol::{StepHeader, StepOutputs, StepVote};
 use lnquorum_testkit::script::Colluder;
 
 use super::draw_scalar;
+use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 
 /// The encoding of a [`SignatureTemplate`]: nonce, second nonce, key, offset and sign.
@@ -41,7 +42,11 @@ pub(super) fn forge_vote(
         .open(&digest, device.index, 1, (0..).zip(&masks))
         .ok()?;
     let mut outputs: StepOutputs = borsh::from_slice(&opened.payload).ok()?;
-    let lie = match (&mut outputs.shares, simulation.draw_range(0..6)) {
+    let lie_index = match simulation.plan.has_scenario(Scenario::WrongTemplate) {
+        true => 2,
+        false => simulation.draw_range(0..6),
+    };
+    let lie = match (&mut outputs.shares, lie_index) {
         (Some(Ok(shares)), 0 | 1) => {
             let index = simulation.draw_range(0..shares.len());
             shares[index].0 = draw_scalar(simulation);

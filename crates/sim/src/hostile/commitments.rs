@@ -134,7 +134,7 @@ impl Adversary {
             return self.draw_local_commitment(slot);
         }
         let revoked_count = self.count_peer_revocations(slot);
-        let is_breach = revoked_count > 0 && self.simulation.draw_bool(0.3);
+        let is_breach = revoked_count > 0 && !self.is_scripted && self.simulation.draw_bool(0.3);
         let commitments = self.channels[slot as usize - 1].peer.commitments.iter();
         let candidates =
             commitments.filter(|signed| (signed.content.number < revoked_count) == is_breach);

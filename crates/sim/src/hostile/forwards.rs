@@ -13,7 +13,7 @@ use lnquorum_testkit::script::{ClusterKeys, ScriptError, build_add, build_preima
 pub(super) const SMALL_HTLC_MSAT: u64 = 354_000;
 /// Amounts far exceed all fees, so that none is abandoned. They also exceed the approved payment.
 const HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 800_000..=1_200_000;
-const PAYMENT_MSAT: u64 = 500_000_000;
+pub(super) const PAYMENT_MSAT: u64 = 500_000_000;
 
 impl Adversary {
     /// Returns a random HTLC of `offerer` that has no removal.
@@ -40,18 +40,18 @@ impl Adversary {
             .find(|preimage| compute_payment_hash(preimage) == payment_hash)
     }
 
-    fn take_ticket(&mut self) -> Ticket {
+    pub(super) fn take_ticket(&mut self) -> Ticket {
         self.next_ticket += 1;
         self.next_ticket
     }
 
-    fn take_payment_id(&mut self) -> u64 {
+    pub(super) fn take_payment_id(&mut self) -> u64 {
         self.next_payment_id += 1;
         self.next_payment_id - 1
     }
 
     /// Draws the expiry of an HTLC that `offerer` adds now. A few outlast a contest delay.
-    fn draw_expiry(&mut self, offerer: Side) -> u32 {
+    pub(super) fn draw_expiry(&mut self, offerer: Side) -> u32 {
         let limits = &self.node.settings.limits;
         let expiry = self.simulation.ledger.get_height()
             + limits.min_expiry_margin_blocks
@@ -338,7 +338,7 @@ impl Adversary {
     }
 }
 
-fn build_offer(route: Route, payment_hash: [u8; 32], backing: Backing) -> LocalUpdate {
+pub(super) fn build_offer(route: Route, payment_hash: [u8; 32], backing: Backing) -> LocalUpdate {
     Update::Add {
         amount_msat: route.amount_msat,
         payment_hash,

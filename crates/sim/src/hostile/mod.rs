@@ -15,6 +15,7 @@ mod links;
 mod node_spends;
 mod opening;
 mod peer_spends;
+mod scenarios;
 mod steps;
 mod views;
 
@@ -101,12 +102,20 @@ struct Adversary {
     watchtower: Option<Process<()>>,
     /// Whether an update is usually followed by the rest of its exchange.
     is_settling: bool,
+    /// Whether a scenario is running. It has no breach, because the penalty would hide its loss.
+    is_scripted: bool,
     next_payment_id: u64,
     next_ticket: Ticket,
 }
 
 pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
     let mut adversary = Adversary::open_channels(simulation).await?;
+    for &scenario in &simulation.plan.scenarios {
+        adversary.run_scenario(scenario).await?;
+        if simulation.stopped.is_cancelled() {
+            return Ok(());
+        }
+    }
     adversary.attack_open_channels().await?;
     adversary.collect_all_outputs();
     if simulation.draw_bool(0.6) {

@@ -12,6 +12,7 @@ use super::links::{HostileLinks, LinkState};
 use super::peer_spends::{PEER_COIN_SAT, build_anchor_spend, build_keyless_output};
 use super::{Adversary, CHANNEL_SLOTS};
 use crate::Violation;
+use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 use lnquorum_testkit::script::{ChannelOptions, Coordinator, ScriptError, ScriptedChannel};
 
@@ -40,7 +41,8 @@ impl Adversary {
             (simulation.ledger).fund(&vec![build_keyless_output(PEER_COIN_SAT); PEER_COIN_COUNT]);
         let mut peer_coins = peer_coins.map_err(ScriptError::from_reason)?;
         // A hostile node can spend the whole wallet on channels.
-        simulation.deposit_funds(simulation.draw_bool(0.55));
+        let needs_empty_wallet = simulation.plan.has_scenario(Scenario::SmallDeposits);
+        simulation.deposit_funds(!needs_empty_wallet && simulation.draw_bool(0.55));
         restrict_watchtower(simulation);
 
         let (mut watchtower, mut fund_from_close) = (None, None);
@@ -86,6 +88,7 @@ impl Adversary {
             races_claims: simulation.draw_bool(0.5),
             is_clock_controlled: true,
             is_settling: true,
+            is_scripted: false,
             deviation_probability: 0.0,
             withholding_probability: 0.0,
             interference_probability: 0.0,

@@ -13,6 +13,7 @@ use super::commitments::Close;
 use super::forwards::SMALL_HTLC_MSAT;
 use super::{ActionResult, Adversary, CHANNEL_SLOTS, require_item};
 use crate::Property;
+use crate::scenario::Scenario;
 use lnquorum_testkit::script::{Counterparty, PeerInput, ScriptError};
 pub(super) use lnquorum_testkit::shared_anchor::build_keyless_output;
 use lnquorum_testkit::shared_anchor::{self, CHANGE_SAT, MAX_PADDING_COUNT};
@@ -204,7 +205,14 @@ impl Adversary {
         let has_our_anchor =
             (close.commitment.output_kinds).contains(&OutputKind::Anchor(Side::Local));
         require_item((height.is_none() && sat_per_vb > 0 && has_our_anchor).then_some(()))?;
-        let padding_count = self.simulation.choose(&[0, 0, 1_000]);
+        let padding_count = match self
+            .simulation
+            .plan
+            .has_scenario(Scenario::PinnedOlderCommitment)
+        {
+            true => 1_000,
+            false => self.simulation.choose(&[0, 0, 1_000]),
+        };
         let fee_sat = sat_per_vb * (160 + PADDING_OUTPUT_VSIZE * padding_count);
         let change_sat = PEER_COIN_SAT + ANCHOR_SAT - fee_sat - padding_count * ANCHOR_SAT;
         let mut outputs = vec![build_keyless_output(change_sat)];

@@ -10,6 +10,7 @@ use lnquorum_protocol::{
 };
 
 use super::{ActionResult, Adversary, require_item};
+use crate::scenario::Scenario;
 use lnquorum_testkit::script::{Ballot, PointForgery, PreparedStep, ScriptError};
 
 /// An exchange needs at most this many steps.
@@ -45,8 +46,11 @@ impl Adversary {
         let is_revoking = operations
             .iter()
             .any(|operation| matches!(operation, Operation::RevokeLocal { .. }));
-        let is_locked =
-            (is_signing || is_revoking) && step.state.is_ok() && self.simulation.draw_bool(0.5);
+        let is_locked = (is_signing || is_revoking)
+            && step.state.is_ok()
+            && self
+                .simulation
+                .draw_bool_for(Scenario::ContestedMergedSteps, 0.5);
         let (new_ballot, _, signatures) = if is_locked {
             let peer_nonce = is_signing
                 .then(|| self.get_peer(slot).generate_nonce())
@@ -354,15 +358,23 @@ impl Adversary {
 
     /// Shows an offer only to the devices whose statements it needs, preferably those that the
     /// watchtower cannot reach. An empty step may then supersede it.
-    fn postpone_step(&mut self, slot: Slot, offer: Operation) -> ActionResult {
+    pub(super) fn postpone_step(&mut self, slot: Slot, offer: Operation) -> ActionResult {
         let (cluster, mut voters) = (self.node.cluster.clone(), self.shuffle_honest_voters());
+        let plan = &self.simulation.plan;
+        let stalled_device = plan
+            .has_scenario(Scenario::ForwardOnOldTip)
+            .then(|| plan.get_last_device());
         voters.sort_by_key(|&voter| {
             let is_unreachable = self
                 .simulation
                 .get_machine(voter)
                 .link_faults
                 .is_unreachable;
-            (!cluster.is_device(voter), !is_unreachable)
+            (
+                !cluster.is_device(voter),
+                Some(voter) != stalled_device,
+                !is_unreachable,
+            )
         });
         let colluders = self.node.colluders.iter();
         let colluder_count = colluders
@@ -374,7 +386,9 @@ impl Adversary {
         self.node.targets = voters;
         self.node.collect_locked_outputs(&step, Some(peer_nonce))?;
         self.postponed_steps.push((slot, offer));
-        if self.simulation.plan.has_spare_voters() && self.simulation.draw_bool(0.5) {
+        if self.simulation.plan.has_spare_voters()
+            && self.simulation.draw_bool_for(Scenario::LateForward, 0.5)
+        {
             self.node.targets = others;
             let step = (self.node).prepare_step(slot, vec![Operation::ForgetRelease(u64::MAX)]);
             self.propose_step(step, Ballot::default())?;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bitcoin::{FeeRate, OutPoint, Script};
-use lnquorum_protocol::Slot;
 use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
+use lnquorum_protocol::{Slot, VoterIndex};
 
 use super::{ActionResult, Adversary};
 use lnquorum_testkit::ledger::Ledger;
@@ -23,10 +23,15 @@ pub(super) struct VoterView<'a> {
 impl Adversary {
     /// Stalls the bitcoind of an honest voter, or lets a stalled one catch up. At most K-1 lag.
     pub(super) fn toggle_ledger_view(&mut self, _: Slot) -> ActionResult {
-        let (simulation, mut voters) = (&self.simulation, self.shuffle_honest_voters());
+        let mut voters = self.shuffle_honest_voters();
         // A device is preferred, because its view also decides what it signs.
         voters[..2].sort_by_key(|&voter| !self.node.cluster.is_device(voter));
-        let voter = voters[0];
+        self.toggle_ledger_view_of(voters[0]);
+        Ok(())
+    }
+
+    pub(super) fn toggle_ledger_view_of(&mut self, voter: VoterIndex) {
+        let simulation = &self.simulation;
         let heights = &mut self.links.borrow_mut().stalled_heights;
         if heights.remove(&voter).is_none() && heights.len() + 1 < simulation.plan.shape.0.into() {
             simulation.count_event("faults/stalled ledger views");
@@ -37,7 +42,6 @@ impl Adversary {
             stalled_height: heights.get(&voter).copied(),
             on_lookup: &|| {},
         });
-        Ok(())
     }
 }
 

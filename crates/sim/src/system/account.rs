@@ -10,6 +10,7 @@ use super::System;
 use super::claims::is_pin;
 use super::opening::PUSH_SAT;
 use crate::plan::DAILY_LIMIT_SAT;
+use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 use crate::{Property, Violation};
 use lnquorum_testkit::ledger::TransactionReport;
@@ -37,7 +38,10 @@ pub(super) struct Account {
 impl Account {
     /// Funds the fee reserve, and usually the wallet.
     pub fn deposit_funds(simulation: &Simulation) -> Self {
-        let has_wallet_funds = simulation.draw_bool(0.75);
+        let has_wallet_funds = !simulation
+            .plan
+            .has_scenario(Scenario::InvoiceWithoutEstimate)
+            && simulation.draw_bool(0.75);
         Self {
             first_deposit: simulation.deposit_funds(has_wallet_funds),
             has_wallet_funds,

@@ -10,11 +10,12 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::Request;
 use lnquorum_protocol::spend::Account;
 
-use super::System;
 use super::claims::{PIN_SPIKE_RANGE_SAT_PER_VB, PeerStrategies, PeerStrategy, Tactic};
-use super::faults::OPTIONAL_METHODS;
+use super::faults::{FALLBACK_SAT_PER_VB, LedgerFault, OPTIONAL_METHODS};
 use super::peers::{FundedChannel, PEER_COUNT};
 use super::recovery::RecoveryRun;
+use super::{OpenChannel, System};
+use crate::scenario::Scenario;
 use crate::{Property, Violation};
 use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, ConnectionAction, Resolution};
@@ -24,6 +25,7 @@ const BLOCK_INTERVAL: Duration = Duration::from_secs(3);
 /// Blocks at a time while only contest delays run.
 const BLOCK_BATCH_SIZE: u32 = 24;
 const MAX_BATCH_COUNT: u32 = 40;
+const MAX_INVOICE_ATTEMPT_COUNT: u32 = 5;
 /// Feerates that every HTLC of a run can pay.
 const SPIKE_RANGE_SAT_PER_VB: std::ops::RangeInclusive<u64> = 5..=45;
 
@@ -42,25 +44,33 @@ impl System {
         let simulation = &self.simulation;
         simulation.is_close_allowed.set(true);
         use Defender::*;
-        let defender = simulation.choose(&[
-            NodeAndWatchtower,
-            NodeAndWatchtower,
-            NodeAndWatchtower,
-            Watchtower,
-            Watchtower,
-            Recovery,
-            Recovery,
+        let plan = &simulation.plan;
+        let has_invoice_scenario = plan.has_any_scenario(&[
+            Scenario::InvoiceWithoutEstimate,
+            Scenario::InvoiceWithFailingLookup,
         ]);
-        simulation.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
-        let abandoned = match simulation.draw_range(0..8) {
-            0 | 1 => self.abandon_invoice().await,
-            2 => Some(
-                self.abandon_small_forwards(*SPIKE_RANGE_SAT_PER_VB.end())
-                    .await,
-            ),
-            _ => None,
+        let defender = if has_invoice_scenario {
+            Watchtower
+        } else if plan.has_scenario(Scenario::ReplacedRecoveryPlan) {
+            Recovery
+        } else {
+            simulation.choose(&[
+                NodeAndWatchtower,
+                NodeAndWatchtower,
+                NodeAndWatchtower,
+                Watchtower,
+                Watchtower,
+                Recovery,
+                Recovery,
+            ])
         };
-        if simulation.draw_bool(0.5) {
+        simulation.count_event(&format!("closes/defended by {defender:?}").to_lowercase());
+        let abandoned = if has_invoice_scenario {
+            self.abandon_invoice_with_retries().await
+        } else {
+            self.abandon_random_payments().await
+        };
+        if !has_invoice_scenario && simulation.draw_bool(0.5) {
             self.start_last_updates().await;
         }
         self.nodes.stop_watchtower();
@@ -82,15 +92,22 @@ impl System {
         // Late funding transactions confirm.
         simulation.ledger.mine(1);
         let mut strategies = self.draw_strategies();
+        // A scenario leaves the other channels to their deadlines, because a penalty would hide its loss.
         for (&id, channel) in &self.list_confirmed_channels() {
-            if strategies[&id].tactic == Tactic::PinCommitment {
+            if let Some(tactic) = self.get_scenario_tactic() {
+                if strategies[&id].tactic == tactic {
+                    let action = ChannelAction::Broadcast(CommitmentChoice::Latest);
+                    self.peers.send_action(id, action);
+                }
+            } else if strategies[&id].tactic == Tactic::PinCommitment {
                 let choice = simulation.choose(&[
                     CommitmentChoice::Latest,
                     CommitmentChoice::Latest,
                     CommitmentChoice::NewestRevoked,
                 ]);
                 self.peers.send_action(id, ChannelAction::Broadcast(choice));
-            } else if abandoned.is_none_or(|abandoned| abandoned.id != id) {
+            } else if !has_invoice_scenario && abandoned.is_none_or(|abandoned| abandoned.id != id)
+            {
                 self.start_close(id, channel, has_node);
             }
             simulation.sleep_between(0..=100).await;
@@ -133,6 +150,29 @@ impl System {
             is_recovered() && (recovery.is_none() || balances == [0, 0]),
             format_args!("the recovery has not ended, and our accounts hold {balances:?} sat"),
         )
+    }
+
+    /// An attempt fails if it selects a closed channel, or if the node refuses the payment.
+    async fn abandon_invoice_with_retries(&self) -> Option<OpenChannel> {
+        for _ in 0..MAX_INVOICE_ATTEMPT_COUNT {
+            if let Some(channel) = self.abandon_invoice().await {
+                return Some(channel);
+            }
+        }
+        None
+    }
+
+    /// Returns the channel of a payer that has gone offline for good, if the run has one.
+    async fn abandon_random_payments(&self) -> Option<OpenChannel> {
+        let has_small_forwards = self.simulation.plan.has_scenario(Scenario::SmallForwards);
+        match self.simulation.draw_range(0..8) {
+            index if index == 2 || has_small_forwards => Some(
+                self.abandon_small_forwards(*SPIKE_RANGE_SAT_PER_VB.end())
+                    .await,
+            ),
+            0 | 1 => self.abandon_invoice().await,
+            _ => None,
+        }
     }
 
     /// Returns the channels whose funding transaction is confirmed.
@@ -229,6 +269,15 @@ impl System {
         }
     }
 
+    /// Returns the pin that the run's scenario requires.
+    fn get_scenario_tactic(&self) -> Option<Tactic> {
+        (self.simulation.plan.scenarios.iter()).find_map(|scenario| match scenario {
+            Scenario::PinnedCommitment => Some(Tactic::PinCommitment),
+            Scenario::PinnedPreimage => Some(Tactic::PinHtlc),
+            _ => None,
+        })
+    }
+
     /// Draws what each peer does on the ledger. At most one channel is pinned.
     fn draw_strategies(&self) -> PeerStrategies {
         let simulation = &self.simulation;
@@ -238,12 +287,21 @@ impl System {
                 .iter()
                 .filter_map(|payment| payment.holding_channel),
         );
+        let scenario_tactic = self.get_scenario_tactic();
         let pinned = simulation
             .draw_item(&held)
-            .filter(|_| simulation.draw_bool(0.3));
+            .filter(|_| scenario_tactic.is_some() || simulation.draw_bool(0.3));
         let draw_strategy = |id| {
             let tactic = simulation.choose(&match pinned.is_some_and(|pinned| pinned.id == id) {
+                true if let Some(tactic) = scenario_tactic => [tactic; 2],
                 true => [Tactic::PinCommitment, Tactic::PinHtlc],
+                false
+                    if simulation
+                        .plan
+                        .has_scenario(Scenario::InvoiceWithoutEstimate) =>
+                {
+                    [Tactic::HighFee; 2]
+                }
                 false => [Tactic::LowFee, Tactic::HighFee],
             });
             simulation.count_event(&format!("closes/tactic {tactic:?}").to_lowercase());
@@ -262,6 +320,29 @@ impl System {
             .collect()
     }
 
+    /// Draws the fee spike and the failing ledger calls that last until every HTLC has expired.
+    async fn disturb_ledger(&self) -> Result<(), Violation> {
+        let (simulation, plan) = (&self.simulation, &self.simulation.plan);
+        if plan.has_scenario(Scenario::InvoiceWithoutEstimate) {
+            self.spike_feerate(FALLBACK_SAT_PER_VB + 1..=*SPIKE_RANGE_SAT_PER_VB.end());
+            self.inject_ledger_fault(LedgerFault::NoEstimate);
+            simulation.funds.record_contest();
+            return Ok(());
+        }
+        if simulation.draw_bool(0.5) {
+            self.spike_feerate(SPIKE_RANGE_SAT_PER_VB);
+        }
+        if plan.has_scenario(Scenario::InvoiceWithFailingLookup) {
+            self.inject_ledger_fault(LedgerFault::FailingMethod("getrawtransaction"));
+            simulation.funds.record_contest();
+            self.nodes.restart_watchtower().await?;
+        } else if simulation.draw_bool(0.5) {
+            self.break_ledger(&OPTIONAL_METHODS);
+            simulation.funds.record_contest();
+        }
+        Ok(())
+    }
+
     /// Mines block by block, under faults, until every HTLC has expired.
     async fn mine_past_deadlines(
         self: &Rc<Self>,
@@ -272,15 +353,10 @@ impl System {
         let (simulation, ledger) = (&self.simulation, &self.simulation.ledger);
         let has_pin = (strategies.values())
             .any(|strategy| matches!(strategy.tactic, Tactic::PinCommitment | Tactic::PinHtlc));
-        if has_pin {
-            self.spike_feerate(PIN_SPIKE_RANGE_SAT_PER_VB);
-        } else if simulation.draw_bool(0.5) {
-            self.spike_feerate(SPIKE_RANGE_SAT_PER_VB);
-        }
         // `docs/security.md` promises no answer to a pin while the mempool cannot be read.
-        if !has_pin && simulation.draw_bool(0.5) {
-            self.break_ledger(&OPTIONAL_METHODS);
-            simulation.funds.record_contest();
+        match has_pin {
+            true => self.spike_feerate(PIN_SPIKE_RANGE_SAT_PER_VB),
+            false => self.disturb_ledger().await?,
         }
         let mut last_expiry = ledger.get_height();
         for (&id, strategy) in strategies.iter_mut() {
@@ -292,7 +368,11 @@ impl System {
                 }
             }
         }
-        let is_feerate_kept = has_pin || self.account.borrow().has_small_forwards;
+        let is_feerate_kept = has_pin
+            || self.account.borrow().has_small_forwards
+            || simulation
+                .plan
+                .has_scenario(Scenario::InvoiceWithoutEstimate);
         let mut reorganized_at = 0;
         while ledger.get_height() <= last_expiry + 3 {
             if !is_feerate_kept && ledger.get_height() + 1 >= last_expiry {

@@ -35,7 +35,14 @@ const ESSENTIAL_METHODS: [&str; 5] = [
 ];
 
 /// What a process pays if its ledger has no estimate.
-const FALLBACK_SAT_PER_VB: u64 = 20;
+pub(super) const FALLBACK_SAT_PER_VB: u64 = 20;
+
+pub(super) enum LedgerFault<'a> {
+    LostMessages,
+    IncompleteIndex,
+    NoEstimate,
+    FailingMethod(&'a str),
+}
 
 impl System {
     /// Disturbs the K-1 faulty voters of a minority run for good.
@@ -167,15 +174,30 @@ impl System {
 
     /// Makes calls of the ledger fail: some at random, or all of one of `methods`.
     pub fn break_ledger(&self, methods: &[&str]) {
+        self.inject_ledger_fault(match self.simulation.draw_range(0..6) {
+            0 => LedgerFault::LostMessages,
+            1 => LedgerFault::IncompleteIndex,
+            2 => LedgerFault::NoEstimate,
+            _ => LedgerFault::FailingMethod(self.simulation.choose(methods)),
+        });
+    }
+
+    pub fn inject_ledger_fault(&self, fault: LedgerFault) {
         let simulation = &self.simulation;
         simulation.count_event("faults/failing ledger calls");
         simulation.funds.record_feerate(FALLBACK_SAT_PER_VB);
         let mut behavior = Behavior::clone(&simulation.ledger.get_behavior());
-        match simulation.draw_range(0..6) {
-            0 => *simulation.rpc_loss_probability.lock() = simulation.draw_range(0.01..0.1),
-            1 => behavior.transaction_index = TransactionIndex::Incomplete,
-            2 => behavior.lacks_estimate = true,
-            _ => behavior = behavior.with_error(simulation.choose(methods), -32603, "injected"),
+        match fault {
+            LedgerFault::LostMessages => {
+                *simulation.rpc_loss_probability.lock() = simulation.draw_range(0.01..0.1)
+            }
+            LedgerFault::IncompleteIndex => {
+                behavior.transaction_index = TransactionIndex::Incomplete
+            }
+            LedgerFault::NoEstimate => behavior.lacks_estimate = true,
+            LedgerFault::FailingMethod(method) => {
+                behavior = behavior.with_error(method, -32603, "injected")
+            }
         }
         simulation.ledger.set_behavior(behavior);
     }

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::System;
 use super::peers::PeerDriver;
+use crate::scenario::Scenario;
 use lnquorum_testkit::ledger::LedgerClient;
 use lnquorum_testkit::peers::{Command, PeerOptions};
 use lnquorum_testkit::script::Counterparty;
@@ -114,7 +115,7 @@ impl System {
             })
         };
         let free_bytes = MAX_FRAME_BYTES - count_encoded_bytes(&vec![(0u64, build_request(0)?)]);
-        let padding_bytes = if simulation.draw_bool(0.15) {
+        let padding_bytes = if simulation.draw_bool_for(Scenario::FullFrame, 0.15) {
             free_bytes
         } else {
             MAX_STEP_BYTES

@@ -27,6 +27,7 @@ use self::account::Account;
 use self::nodes::Nodes;
 use self::peers::PeerDriver;
 use super::plan::Mode;
+use super::scenario::{PIN_SCENARIOS, Scenario};
 use super::simulation::Simulation;
 use super::{Property, Violation};
 
@@ -66,9 +67,19 @@ pub(super) async fn run(simulation: &Rc<Simulation>) -> Result<(), Violation> {
     simulation.back_up_disks();
     system.send_traffic_under_faults().await?;
     // A close that races the updates finds steps in flight.
-    if simulation.plan.mode == Mode::Minority || simulation.draw_bool(0.75) {
+    let needs_settlement = simulation.plan.has_any_scenario(&[
+        Scenario::InvalidSignature,
+        Scenario::InvoiceWithoutEstimate,
+        Scenario::InvoiceWithFailingLookup,
+        Scenario::SmallForwards,
+        Scenario::PinnedCommitment,
+        Scenario::PinnedPreimage,
+    ]);
+    if simulation.plan.mode == Mode::Minority || needs_settlement || simulation.draw_bool(0.75) {
         system.wait_until_settled().await?;
-        if simulation.draw_bool(0.25) {
+        if !simulation.plan.has_any_scenario(PIN_SCENARIOS)
+            && simulation.draw_bool_for(Scenario::InvalidSignature, 0.25)
+        {
             system.send_invalid_signature().await?;
         }
     } else {

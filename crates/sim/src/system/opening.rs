@@ -6,6 +6,7 @@ use lnquorum_node::control::{OpenRequest, OpenedChannel, Request};
 
 use super::peers::PEER_COUNT;
 use super::{OpenChannel, System};
+use crate::scenario::Scenario;
 use crate::{Mode, Violation};
 use lnquorum_testkit::peers::Command;
 
@@ -16,7 +17,7 @@ const MAX_RACE_ATTEMPT_COUNT: usize = 500;
 impl System {
     pub async fn open_channels(self: &Rc<Self>) -> Result<(), Violation> {
         let simulation = &self.simulation;
-        if simulation.draw_bool(0.25) {
+        if simulation.draw_bool_for(Scenario::FullFrame, 0.25) {
             simulation.spawn(
                 &simulation.stopped,
                 self.clone().race_opening_with_oversized_step(),
@@ -102,7 +103,7 @@ impl System {
             })
             .await?;
         }
-        if simulation.draw_bool(0.25) {
+        if simulation.draw_bool_for(Scenario::InvoiceWithFailingLookup, 0.25) {
             self.open_misfunded_channel().await;
         }
         if self.account.borrow().has_wallet_funds && simulation.draw_bool(0.75) {

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::System;
 use crate::checker::Funds;
 use crate::process::Process;
+use crate::scenario::Scenario;
 use crate::{Property, Violation};
 use lnquorum_testkit::script::Counterparty;
 
@@ -91,7 +92,10 @@ impl System {
                 .await
         });
         let plan = plan.await?;
-        if self.simulation.draw_bool(0.3) {
+        if self
+            .simulation
+            .draw_bool_for(Scenario::ReplacedRecoveryPlan, 0.3)
+        {
             self.simulation
                 .count_event("inputs/replaced recovery plans");
             let act = Act::Recover(RecoveryPlan {

@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{OpenChannel, System};
 use crate::plan::DAILY_LIMIT_SAT;
+use crate::scenario::Scenario;
 use crate::{Mode, Violation};
 use lnquorum_testkit::peers::{
     ChannelAction, ConnectionAction, Forward, HtlcChange, Instruction, Payment, Resolution,
@@ -18,6 +19,7 @@ use lnquorum_testkit::peers::{
 const EXPIRY_DISTANCE_BLOCKS: u32 = 34;
 pub(super) const HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 250_000..=450_000;
 pub(super) const SMALL_HTLC_RANGE_SAT: std::ops::RangeInclusive<u64> = 4_000..=8_000;
+const MAX_SMALL_FORWARD_COUNT: u32 = 14;
 const EXPIRY_GAP_BLOCKS: u32 = 40;
 /// Longer than the interval at which a ledger view polls the estimate.
 const FEE_ESTIMATE_DELAY: Duration = Duration::from_secs(4);
@@ -57,9 +59,14 @@ impl System {
     pub async fn wait_until_settled(&self) -> Result<(), Violation> {
         self.wait_until(async || self.find_unsettled_payment().await)
             .await?;
-        let resolution = self
-            .simulation
-            .choose(&[Resolution::Fulfill, Resolution::Hold]);
+        let plan = &self.simulation.plan;
+        let resolution = if plan.has_scenario(Scenario::InvoiceWithoutEstimate) {
+            Resolution::Fulfill
+        } else if plan.has_any_scenario(&[Scenario::PinnedCommitment, Scenario::PinnedPreimage]) {
+            Resolution::Hold
+        } else {
+            (self.simulation).choose(&[Resolution::Fulfill, Resolution::Hold])
+        };
         let expected = match resolution {
             Resolution::Hold => (Side::Remote, HtlcChange::Added),
             _ => (Side::Local, HtlcChange::Fulfilled),
@@ -104,6 +111,10 @@ impl System {
         match simulation.draw_range(0..12) {
             0..3 => drop(self.send_forward(Resolution::Fulfill)),
             3 | 4 => drop(self.send_forward(Resolution::Fail)),
+            // A held forward would give the close of its channel a deadline.
+            5..8 if simulation
+                .plan
+                .has_scenario(Scenario::InvoiceWithoutEstimate) => {}
             5..8 => drop(self.send_forward(Resolution::Hold)),
             8 => simulation.spawn(
                 &simulation.stopped,
@@ -167,7 +178,11 @@ impl System {
             let amount_msat = simulation.draw_range(SMALL_HTLC_RANGE_SAT) * 1000;
             self.send_forward_between([incoming, outgoing], amount_msat, Resolution::Hold)
         };
-        let payment_ids = Vec::from_iter((0..simulation.draw_range(6..=14)).map(send_forward));
+        let forward_count = match simulation.plan.has_scenario(Scenario::SmallForwards) {
+            true => MAX_SMALL_FORWARD_COUNT,
+            false => simulation.draw_range(6..=MAX_SMALL_FORWARD_COUNT),
+        };
+        let payment_ids = Vec::from_iter((0..forward_count).map(send_forward));
         sleep(RELEASE_TIMEOUT).await;
         (self.peers).control_connection(incoming.peer_index, ConnectionAction::GoOffline);
         for payment_id in payment_ids {
@@ -242,7 +257,13 @@ impl System {
         timeout(RELEASE_TIMEOUT, wait_until_released).await.ok()?;
         self.simulation
             .count_event("traffic/invoices whose payer goes offline with the preimage");
-        self.simulation.sleep_between(0..=12).await;
+        if !self
+            .simulation
+            .plan
+            .has_scenario(Scenario::InvoiceWithoutEstimate)
+        {
+            self.simulation.sleep_between(0..=12).await;
+        }
         (self.peers).control_connection(channel.peer_index, ConnectionAction::GoOffline);
         Some(channel)
     }

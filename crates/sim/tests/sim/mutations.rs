@@ -7,24 +7,14 @@ use lnquorum_testkit::mutation::{Mutant, TestOutcome};
 
 use crate::simulation::FAILED_SEED_PREFIX;
 
-fn run_mutant(
-    test_name: &str,
-    mutations: &str,
-    expected_message: &str,
-    first_seed: u64,
-) -> TestOutcome {
+fn run_mutant(test_name: &str, mutations: &str, expected_message: &str) -> TestOutcome {
     let mutant = Mutant::create(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    (mutant.run_search("sim", test_name, mutations, expected_message, first_seed))
+    (mutant.run_search("sim", test_name, mutations, expected_message))
         .unwrap_or_else(|error| panic!("{error}"))
 }
 
-fn assert_caught(
-    test_name: &str,
-    mutations: &str,
-    expected_message: &str,
-    first_seed: u64,
-) -> String {
-    let outcome = run_mutant(test_name, mutations, expected_message, first_seed);
+fn assert_caught(test_name: &str, mutations: &str, expected_message: &str) -> String {
+    let outcome = run_mutant(test_name, mutations, expected_message);
     println!("{}", outcome.output);
     assert!(
         !outcome.is_passed,
@@ -44,18 +34,17 @@ const THEFT_TEST: &str = "theft::one_byzantine_voter_cannot_get_a_commitment_rev
 #[test]
 #[ignore = "builds a patched copy of the source"]
 fn quorum_of_k_lets_the_peer_steal() {
-    assert!(run_mutant(THEFT_TEST, "", "", 0).is_passed);
+    assert!(run_mutant(THEFT_TEST, "", "").is_passed);
     assert_caught(
         THEFT_TEST,
         "quorum_of_k",
         "the peer took 5000000 sat of ours",
-        0,
     );
 }
 
 /// Requires that a random seed finds `mutation`, and that this seed passes without it.
-fn assert_found(search_test: &str, mutation: &str, expected_message: &str, first_seed: u64) {
-    let output = assert_caught(search_test, mutation, expected_message, first_seed);
+fn assert_found(search_test: &str, mutation: &str, expected_message: &str) {
+    let output = assert_caught(search_test, mutation, expected_message);
     let (_, report) = output.split_once(FAILED_SEED_PREFIX).unwrap();
     let seed = report.split_once(':').unwrap().0.parse().unwrap();
     assert_eq!(
@@ -66,13 +55,13 @@ fn assert_found(search_test: &str, mutation: &str, expected_message: &str, first
 }
 
 /// Each row is a mutation with any others that it needs, the seeds that are searched, and the
-/// violation that they must report. A long search starts at the seed that a search from 0 has found.
+/// violation that they must report.
 macro_rules! define_searches {
-    ($($mutation:ident $(+ $other:ident)*: $search_test:ident, $expected_message:literal $(, $first_seed:literal)?;)*) => {
+    ($($mutation:ident $(+ $other:ident)*: $search_test:ident, $expected_message:literal;)*) => {
         $(#[test]
         #[ignore = "builds a patched copy of the source"]
         fn $mutation() {
-            assert_found($search_test, concat!(stringify!($mutation) $(, ",", stringify!($other))*), $expected_message, 0 $(+ $first_seed)?);
+            assert_found($search_test, concat!(stringify!($mutation) $(, ",", stringify!($other))*), $expected_message);
         })*
     };
 }
@@ -114,7 +103,7 @@ define_searches! {
     no_approval_order: SYSTEM_SEEDS, "violation of Balance";
     lookup_error_stales_view: SYSTEM_SEEDS, "violation of Balance";
     no_mempool_preimages: SYSTEM_SEEDS, "violation of Balance";
-    reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance", 6_688;
+    reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance";
     no_fee_escalation: SYSTEM_SEEDS, "violation of Balance";
     no_remote_anchor: SYSTEM_SEEDS, "violation of Balance";
 }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use lnquorum_sim::{Mode, get_mode, run_seed, run_seeds};
-use lnquorum_testkit::mutation::{EXPECTED_VIOLATION_VARIABLE, FIRST_SEED_VARIABLE};
+use lnquorum_sim::{Mode, get_mode, run_seed, run_seed_without_scenarios, run_seeds};
+use lnquorum_testkit::mutation::EXPECTED_VIOLATION_VARIABLE;
 use parking_lot::Mutex;
 
 pub const FAILED_SEED_PREFIX: &str = "failed seed ";
 const SEARCHED_SEED_COUNT: u64 = 15_000;
+/// A range such as `1000..2000`. A search runs all of it, to measure the hit rate of a mutation.
+const MEASURED_SEEDS_VARIABLE: &str = "LNQUORUM_MEASURED_SEEDS";
 
 fn count_threads() -> usize {
     std::thread::available_parallelism().unwrap().get()
@@ -94,16 +96,16 @@ fn seed_replays_a_run_exactly() {
 #[test]
 fn logged_revocation_from_before_a_rotation_closes_no_channel() {
     for seed in [19211, 38096, 40734, 68904, 71963, 78973] {
-        let report = run_seeds(seed..seed + 1, 1);
-        assert_eq!(report.violation_count, 0, "{:#?}", report.violations);
-        assert!(report.event_counts.get("rotations/completed") > Some(&0));
+        let outcome = run_seed_without_scenarios(seed);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        assert!(outcome.event_counts.get("rotations/completed") > Some(&0));
     }
 }
 
 /// In this seed, a node fetches its first points while one device lies and another is disconnected.
 #[test]
 fn wrong_term_during_a_reconnection_fails_no_channel() {
-    assert_eq!(run_seed(13528).violation, None);
+    assert_eq!(run_seed_without_scenarios(13528).violation, None);
 }
 
 /// In these seeds, a claim misses a block near its deadline. Its stake is a certified route, a
@@ -111,7 +113,11 @@ fn wrong_term_during_a_reconnection_fails_no_channel() {
 #[test]
 fn fee_bound_counts_routes_and_revoked_balances() {
     for seed in [18923, 51339, 91262] {
-        assert_eq!(run_seed(seed).violation, None, "seed {seed}");
+        assert_eq!(
+            run_seed_without_scenarios(seed).violation,
+            None,
+            "seed {seed}"
+        );
     }
 }
 
@@ -134,13 +140,17 @@ fn hostile_seeds_keep_every_promise() {
 /// the seeds decide which comes first.
 fn search_seeds(modes: &[Mode]) {
     let expected = std::env::var(EXPECTED_VIOLATION_VARIABLE).unwrap_or_default();
-    let first_seed = std::env::var(FIRST_SEED_VARIABLE).map_or(0, |seed| seed.parse().unwrap());
+    let measured_seeds = std::env::var(MEASURED_SEEDS_VARIABLE).ok().map(|range| {
+        let (start, end) = range.split_once("..").expect("a range such as 0..1000");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let is_exhaustive = measured_seeds.is_some();
     let seeds = Mutex::new(
-        (first_seed..first_seed + SEARCHED_SEED_COUNT)
+        (measured_seeds.unwrap_or(0..SEARCHED_SEED_COUNT))
             .filter(|&seed| modes.contains(&get_mode(seed))),
     );
     let found = Mutex::new(BTreeMap::new());
-    let take_seed = || seeds.lock().next().filter(|_| found.lock().is_empty());
+    let take_seed = || (seeds.lock().next()).filter(|_| is_exhaustive || found.lock().is_empty());
     std::thread::scope(|scope| {
         for _ in 0..count_threads() {
             scope.spawn(|| {
@@ -154,7 +164,9 @@ fn search_seeds(modes: &[Mode]) {
             });
         }
     });
-    if let Some((seed, violation)) = found.lock().first_key_value() {
+    let found = found.into_inner();
+    println!("{} hits: {:?}", found.len(), found.keys());
+    if let Some((seed, violation)) = found.first_key_value() {
         panic!("{FAILED_SEED_PREFIX}{seed}: {violation}");
     }
 }

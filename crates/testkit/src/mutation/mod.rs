@@ -19,9 +19,6 @@ pub const MUTATION_VARIABLE: &str = "LNQUORUM_MUTATION";
 /// The text of the violation that a search for seeds looks for. Without it, any violation ends it.
 pub const EXPECTED_VIOLATION_VARIABLE: &str = "LNQUORUM_EXPECTED_VIOLATION";
 
-/// The seed at which a search starts. Without it, the search starts at 0.
-pub const FIRST_SEED_VARIABLE: &str = "LNQUORUM_FIRST_SEED";
-
 /// The files and directories of the workspace that a build needs.
 const SOURCE_ENTRIES: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "deploy"];
 
@@ -94,18 +91,16 @@ impl Mutant {
         name: &str,
         mutations: &str,
     ) -> Result<TestOutcome, MutationError> {
-        self.run_search(target, name, mutations, "", 0)
+        self.run_search(target, name, mutations, "")
     }
 
-    /// Like [`Self::run_test`], with `expected_violation` in [`EXPECTED_VIOLATION_VARIABLE`] and
-    /// `first_seed` in [`FIRST_SEED_VARIABLE`].
+    /// Like [`Self::run_test`], with `expected_violation` in [`EXPECTED_VIOLATION_VARIABLE`].
     pub fn run_search(
         &self,
         target: &str,
         name: &str,
         mutations: &str,
         expected_violation: &str,
-        first_seed: u64,
     ) -> Result<TestOutcome, MutationError> {
         // `--workspace` selects the dependency features of `cargo test --workspace`.
         let result = Command::new(env!("CARGO"))
@@ -114,7 +109,6 @@ impl Mutant {
             .env("CARGO_TARGET_DIR", self.directory.join("target"))
             .env(MUTATION_VARIABLE, mutations)
             .env(EXPECTED_VIOLATION_VARIABLE, expected_violation)
-            .env(FIRST_SEED_VARIABLE, first_seed.to_string())
             .args([
                 "test",
                 "--frozen",

@@ -1,12 +1,14 @@
 //! What on-chain resolution needs from the voters.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_client::SignedClose;
 use lnquorum_ledger::RpcError;
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{Cluster, Limits, Refusal, Slot, VoterIndex};
+use lnquorum_protocol::{Cluster, Limits, Refusal, Slot, SlotState, VoterIndex};
 
 use crate::ChannelRecord;
 
@@ -77,6 +79,11 @@ pub trait Backend: Send + Sync {
 
     /// Returns the current limits.
     fn get_limits(&self) -> Limits;
+
+    /// Returns the latest certified state of `slot` that this process knows, without a request.
+    fn get_known_state(&self, _slot: Slot) -> Option<Arc<SlotState>> {
+        None
+    }
 
     /// Has K devices sign `request`.
     async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError>;

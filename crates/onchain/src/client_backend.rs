@@ -1,11 +1,13 @@
 //! The resolver's backend on a running cluster.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bitcoin::Transaction;
 use lnquorum_client::{Client, ClientError, SignedClose, SlotRecord};
 use lnquorum_protocol::history::{HistoryRequest, HistoryResponse};
 use lnquorum_protocol::spend::SpendRequest;
-use lnquorum_protocol::{Cluster, Limits, Request, Response, Slot, VoterIndex};
+use lnquorum_protocol::{Cluster, Limits, Request, Response, Slot, SlotState, VoterIndex};
 
 use crate::routes::list_pending_routes;
 use crate::{Backend, ChannelRecord, OnChainError};
@@ -42,6 +44,10 @@ impl Backend for Client {
 
     fn get_limits(&self) -> Limits {
         self.get_settings().limits.clone()
+    }
+
+    fn get_known_state(&self, slot: Slot) -> Option<Arc<SlotState>> {
+        self.get_state(slot)
     }
 
     async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError> {

@@ -389,6 +389,12 @@ impl Scheduler {
         let limits = self.backend.get_limits();
         // The lock is taken for one channel at a time, so that updates are not delayed.
         for slot in self.list_expiring_slots(height) {
+            // A step can be certified after its submitter has stopped waiting, or has restarted.
+            if self.config.has_current_states
+                && let Some(state) = self.backend.get_known_state(slot)
+            {
+                self.update_record(ChannelRecord::new(state));
+            }
             let mut table = self.table.lock();
             if let Some(entry) = table.entries.get(&slot)
                 && entry.task.is_none()

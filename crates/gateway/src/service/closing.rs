@@ -7,6 +7,7 @@ use lnquorum_client::{Action, ClosingNonce, Origin};
 use lnquorum_protocol::{Closing, Operation, Phase, Rule};
 
 use super::Service;
+use super::cancellation::{DropGuard, run_to_completion};
 use crate::error::{CallError, CallResult};
 use crate::parse::parse_nonce;
 use crate::proto::{self, sign_mutual_close_request::Outputs};
@@ -94,17 +95,25 @@ impl Service {
             nonce = Some(unused);
             slot.mark_changed();
         }
-        let signature = self.client.sign_closing(closing.clone(), nonce).await;
-        let signature = slot.check_result(signature, Origin::Request)?;
-        let signature = proto::ClosingSignature {
-            partial_signature: signature.partial_signature.0.into(),
-            nonce: signature.nonce.to_bytes().into(),
-            unsigned_transaction: consensus::serialize(&signature.closing.transaction),
-        };
-        if !request.is_closer {
-            slot.memory.closee = Closee::Used(Box::new(closing), signature.clone());
-        }
-        Ok(signature)
+        // The nonce signs once, so a repeated call needs the signature even if this one is cancelled.
+        let (client, mut memory) = (self.client.clone(), slot.memory);
+        let signing = run_to_completion(async move {
+            let result = client.sign_closing(closing.clone(), nonce).await;
+            let result = result.map(|signature| proto::ClosingSignature {
+                partial_signature: signature.partial_signature.0.into(),
+                nonce: signature.nonce.to_bytes().into(),
+                unsigned_transaction: consensus::serialize(&signature.closing.transaction),
+            });
+            if closer == Side::Remote
+                && let Ok(signature) = &result
+            {
+                memory.closee = Closee::Used(Box::new(closing), signature.clone());
+            }
+            (memory, result)
+        });
+        let (memory, result) = signing.await?;
+        slot.memory = memory;
+        slot.check_result(result, Origin::Request)
     }
 
     /// Takes no lock, because a step with a split vote must not block the close.
@@ -118,10 +127,11 @@ impl Service {
             "a validated commitment",
             "none",
         )?;
-        // From here on, some voters may have recorded the request.
+        // From here on, some voters may have recorded the request, so the resolver finishes the close.
+        let _guard = DropGuard::new(|| {
+            (self.onchain).continue_close(self.client.get_state(request.slot).unwrap_or(state))
+        });
         let close = self.client.force_close(request.slot).await;
-        self.onchain
-            .continue_close(self.require_state(request.slot)?);
         let close = close.map_err(|error| CallError::from_action(&error, Action::Retry))?;
         Ok(proto::SignedTransaction {
             transaction: consensus::serialize(&close.transaction),

@@ -1,6 +1,7 @@
 //! The calls. Each locks its slot, finishes the slot's pending steps, makes its checks, and submits
 //! a step only if it is no replay.
 
+mod cancellation;
 mod channel;
 mod closing;
 mod commitments;
@@ -23,11 +24,11 @@ use lnquorum_ledger::Follower;
 use lnquorum_onchain::{OnChain, OnChainConfig};
 use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status};
 
 use self::events::{EventLog, EventStream};
+use self::opening::Reservation;
 pub(crate) use self::replay::list_local_updates;
 use self::slot::SlotMemory;
 use crate::error::{CallError, CallResult};
@@ -41,7 +42,7 @@ pub(crate) struct Service {
     /// One lock for each slot.
     slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<SlotMemory>>>>,
     /// The slots without a channel, by the `request_id` that reserved them.
-    reservations: Mutex<HashMap<Vec<u8>, Arc<OnceCell<Slot>>>>,
+    reservations: Mutex<HashMap<Vec<u8>, Arc<Reservation>>>,
 }
 
 impl Service {

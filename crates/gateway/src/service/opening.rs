@@ -7,9 +7,11 @@ use lnquorum_channel::{FundingKey, Side};
 use lnquorum_client::{ClientError, Origin};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::{Account, Purpose, SpendRequest, build_funding_transaction};
-use lnquorum_protocol::{Missing, Opening, Operation, Phase, Refusal, Rule, get_party_keys};
+use lnquorum_protocol::{Missing, Opening, Operation, Phase, Refusal, Rule, Slot, get_party_keys};
+use tokio::sync::{Mutex, OnceCell};
 
 use super::Service;
+use super::cancellation::run_to_completion;
 use super::replay::{Call, CallKind, has_opening, has_second_point};
 use crate::error::{CallError, CallResult};
 use crate::format::{format_channel_keys, format_funding};
@@ -17,6 +19,14 @@ use crate::parse::*;
 use crate::proto;
 
 const MAX_REQUEST_ID_BYTES: usize = 64;
+
+/// The slot of one `request_id`.
+#[derive(Default)]
+pub(super) struct Reservation {
+    slot: OnceCell<Slot>,
+    /// Held by the task that reserves the slot.
+    lock: Arc<Mutex<()>>,
+}
 
 impl Service {
     pub(super) async fn new_channel(
@@ -35,14 +45,20 @@ impl Service {
                 .entry(request.request_id)
                 .or_default(),
         );
-        let reserve_slot =
-            || async { Ok::<_, ClientError>(self.client.reserve_slot().await?.slot) };
-        format_channel_keys(
-            &self
-                .lock_slot(*reservation.get_or_try_init(reserve_slot).await?)
-                .await?
-                .state,
-        )
+        let (client, guard) = (
+            self.client.clone(),
+            reservation.lock.clone().lock_owned().await,
+        );
+        let slot = run_to_completion(async move {
+            let _guard = guard;
+            let reserve_slot = async || Ok::<_, ClientError>(client.reserve_slot().await?.slot);
+            reservation
+                .slot
+                .get_or_try_init(reserve_slot)
+                .await
+                .copied()
+        });
+        format_channel_keys(&self.lock_slot(slot.await??).await?.state)
     }
 
     pub(super) async fn build_funding(
@@ -127,7 +143,7 @@ impl Service {
         self.follower.watch_outpoint(outpoint);
         self.reservations
             .lock()
-            .retain(|_, reserved| reserved.get() != Some(&request.slot));
+            .retain(|_, reserved| reserved.slot.get() != Some(&request.slot));
         slot.describe_channel().await
     }
 

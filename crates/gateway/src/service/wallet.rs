@@ -8,6 +8,7 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Missing, Refusal};
 
 use super::Service;
+use super::cancellation::DropGuard;
 use super::slot::require_channel;
 use crate::error::CallResult;
 use crate::format::format_outpoint;
@@ -71,9 +72,10 @@ impl Service {
             || self.follower.get_spend(&outpoint).is_some();
         if !is_confirmed {
             let wallet = self.onchain.get_wallet();
-            let result = wallet.broadcast_funding(&plan, request.slot).await;
-            // The caller selects the inputs, so a refused plan must not keep them reserved.
-            result.inspect_err(|_| wallet.cancel_funding(&plan))?;
+            // The caller selects the inputs, so a refused or cancelled call must not keep them reserved.
+            let guard = DropGuard::new(|| wallet.cancel_funding(&plan));
+            wallet.broadcast_funding(&plan, request.slot).await?;
+            guard.disarm();
         }
         Ok(proto::BroadcastFundingResponse { is_confirmed })
     }

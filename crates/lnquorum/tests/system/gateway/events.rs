@@ -11,10 +11,10 @@ use tonic::Streaming;
 
 use super::*;
 
-const EVENT_TIMEOUT: Duration = Duration::from_secs(120);
+pub const EVENT_TIMEOUT: Duration = Duration::from_secs(120);
 const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-async fn follow_events(fixture: &Fixture, cursor: &[u8]) -> Streaming<proto::Event> {
+pub async fn follow_events(fixture: &Fixture, cursor: &[u8]) -> Streaming<proto::Event> {
     let request = proto::FollowEventsRequest {
         cursor: cursor.into(),
     };

@@ -6,6 +6,7 @@ use lnquorum_channel::Side;
 use lnquorum_protocol::Opening;
 use lnquorum_setup::DATA_DIRECTORY;
 use lnquorum_testkit::cluster::copy_directory;
+use lnquorum_testkit::link::{LinkConditions, ShapedLink};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -26,6 +27,24 @@ pub struct Fixture {
     /// Stops the gateway.
     server: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     _directory: tempfile::TempDir,
+}
+
+/// The gateway's links to three devices, one of which is in every quorum.
+pub struct DeviceLinks([ShapedLink; 3]);
+
+impl DeviceLinks {
+    pub fn set_conditions(&self, conditions: LinkConditions) {
+        for link in &self.0 {
+            link.set_conditions(conditions);
+        }
+    }
+
+    pub fn set_partitioned(&self, is_partitioned: bool) {
+        self.set_conditions(LinkConditions {
+            is_partitioned,
+            ..LinkConditions::default()
+        });
+    }
 }
 
 impl Fixture {
@@ -98,11 +117,28 @@ impl Fixture {
         .await;
     }
 
+    /// Restarts the gateway with relays in its links to three devices.
+    pub async fn shape_device_links(&mut self) -> DeviceLinks {
+        let links = [0, 1, 2].map(|voter| {
+            let address = self.cluster.get_voter_address(voter);
+            let link = ShapedLink::start(address, LinkConditions::default(), 0).unwrap();
+            (self.cluster.set_dial_address(voter, link.get_address())).unwrap();
+            link
+        });
+        self.restart_gateway(true).await;
+        DeviceLinks(links)
+    }
+
+    pub async fn stop_gateway(&mut self) {
+        if let Some((stop, server)) = self.server.take() {
+            drop(stop);
+            server.await.unwrap();
+        }
+    }
+
     /// Restarts the gateway, with an empty disk unless `keeps_log`.
     pub async fn restart_gateway(&mut self, keeps_log: bool) {
-        let (stop, server) = self.server.take().unwrap();
-        drop(stop);
-        server.await.unwrap();
+        self.stop_gateway().await;
         if !keeps_log {
             // A rename is atomic. The stopped gateway's tasks in this process can still write a file.
             let directory = self.cluster.get_directory(Process::Node);

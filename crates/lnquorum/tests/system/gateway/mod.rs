@@ -52,6 +52,7 @@ macro_rules! call_twice {
 }
 
 // Declared after the macro, which they use.
+mod cancellation;
 mod connections;
 mod contract;
 mod events;
@@ -73,7 +74,15 @@ fn wrap_updates(kinds: Vec<update::Kind>) -> Vec<proto::Update> {
 
 /// Returns the peer's offer of `amount_msat` on the hash of `preimage`, in both forms.
 fn build_addition(amount_msat: u64, preimage: [u8; 32]) -> (RemoteUpdate, update::Kind) {
-    let (payment_hash, cltv_expiry) = (compute_payment_hash(&preimage), INCOMING_EXPIRY);
+    build_expiring_addition(amount_msat, preimage, INCOMING_EXPIRY)
+}
+
+fn build_expiring_addition(
+    amount_msat: u64,
+    preimage: [u8; 32],
+    cltv_expiry: u32,
+) -> (RemoteUpdate, update::Kind) {
+    let payment_hash = compute_payment_hash(&preimage);
     let update = Update::Add {
         amount_msat,
         payment_hash,

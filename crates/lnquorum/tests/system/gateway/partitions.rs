@@ -2,33 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use lnquorum_testkit::link::{LinkConditions, ShapedLink};
-
 use super::one_call::{build_answer, run_update};
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn calls_return_during_a_silent_partition_and_succeed_after_it() {
     let mut fixture = Fixture::start_with_channel().await;
-    let links = Vec::from_iter((0..3).map(|voter| {
-        let address = fixture.cluster.get_voter_address(voter);
-        let link = ShapedLink::start(address, LinkConditions::default(), 0).unwrap();
-        (fixture.cluster.set_dial_address(voter, link.get_address())).unwrap();
-        link
-    }));
-    let set_partitioned = |is_partitioned| {
-        for link in &links {
-            link.set_conditions(LinkConditions {
-                is_partitioned,
-                ..LinkConditions::default()
-            });
-        }
-    };
-    fixture.restart_gateway(true).await;
+    let links = fixture.shape_device_links().await;
     fixture.get_channel().await;
     let request = build_answer(&mut fixture).await;
 
-    set_partitioned(true);
+    links.set_partitioned(true);
     let (mut signer, slot, start) = (fixture.signer.clone(), fixture.slot, Instant::now());
     let calls = async {
         // The first call logs its step, and the second finds it pending.
@@ -49,7 +33,7 @@ async fn calls_return_during_a_silent_partition_and_succeed_after_it() {
         "{status}"
     );
 
-    set_partitioned(false);
+    links.set_partitioned(false);
     let start = Instant::now();
     call_twice!(fixture, update_channel, request.clone()).unwrap();
     println!("recovered after {:?}", start.elapsed());

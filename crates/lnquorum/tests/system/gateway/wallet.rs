@@ -5,8 +5,10 @@ use lnquorum_channel::Side;
 use lnquorum_protocol::Opening;
 use lnquorum_testkit::ledger::Behavior;
 
+use super::cancellation::{cancel_call, delay_quorum};
 use super::*;
 use crate::admin::{amend_settings, approve_act};
+use crate::node::fixture::wait_until;
 
 const DEPOSIT_SAT: u64 = 20_000_000;
 const DESTINATION: &str = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s";
@@ -80,10 +82,9 @@ async fn gateway_reports_the_amended_policy_and_withdraws_once() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn gateway_raises_the_fee_of_a_funding_transaction_until_it_confirms() {
-    let mut fixture = Fixture::start().await;
-    let (inputs, fee_sat) = (vec![deposit_output(&fixture).await], 300);
+/// Opens a channel that the wallet's only output funds. Returns the request that broadcasts it.
+async fn open_own_channel(fixture: &mut Fixture) -> proto::SignFundingRequest {
+    let (inputs, fee_sat) = (vec![deposit_output(fixture).await], 300);
     let terms = ChannelOptions {
         funder: Side::Local,
         push_msat: 0,
@@ -104,13 +105,47 @@ async fn gateway_raises_the_fee_of_a_funding_transaction_until_it_confirms() {
         )
     };
     fixture.open_channel_with(terms, fund).await;
-    let request = proto::SignFundingRequest {
+    proto::SignFundingRequest {
         slot: fixture.slot,
         inputs,
         fee_sat,
-    };
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_funding_releases_its_inputs() {
+    let mut fixture = Fixture::start().await;
+    let funding = open_own_channel(&mut fixture).await;
+    let directory = fixture.cluster.directory().to_owned();
+    let act = format!("withdrawal --address {DESTINATION} --amount-sat 70000");
+    approve_act(&directory, "withdrawal", &act);
+    let approval = std::fs::read(directory.join("withdrawal")).unwrap();
+    let _links = delay_quorum(&mut fixture).await;
+    fixture.get_channel().await;
+
+    cancel_call(fixture.signer.broadcast_funding(funding)).await;
+    // The funding itself spends the input if the cancellation is late.
+    wait_until("a spend of the funding's input", async || {
+        let approval = approval.clone();
+        drop(
+            (fixture
+                .signer
+                .clone()
+                .withdraw(proto::WithdrawRequest { approval }))
+            .await,
+        );
+        let output = list_wallet_outputs(&fixture).await.remove(0);
+        (!output.spending_txid.is_empty()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_raises_the_fee_of_a_funding_transaction_until_it_confirms() {
+    let mut fixture = Fixture::start().await;
+    let request = open_own_channel(&mut fixture).await;
     let mismatched = proto::SignFundingRequest {
-        fee_sat: fee_sat + 1,
+        fee_sat: request.fee_sat + 1,
         ..request.clone()
     };
     assert_code(

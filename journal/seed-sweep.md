@@ -59,6 +59,34 @@ and the peer timed the HTLC out. So the loss needs all of these:
 
 No checker changed. 60% of the hostile seeds and 84% of the others have a scenario, so a sweep has fewer runs with independent draws only.
 
+All 41 searches from seed 0 now end by seed 53. These were the rare ones, or became rare once other scenarios took their seeds:
+
+| Mutation | First hit at `e96d8ab` | First hit now | Hits in 1,000 to 1,099 | Hits in 2,000 to 2,099 |
+|---|---|---|---|---|
+| `reserve_only_for_forwards` | 6,688 | 4 | 6 | 3 |
+| `peer_secret` | 31 | 42 | 3 | 2 |
+| `ignored_locks` | 6 | 7 | 0 | 1 |
+| `unbound_merged_step` | 5 | 7 | 3 | 8 |
+| `forward_amount` | 153 | 42 | 4 | 2 |
+| `htlc_preimage` | 123 | 42 | 5 | 2 |
+| `preimage_retention` | 115 | 42 | 4 | 1 |
+| `funding_confirmed` | none in 30 s | 6 | 2 | 3 |
+| `payment_approval` | none in 30 s | 42 | 3 | 1 |
+| `daily_limit` | none in 30 s | 42 | 2 | 0 |
+| `no_step_size_limit` | 219 | 52 | 2 | 3 |
+| `lookup_error_stales_view` | 168 | 25 | 6 | 3 |
+| `no_mempool_preimages` | 29 | 39 | 2 | 4 |
+| `no_remote_anchor` | 219 | 2 | 10 | 3 |
+| `no_route_deadline` | 661 | 3 | 3 | 7 |
+| `tip_age` | none in 30 s | 10 | 2 | 2 |
+| `no_older_anchor` | 455 | 13 | 4 | 5 |
+| `unbounded_fee_inputs` | 393 | 5 | 3 | 2 |
+| `no_small_forward_limit` | 76 | 53 | 1 | 1 |
+| `one_template` | none in 30 s | 14 | 3 | 5 |
+
+`reserve_only_for_forwards` also has 4 hits in seeds 0 to 99, and 2 in 3,000 to 3,099. The lowest rates are about 1%: `ignored_locks`, `daily_limit` and
+`no_small_forward_limit`. After a change of the messages, they may need a few hundred seeds.
+
 Wrong first versions:
 
 - The hostile scripts added an HTLC before the balance checker had its floor, which it takes from a state without HTLCs. Seven mutations then had no hit in 100 seeds.

@@ -60,4 +60,4 @@ All but the first were settled by reading.
 - A watchtower's poll now reads the mempool before it passes the records to the resolver. A mempool call that hangs delays
   that by the RPC timeout of 30 s.
 - After a cancelled gateway call, the next block's deadline check can run before the new state is loaded, and close a channel
-  whose HTLC that call has settled.
+  whose HTLC that call has settled. This was [fixed later](gateway-resolver.md).

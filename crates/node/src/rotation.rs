@@ -47,8 +47,12 @@ impl RotationHandle {
         *self.0.lock() = Some(sender);
         while let Some(reply) = requests.recv().await {
             let result = handle.node.switch_roster(path, directory).await;
-            if let Err(error) = &result {
-                tracing::warn!("the node restarts for the rotation: {error}");
+            match &result {
+                Ok(()) => {}
+                Err(_) if handle.node.client.is_fenced() => {
+                    tracing::info!("the node is fenced, and stays idle through the rotation");
+                }
+                Err(error) => tracing::warn!("the node restarts for the rotation: {error}"),
             }
             reply.send(result.is_ok()).ok();
         }

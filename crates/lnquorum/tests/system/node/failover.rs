@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{ControlClient, ControlError};
 use lnquorum_protocol::SlotState;
+use lnquorum_setup::rotation::PauseRequest;
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml, write_toml};
 use lnquorum_testkit::cluster::{Process, Standby};
 use lnquorum_testkit::link::LinkConditions;
@@ -171,6 +172,23 @@ async fn peers_that_return_to_the_replaced_node_keep_their_channels() {
         pair.check_balances(2 * round_count).await;
         wait_until_fenced(&replaced).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_node_logs_no_restart_for_a_rotation() {
+    let mut pair = Pair::start().await;
+    let replaced = pair.fail_over().await;
+    pair.visit_replaced_node().await;
+    wait_until_fenced(&replaced).await;
+    let cluster = &pair.fixture.cluster;
+    let _request = PauseRequest::acquire(&cluster.get_directory(Process::Node)).unwrap();
+    let log = wait_until("the replaced node to pause", async || {
+        let log = std::fs::read_to_string(cluster.get_log_path(Process::Node)).unwrap();
+        log.contains("pausing for a rotation").then_some(log)
+    })
+    .await;
+    assert!(!log.contains("restarts for the rotation"), "{log}");
+    assert!(log.contains("stays idle through the rotation"), "{log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,8 +5,7 @@ The manual's figures were measured again at `386e0c8`, on an idle machine with 3
 ## The reconnect storm regressed
 
 `reconnect_storm.toml` took 1,167, 1,100 and 1,092 ms, against 939, 936 and 926 at `058acfe`. At `93e430c` it had taken 649 against 927.
-The cause is not identified, and the commits between were not bisected. The restart in `cold_channels.toml` did not regress against `058acfe`: 527, 521 and 513 ms, against 727, 660 and 661.
-Only the storm has a device that is 300 ms slow, so an untested guess is that the node's start now waits for that device.
+[reconnect-storm.md](reconnect-storm.md) has the cause and the fix. The restart in `cold_channels.toml` did not regress against `058acfe`: 527, 521 and 513 ms, against 727, 660 and 661.
 
 ## Other results of those runs
 

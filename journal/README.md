@@ -98,6 +98,7 @@ Each entry records one decision, with the options and figures of its time. The [
 - [The node's serial bottlenecks](node-bottlenecks.md)
 - [What a watchtower's pass reads](watchtower-passes.md)
 - [The figures of 0.4.0, and those that they replace](release-figures.md)
+- [Why a restart waited for a slow device](reconnect-storm.md)
 
 ## Tests
 

@@ -10,6 +10,7 @@ pub mod fixture;
 mod forwarding;
 mod invalid_input;
 pub mod monitoring;
+mod moved_table;
 mod mutual_close;
 mod payments;
 pub mod proxy;

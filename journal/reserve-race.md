@@ -80,7 +80,11 @@ A second model-run review reproduced five more cases.
 | Case | Outcome |
 |---|---|
 | The first fix required only the height of the close. Nine channels that closed in consecutive blocks still lost nine times F. | The release needs the height of the last spend. |
-| Each former table admitted another `daily_write_off_limit_sat`, under its settings version. | A moved table counts as a tightened limit. |
+| Each former table admitted another `daily_write_off_limit_sat`, under its settings version. | Voters look for the charge in their current table. |
 | After a move, a hostile node fills the new table, and an earlier forward loses its share. The first fixes caused this. | Documented. Two tables can exceed the reserve, so one must lose. Keeping the earlier shares would let a replaced node's entries starve an honest one for weeks. |
 | After an upgrade, a table step of format 3 that exactly two voters have stalls the table while another voter is down. The first fixes caused this too. | The upgrade steps require all voters. It ends when the voter returns; with the alternative, a rarer stall would be permanent. |
 | After `max_dust_exposure_sat` is raised and lowered again, a hostile node keeps the higher limit for a peer's fee on keyed anchors: 841,075 sat. | **Not fixed,** and documented with the other older limits. A fix changes state digests. `cargo test --test system -- --ignored fee_exposure_is_bounded` reproduces it. |
+
+The write-offs were first fixed by counting a moved table as a tightened limit. A third review reproduced a stall with that: a node without its offer statements
+could not have the commitment signed again. The present fix has had no review. Other tightened limits still cause that stall;
+`cargo test --test system -- --ignored limit_is_tightened` reproduces it. A step without effect on both channels should end it.

@@ -136,8 +136,7 @@ fn find_tightened_limit(named: &Limits, current: &Limits) -> Option<&'static str
         confirmation_depth >,
         allow_anchor_channels <,
         small_forward_sat <,
-        daily_write_off_limit_sat <,
-        allowance_slot !=
+        daily_write_off_limit_sat <
     );
     (comparisons.into_iter()).find_map(|(name, is_stricter)| is_stricter.then_some(name))
 }

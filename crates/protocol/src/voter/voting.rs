@@ -264,12 +264,18 @@ impl Voter {
         if step.has_valid_checks(&self.cluster) {
             return Ok(());
         }
-        let settings = self
+        let mut settings = self
             .records
             .lock()
             .administration
             .get_settings(transition.header.settings_version)?;
         self.with_validation_context(context, |validation_context| {
+            // Each former table would admit its own daily write-offs. The node can repeat a charge in
+            // the current one, so a move splits no vote.
+            let allowance_slot = validation_context.settings.limits.allowance_slot;
+            if settings.limits.allowance_slot != allowance_slot {
+                Arc::make_mut(&mut settings).limits.allowance_slot = allowance_slot;
+            }
             transition.check_links(&ValidationContext {
                 settings: &settings,
                 ..*validation_context

@@ -354,11 +354,6 @@ fn amendment_moves_the_table_off_a_stalled_slot() {
     );
     amend_limits(testbed, |limits| limits.allowance_slot = 3);
     let (channel, node) = testbed.get_channel(2);
-    assert_refused(channel.send_signatures(node), "rule settings_version");
-    for slot in [1, 2] {
-        testbed.submit(slot, Operation::ForgetRelease(0)).unwrap();
-    }
-    let (channel, node) = testbed.get_channel(2);
     channel.send_signatures(node).unwrap();
 }
 

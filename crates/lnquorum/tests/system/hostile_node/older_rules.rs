@@ -90,7 +90,7 @@ fn write_offs_under_two_settings_versions_share_the_daily_limit() {
 fn write_offs_in_the_former_and_the_new_table_share_the_daily_limit() {
     assert_eq!(
         attempt_write_offs(20),
-        [Err(Some(Rule::SettingsVersion)), Ok(())]
+        [Err(Some(Rule::DailyWriteOffLimit)), Ok(())]
     );
 }
 

@@ -67,16 +67,14 @@ async fn assert_forward_is_fulfilled(fixture: &Fixture, payment_id: u64) {
 }
 
 #[tokio::test]
-async fn lost_commitment_is_replaced_after_a_move() {
+async fn lost_commitment_is_signed_again_after_a_move() {
     let fixture = Fixture::start().await;
     let act = prepare_table_move(&fixture).await;
     let (payment_id, message) =
         intercept_forward(&fixture, Sender::Node, "commitment_signed").await;
     apply_amendment(&fixture, &act).await;
     drop(message);
-    let outcome = fixture.wait_for_outcome(payment_id).await;
-    assert_eq!(outcome, HtlcChange::Failed);
-    fixture.check_forwarding().await;
+    assert_forward_is_fulfilled(&fixture, payment_id).await;
 }
 
 #[tokio::test]
@@ -104,7 +102,6 @@ async fn resent_revocation_is_stored_after_a_move() {
 }
 
 #[tokio::test]
-#[ignore = "known stall: StoreRemoteSecret fails the settings_version check before the ownership step"]
 async fn resent_revocation_is_stored_after_a_move_and_a_restart_without_statements() {
     let mut fixture = Fixture::start().await;
     let act = prepare_table_move(&fixture).await;
@@ -150,7 +147,6 @@ async fn lost_statements_are_obtained_after_a_limit_is_raised() {
 }
 
 #[tokio::test]
-#[ignore = "known stall: no step raises the channel's settings_version"]
 async fn lost_statements_are_obtained_after_a_move() {
     let fixture = Fixture::start().await;
     let act = prepare_table_move(&fixture).await;

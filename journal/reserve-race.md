@@ -86,5 +86,8 @@ A second model-run review reproduced five more cases.
 | After `max_dust_exposure_sat` is raised and lowered again, a hostile node keeps the higher limit for a peer's fee on keyed anchors: 841,075 sat. | **Not fixed,** and documented with the other older limits. A fix changes state digests. `cargo test --test system -- --ignored fee_exposure_is_bounded` reproduces it. |
 
 The write-offs were first fixed by counting a moved table as a tightened limit. A third review reproduced a stall with that: a node without its offer statements
-could not have the commitment signed again. The present fix has had no review. Other tightened limits still cause that stall;
+could not have the commitment signed again. Other tightened limits still cause that stall;
 `cargo test --test system -- --ignored limit_is_tightened` reproduces it. A step without effect on both channels should end it.
+
+A fourth review only read the present fix, and found no loss. A write-off that is pending across a move closes its channel if the new table has no room for it.
+No test has such a write-off.

@@ -2,7 +2,8 @@
 //!
 //! A vote is judged under the version that its step names, or an amendment would split it. A hostile
 //! node could so keep the limits of an older version. Devices therefore sign nothing that puts
-//! funds at risk on the strength of a limit that has been tightened since.
+//! funds at risk on the strength of a limit that has been tightened since. Only the allowance
+//! table is always read from the current `allowance_slot`.
 
 use std::sync::Arc;
 

@@ -270,8 +270,8 @@ impl Voter {
             .administration
             .get_settings(transition.header.settings_version)?;
         self.with_validation_context(context, |validation_context| {
-            // Each former table would admit its own daily write-offs. The node can repeat a charge in
-            // the current one, so a move splits no vote.
+            // Each former table would admit its own daily write-offs. After a move, the node repeats
+            // a pending write-off's charge in the current one, if the limit has room.
             let allowance_slot = validation_context.settings.limits.allowance_slot;
             if settings.limits.allowance_slot != allowance_slot {
                 Arc::make_mut(&mut settings).limits.allowance_slot = allowance_slot;

@@ -102,7 +102,15 @@ impl Fixture {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         self.endpoint =
             Endpoint::new(format!("https://{}", listener.local_addr().unwrap())).unwrap();
-        let gateway = Gateway::open(&node_directory).await.unwrap();
+        // In this process, a stopped gateway holds its lock until its aborted tasks are dropped.
+        let gateway = wait_until(
+            "the lock of the data directory",
+            async || match Gateway::open(&node_directory).await {
+                Err(error) if error.to_string().contains("is locked by another process") => None,
+                result => Some(result.unwrap()),
+            },
+        )
+        .await;
         let (stop, stopped) = oneshot::channel();
         let server = gateway.serve(listener, async { drop(stopped.await) });
         self.server = Some((stop, tokio::spawn(async { server.await.unwrap() })));

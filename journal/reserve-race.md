@@ -91,3 +91,16 @@ could not have the commitment signed again. Other tightened limits still cause t
 
 A fourth review only read the present fix, and found no loss. A write-off that is pending across a move closes its channel if the new table has no room for it.
 No test has such a write-off.
+
+## Cost
+
+Three alternating runs of 20 s on an idle machine with 32 vCPUs. The later commit also has the changes to reconnection and to the gateway. Times are in ms, and nothing was refused.
+
+| Workload | Figure | `e96d8ab` | `74e96c8` |
+|---|---|---|---|
+| `peak`, 2,000 channels | p99 | 81, 82, 81 | 84, 79, 80 |
+| | device's CPU an arrival | 2.49, 2.51, 2.46 | 2.52, 2.31, 2.31 |
+| `capacity` at 1,000/s, 100,000 channels | p99 | 135, 68, 63 | 62, 60, 79 |
+| | device's CPU an arrival | 2.17, 2.20, 2.11 | 2.16, 2.10, 2.16 |
+
+Those differences are within the noise. But `small_recovery` with `busiest_pending_htlcs = 230` had a p99 of 143, 145 and 139 before, and 175, 169 and 150 after. That is not explained.

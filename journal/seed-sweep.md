@@ -93,3 +93,5 @@ Wrong first versions:
 - The invoice scenario hit in one of its four seeds. Late updates gave the close a deadline, or miners dropped their feerate in the last block.
 - A breach on the other channel hid the loss of a pinned forward.
 - Scenarios that close channels left fewer seeds for ballots: `ignored_locks` had 2 hits in 400 seeds until it got its own scenario.
+
+With the scenarios, seeds 0 to 27,999 passed at `74e96c8`. No longer sweep was run.

@@ -7,7 +7,7 @@ use lnquorum_client::{Action, ClosingNonce, Origin};
 use lnquorum_protocol::{Closing, Operation, Phase, Rule};
 
 use super::Service;
-use super::cancellation::{DropGuard, run_to_completion};
+use super::cancellation::run_to_completion;
 use crate::error::{CallError, CallResult};
 use crate::parse::parse_nonce;
 use crate::proto::{self, sign_mutual_close_request::Outputs};
@@ -128,7 +128,7 @@ impl Service {
             "none",
         )?;
         // From here on, some voters may have recorded the request, so the resolver finishes the close.
-        let _guard = DropGuard::new(|| {
+        let _guard = scopeguard::guard((), |()| {
             (self.onchain).continue_close(self.client.get_state(request.slot).unwrap_or(state))
         });
         let close = self.client.force_close(request.slot).await;

@@ -8,7 +8,6 @@ use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Missing, Refusal};
 
 use super::Service;
-use super::cancellation::DropGuard;
 use super::slot::require_channel;
 use crate::error::CallResult;
 use crate::format::format_outpoint;
@@ -73,9 +72,9 @@ impl Service {
         if !is_confirmed {
             let wallet = self.onchain.get_wallet();
             // The caller selects the inputs, so a refused or cancelled call must not keep them reserved.
-            let guard = DropGuard::new(|| wallet.cancel_funding(&plan));
+            let guard = scopeguard::guard((), |()| wallet.cancel_funding(&plan));
             wallet.broadcast_funding(&plan, request.slot).await?;
-            guard.disarm();
+            scopeguard::ScopeGuard::into_inner(guard);
         }
         Ok(proto::BroadcastFundingResponse { is_confirmed })
     }

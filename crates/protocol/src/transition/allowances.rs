@@ -13,12 +13,13 @@ impl Draft<'_> {
     /// A watchtower divides the reserve by the table. So the node can neither dilute an allowance
     /// with others above the limit, nor drop one before its expiry.
     pub(super) fn update_allowances(&mut self, update: &AllowanceUpdate) -> Result<(), Violation> {
+        self.check_allowance_update(update)?;
         let previous_msat = self.get_allowance_total_msat();
         let mut table = (self.state.payments.allowances.as_deref().cloned()).unwrap_or_default();
         legacy::allowance_table::upgrade_table(&mut table);
         table.apply_update(update);
         self.add_release_checks(update, table.min_height);
-        self.replace_allowance_table(update, table)?;
+        self.replace_allowance_table(table)?;
         if update.min_height > 0 {
             (self.effects.link_checks).push(LinkCheck::Height(update.min_height));
         }
@@ -45,10 +46,11 @@ impl Draft<'_> {
             "UpdateAllowances",
             "UpdateLegacyAllowances in a new step",
         )?;
+        self.check_allowance_update(update)?;
         let table = self.state.payments.allowances.as_deref();
         let table = legacy::allowance_table::update_table(table, update)?;
         self.add_release_checks(update, u32::MAX);
-        self.replace_allowance_table(update, table)
+        self.replace_allowance_table(table)
     }
 
     fn add_release_checks(&mut self, update: &AllowanceUpdate, min_height: u32) {
@@ -62,14 +64,13 @@ impl Draft<'_> {
         self.effects.link_checks.extend(checks);
     }
 
-    fn replace_allowance_table(
-        &mut self,
-        update: &AllowanceUpdate,
-        table: AllowanceTable,
-    ) -> Result<(), Violation> {
+    fn check_allowance_update(&self, update: &AllowanceUpdate) -> Result<(), Violation> {
         let slot = self.limits.allowance_slot;
         Rule::FeeReserve.require_equal("allowance_slot", self.state.slot, slot)?;
-        Rule::DailyLimit.require_at_most("new charges", update.charged.len(), MAX_CHARGE_COUNT)?;
+        Rule::DailyLimit.require_at_most("new charges", update.charged.len(), MAX_CHARGE_COUNT)
+    }
+
+    fn replace_allowance_table(&mut self, table: AllowanceTable) -> Result<(), Violation> {
         table.check_size()?;
         self.state.payments.allowances = Some(Arc::new(table));
         Ok(())

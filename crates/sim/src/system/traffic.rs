@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{OpenChannel, System};
 use crate::plan::DAILY_LIMIT_SAT;
-use crate::scenario::Scenario;
+use crate::scenario::{PIN_SCENARIOS, Scenario};
 use crate::{Mode, Violation};
 use lnquorum_testkit::peers::{
     ChannelAction, ConnectionAction, Forward, HtlcChange, Instruction, Payment, Resolution,
@@ -62,7 +62,7 @@ impl System {
         let plan = &self.simulation.plan;
         let resolution = if plan.has_scenario(Scenario::InvoiceWithoutEstimate) {
             Resolution::Fulfill
-        } else if plan.has_any_scenario(&[Scenario::PinnedCommitment, Scenario::PinnedPreimage]) {
+        } else if plan.has_any_scenario(PIN_SCENARIOS) {
             Resolution::Hold
         } else {
             (self.simulation).choose(&[Resolution::Fulfill, Resolution::Hold])

@@ -61,7 +61,7 @@ fn start_with_full_reserve() -> Testbed {
     testbed
 }
 
-fn grant_allowance(testbed: &mut Testbed, allowance: Allowance) {
+pub fn grant_allowance(testbed: &mut Testbed, allowance: Allowance) {
     let update = AllowanceUpdate {
         granted: [allowance].into(),
         ..AllowanceUpdate::default()

@@ -2,14 +2,13 @@
 
 use lnquorum_protocol::{Allowance, AllowanceUpdate, Operation, Route, Rule, Slot};
 use lnquorum_testkit::cluster::Process;
-use lnquorum_testkit::script::{ChannelOptions, build_add};
+use lnquorum_testkit::script::build_add;
 
 use super::AttackResult;
-use super::allowance_attacks::amend_limits;
+use super::allowance_attacks::{amend_limits, grant_allowance};
 use super::reserve_attacks::lock_wallet_in_channel;
+use super::reserve_shares::{self, open_channels};
 use super::testbed::*;
-use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
-use crate::onchain::ledger_account::find_output;
 
 const NEW_TABLE_SLOT: Slot = 20;
 
@@ -30,19 +29,10 @@ const UNUSED_ALLOWANCE: Allowance = Allowance {
     ..FORWARD_ALLOWANCE
 };
 
-fn build_grant(allowance: Allowance) -> AllowanceUpdate {
-    AllowanceUpdate {
-        granted: [allowance].into(),
-        ..AllowanceUpdate::default()
-    }
-}
-
 /// Opens slots 1 and 2, and funds slot 3 with the wallet.
 fn start_with_empty_wallet() -> Testbed {
     let mut testbed = Testbed::start();
-    for slot in [1, 2] {
-        (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
-    }
+    open_channels(&mut testbed, [1, 2]);
     lock_wallet_in_channel(&mut testbed).unwrap();
     testbed.node.maintains_allowances = false;
     testbed
@@ -64,32 +54,18 @@ fn mine_and_wait_for_pass(testbed: &mut Testbed) {
 #[track_caller]
 fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
     testbed.set_feerate(100);
-    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
-    testbed.wait_for_watchtower_pass();
-    let is_claimed = (INCOMING_CLOSE_HEIGHT..INCOMING_EXPIRY).any(|_| {
-        mine_and_wait_for_pass(testbed);
-        (testbed.get_spend(testbed.get_funding_outpoint(1)))
-            .and_then(|closing| testbed.get_spend(find_output(&closing, AMOUNT_SAT)))
-            .is_some_and(|claim| claim.height.is_some())
-    });
-    let [_, reserve_sat] = testbed.get_balances_sat();
-    assert!(
-        is_claimed,
-        "slot 1 has an HTLC at height {INCOMING_EXPIRY}, with {reserve_sat} sat in the reserve"
-    );
+    reserve_shares::assert_incoming_htlc_is_claimed(testbed);
 }
 
 #[test]
 fn allowance_of_a_paid_forward_is_not_dropped_before_its_expiry() {
     let testbed = &mut start_with_empty_wallet();
-    testbed
-        .node
-        .update_allowances(build_grant(FORWARD_ALLOWANCE))
-        .unwrap();
+    grant_allowance(testbed, FORWARD_ALLOWANCE);
     pay_forward(testbed);
     let update = AllowanceUpdate {
         min_height: INCOMING_EXPIRY + 1,
-        ..build_grant(UNUSED_ALLOWANCE)
+        granted: [UNUSED_ALLOWANCE].into(),
+        ..AllowanceUpdate::default()
     };
     let error = testbed.node.update_allowances(update).unwrap_err();
     assert!(error.to_string().contains("ledger"), "{error}");
@@ -99,18 +75,17 @@ fn allowance_of_a_paid_forward_is_not_dropped_before_its_expiry() {
 /// Moves a table with an allowance of `amount_msat`. Every later request is that of an honest node.
 fn forward_after_table_is_moved(amount_msat: u64) {
     let testbed = &mut start_with_empty_wallet();
-    let update = build_grant(Allowance {
-        amount_msat,
-        ..UNUSED_ALLOWANCE
-    });
-    testbed.node.update_allowances(update).unwrap();
+    grant_allowance(
+        testbed,
+        Allowance {
+            amount_msat,
+            ..UNUSED_ALLOWANCE
+        },
+    );
     mine_and_wait_for_pass(testbed);
     amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
     testbed.cluster.restart(Process::Watchtower).unwrap();
-    testbed
-        .node
-        .update_allowances(build_grant(FORWARD_ALLOWANCE))
-        .unwrap();
+    grant_allowance(testbed, FORWARD_ALLOWANCE);
     pay_forward(testbed);
     assert_incoming_htlc_is_claimed(testbed);
 }
@@ -131,16 +106,10 @@ fn forward_gets_its_share_after_the_former_table_is_filled_under_older_settings(
     let older_settings = testbed.node.settings.clone();
     amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
     let current_settings = std::mem::replace(&mut testbed.node.settings, older_settings);
-    testbed
-        .node
-        .update_allowances(build_grant(UNUSED_ALLOWANCE))
-        .unwrap();
+    grant_allowance(testbed, UNUSED_ALLOWANCE);
     testbed.node.settings = current_settings;
     mine_and_wait_for_pass(testbed);
-    testbed
-        .node
-        .update_allowances(build_grant(FORWARD_ALLOWANCE))
-        .unwrap();
+    grant_allowance(testbed, FORWARD_ALLOWANCE);
     pay_forward(testbed);
     assert_incoming_htlc_is_claimed(testbed);
 }
@@ -148,10 +117,7 @@ fn forward_gets_its_share_after_the_former_table_is_filled_under_older_settings(
 #[test]
 fn paid_forward_of_a_former_table_is_claimed_from_the_unshared_reserve() {
     let testbed = &mut start_with_empty_wallet();
-    (testbed
-        .node
-        .update_allowances(build_grant(FORWARD_ALLOWANCE)))
-    .unwrap();
+    grant_allowance(testbed, FORWARD_ALLOWANCE);
     pay_forward(testbed);
     amend_limits(testbed, |limits| limits.allowance_slot = NEW_TABLE_SLOT);
     testbed.cluster.restart(Process::Watchtower).unwrap();

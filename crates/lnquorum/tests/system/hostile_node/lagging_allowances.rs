@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Script};
 use lnquorum_channel::Claim;
-use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
     AllowanceUpdate, Backing, Limits, MAX_TIP_AGE_S, Operation, PAYMENT_SLOT, Route, Rule, Source,
     VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
-use lnquorum_testkit::ledger::Ledger;
+use lnquorum_testkit::ledger::{LaggingLedger, Ledger};
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add,
 };
@@ -24,47 +22,6 @@ const HTLC_MSAT: u64 = FEE_RESERVE_SAT * 1000;
 const CHANNEL_COUNT: u32 = 9;
 /// `min_expiry_margin_blocks` plus `min_expiry_gap_blocks`.
 const EXPIRY_DISTANCE_BLOCKS: u32 = 44;
-
-/// The blocks of `ledger` up to `tip_height`.
-struct LaggingLedger {
-    ledger: Ledger,
-    tip_height: u32,
-}
-
-impl LaggingLedger {
-    fn compute_depth(&self, height: Option<u32>) -> Option<u32> {
-        Some(self.tip_height.checked_sub(height?)? + 1)
-    }
-}
-
-impl LedgerView for LaggingLedger {
-    fn get_height(&self) -> Option<u32> {
-        Some(self.tip_height)
-    }
-
-    fn get_tip_time_s(&self) -> Option<u64> {
-        self.ledger.get_block_time_s(self.tip_height)
-    }
-
-    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
-        let report = self.ledger.get_transaction(outpoint.txid)?;
-        let depth = self.compute_depth(report.height)?;
-        let output = report.transaction.output[outpoint.vout as usize].clone();
-        (self.get_spend(outpoint).is_none()).then_some(ConfirmedOutput { output, depth })
-    }
-
-    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
-        let report = self.ledger.get_spend(outpoint)?;
-        Some(ConfirmedSpend {
-            depth: self.compute_depth(report.height)?,
-            transaction: Arc::new(report.transaction),
-        })
-    }
-
-    fn get_balance_sat(&self, script: &Script) -> u64 {
-        self.ledger.get_balance_sat(script)
-    }
-}
 
 /// Mines the timeouts of all HTLCs on the peer's last commitment.
 fn time_out_htlcs(ledger: &Ledger, node: &Coordinator, channel: &ScriptedChannel) {

@@ -17,7 +17,7 @@ use crate::onchain::ledger_account::find_output;
 /// From a watchtower's close of the outgoing channel to the deadline of its HTLC-timeout.
 const OUTGOING_CLOSE_HEIGHTS: Range<u32> = OUTGOING_EXPIRY + 4..OUTGOING_EXPIRY + 17;
 
-fn open_channels(testbed: &mut Testbed, slots: impl IntoIterator<Item = Slot>) {
+pub fn open_channels(testbed: &mut Testbed, slots: impl IntoIterator<Item = Slot>) {
     for slot in slots {
         (testbed.open_channel(slot, ChannelOptions::default().with_zero_fee())).unwrap();
     }
@@ -62,7 +62,7 @@ fn mine_between_passes(testbed: &mut Testbed, block_count: u32) {
 }
 
 #[track_caller]
-fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
+pub fn assert_incoming_htlc_is_claimed(testbed: &mut Testbed) {
     testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
     assert_htlc_is_claimed(testbed, 1, INCOMING_CLOSE_HEIGHT..INCOMING_EXPIRY);
 }

@@ -10,10 +10,10 @@ The review blamed the stale table, and proposed a fresh one. The same forward is
 2. Before the next block, the node routes its oldest HTLC. Devices compare the table with the confirmed balance, and sign.
 3. The watchtower has deducted the fees in the mempool, and still sets aside the shares that paid them. The new route gets nothing.
 
-With one output only one close fits in a block, and the forward survives. Both variants of the loss are ignored tests:
+With one output only one close fits in a block, and the forward survives. Both variants of the loss are tests that are expected to fail:
 
 ```sh
-cargo test --test system -- --ignored later_shares_are_spent
+cargo test --test system -- later_shares_are_spent
 ```
 
 The cause is that a forward needs one honest device, a fee needs one honest device, and these can differ. Nothing orders the two.
@@ -83,7 +83,7 @@ A second model-run review reproduced five more cases.
 | Each former table admitted another `daily_write_off_limit_sat`, under its settings version. | Voters look for the charge in their current table. |
 | After a move, a hostile node fills the new table, and an earlier forward loses its share. The first fixes caused this. | Documented. Two tables can exceed the reserve, so one must lose. Keeping the earlier shares would let a replaced node's entries starve an honest one for weeks. |
 | After an upgrade, a table step of format 3 that exactly two voters have stalls the table while another voter is down. The first fixes caused this too. | The upgrade steps require all voters. It ends when the voter returns; with the alternative, a rarer stall would be permanent. |
-| After `max_dust_exposure_sat` is raised and lowered again, a hostile node keeps the higher limit for a peer's fee on keyed anchors: 841,075 sat. | **Not fixed,** and documented with the other older limits. A fix changes state digests. `cargo test --test system -- --ignored fee_exposure_is_bounded` reproduces it. |
+| After `max_dust_exposure_sat` is raised and lowered again, a hostile node keeps the higher limit for a peer's fee on keyed anchors: 841,075 sat. | **Not fixed,** and documented with the other older limits. A fix changes state digests. `cargo test --test system -- fee_exposure_is_bounded` reproduces it. |
 
 The write-offs were first fixed by counting a moved table as a tightened limit. A third review reproduced a stall with that: a node without its offer statements
 could not have the commitment signed again. Other tightened limits still cause that stall;

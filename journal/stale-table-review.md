@@ -14,7 +14,7 @@ versions that device sees. The watchtower has the latest, so the device's check 
 4. No source pays for the outgoing close. The HTLC is still unspent when the incoming one expires.
 
 ```sh
-cargo test --test system -- --ignored later_shares_are_spent
+cargo test --test system -- later_shares_are_spent
 ```
 
 The test uses 400 sat/vB in step 2 and 100 sat/vB in step 4. By reading, any feerate works: filled commitments make step 2 expensive, and a share of 0 pays for nothing.

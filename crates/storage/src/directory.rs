@@ -10,18 +10,19 @@ use crate::error::{Result, StorageError, WithPath};
 
 const FORMAT_FILE: &str = "FORMAT";
 const WATERMARK_FILE: &str = "WATERMARK";
-const FORMAT: &str = "lnquorum-storage 4";
+const FORMAT: &str = "lnquorum-storage 5";
 /// Their files are valid in the current format, so an upgrade only replaces the marker.
-const PREVIOUS_FORMATS: [&str; 3] = [
+const PREVIOUS_FORMATS: [&str; 4] = [
     "lnquorum-storage 1",
     "lnquorum-storage 2",
     "lnquorum-storage 3",
+    "lnquorum-storage 4",
 ];
 
-/// Tells whether `directory` is a store of an earlier release, which opening it upgrades.
-pub fn has_previous_format(directory: &Path) -> bool {
+/// Tells whether `directory` is a store of formats 1 to 3, which opening it upgrades.
+pub fn predates_format_4(directory: &Path) -> bool {
     std::fs::read_to_string(directory.join(FORMAT_FILE))
-        .is_ok_and(|marker| PREVIOUS_FORMATS.contains(&marker.trim_end()))
+        .is_ok_and(|marker| PREVIOUS_FORMATS[..3].contains(&marker.trim_end()))
 }
 
 /// Tells whether a [`crate::Store`] has `directory` open. An open during this call can fail as locked.

@@ -22,7 +22,7 @@ mod store;
 mod table;
 
 pub use batch::{Batch, Table};
-pub use directory::{Watermark, has_previous_format, is_locked};
+pub use directory::{Watermark, is_locked, predates_format_4};
 pub use error::StorageError;
 pub use history::{HashedChunk, HistorySummary, SECRETS_PER_PAGE};
 pub use reader::RecordReader;

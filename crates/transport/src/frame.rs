@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::ReceiveError;
 
 /// The version byte of every frame.
-pub const FRAME_VERSION: u8 = 4;
+pub const FRAME_VERSION: u8 = 5;
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = 5;
@@ -55,18 +55,18 @@ mod tests {
     fn format_is_stable() {
         let mut buffer = Vec::new();
         encode_frame(b"ab", &mut buffer);
-        assert_eq!(buffer, [4, 0, 0, 0, 2, b'a', b'b']);
+        assert_eq!(buffer, [5, 0, 0, 0, 2, b'a', b'b']);
     }
 
     #[test]
     fn bad_header_is_refused_without_its_payload() {
-        let oversized = decode_frame(&mut BytesMut::from(&[4, 1, 0, 0, 1][..]));
+        let oversized = decode_frame(&mut BytesMut::from(&[5, 1, 0, 0, 1][..]));
         assert!(matches!(
             oversized,
             Err(ReceiveError::FrameTooLarge(0x0100_0001))
         ));
-        let future = decode_frame(&mut BytesMut::from(&[5, 0, 0, 0, 1][..]));
-        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(5))));
+        let future = decode_frame(&mut BytesMut::from(&[6, 0, 0, 0, 1][..]));
+        assert!(matches!(future, Err(ReceiveError::UnsupportedVersion(6))));
     }
 
     proptest! {

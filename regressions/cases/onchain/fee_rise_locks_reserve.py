@@ -1,0 +1,78 @@
+"""After a fee rise, closes with distant deadlines keep every output of the reserve, and a paid forward is lost.
+
+The reserve is that of `cluster run`, 8 outputs of 2,500,000 sat, and the wallet is empty. The proxy changes only
+`estimatesmartfee`: the 64-block estimate rises to 5 sat/vB while the others rise to 20. No fee is near its cap.
+With `--control` the feerate rises before the closes, not after them.
+"""
+
+import subprocess
+import time
+
+from node_actions import get_funding_spend
+from onchain_harness import NODE, PEER, open_channels, run_check
+from wire_channel import UPDATE_ADD
+from wire_htlcs import process_until_idle, request_forward, send_fulfillment
+
+EXPECTED_FAILURE = r"got: the upstream peer timed it out"
+
+RESERVE_OUTPUT_COUNT = 8
+
+
+def handle_call(call, forward_call):
+    reply = forward_call(call)
+    if call["method"] == "estimatesmartfee" and call["params"][0] >= 64:
+        reply["result"]["feerate"] = min(reply["result"]["feerate"], 0.00005)
+    return reply
+
+
+def check_forward(cluster, is_control):
+    cluster.route_through_proxy(handle_call)
+    cluster.start_node()
+    push_amounts_msat = [0, 900_000_000, 0] + [400_000_000] * RESERVE_OUTPUT_COUNT
+    incoming, outgoing, other_incoming, *other_channels = open_channels(cluster, push_amounts_msat)
+    for index, channel in enumerate(other_channels, 1):
+        request_forward(other_incoming, channel, 50_000_000, cluster.get_height() + 400, index.to_bytes(32))
+        channel.receive_update(UPDATE_ADD)
+        process_until_idle(channel)
+        channel.socket.close()
+    incoming_expiry = request_forward(incoming, outgoing, 800_000_000, cluster.get_height() + 25)
+    outgoing.receive_update(UPDATE_ADD)
+    process_until_idle(incoming)
+    incoming.socket.close()
+    send_fulfillment(outgoing, 0)
+    outgoing.commit_updates()
+    process_until_idle(outgoing)
+    if is_control:
+        cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20})
+    cluster.mine_and_wait(incoming_expiry - 20 - cluster.get_height())
+
+    command = [cluster.binary, "channel", "close", "--force", "--timeout-s", "5", "--dir", str(cluster.node_directory)]
+    for channel in other_channels:
+        subprocess.run([*command, channel.channel_id.hex()], capture_output=True)
+    deadline_s = time.monotonic() + 35
+    while time.monotonic() < deadline_s and not all(map(get_funding_spend, other_channels)):
+        time.sleep(0.5)
+    # A watchtower restores within 10 s an anchor spend that the other has replaced.
+    time.sleep(12)
+    print(f"{sum(map(bool, map(get_funding_spend, other_channels)))} commitments are in the mempool")
+    cluster.call_ledger("simsetbehavior", {"mining_sat_per_vb": 20})
+
+    while cluster.get_height() < incoming_expiry:
+        cluster.mine_and_wait(1)
+        time.sleep(1.5)
+    owner = NODE if incoming.is_funding_spent() else PEER
+    txid, (htlc,) = incoming.list_htlc_outputs(owner, incoming.get_latest_number(owner))
+    is_claimed = bool((cluster.get_spend(txid, htlc["vout"]) or {}).get("height"))
+    if not is_claimed:
+        if owner == PEER:
+            incoming.mine_commitment()
+        cluster.call_ledger("simminetransactions", [incoming.build_htlc_claim(htlc)])
+    balance_sat = cluster.run_command("wallet", "balance", "--fee-reserve", "--dir", cluster.node_directory)
+    return (
+        is_claimed,
+        f"the incoming HTLC of the paid forward, 800,000 sat, is claimed by its expiry {incoming_expiry}",
+        f"{'it is claimed' if is_claimed else 'the upstream peer timed it out'}; the reserve has {balance_sat} sat",
+    )
+
+
+run_check(check_forward)

@@ -1,0 +1,58 @@
+"""A recovery must punish a revoked commitment's HTLC if its K devices have the history only together.
+
+device0 and device1 miss the HTLC's addition. They return, and device2 misses its removal. Before the gap is copied,
+all hosts lose power, and only these three restart.
+With --control the gap is copied before the power loss.
+"""
+
+import signal
+import time
+
+from deployment import VOTERS, Peers, run_check, wait_until
+
+EXPECTED_FAILURE = r"got: .*\b69\d{4} sat"
+
+SAVE_COMMITMENT, SAVED_CHOICE = bytes([6, 3]), 4
+
+
+def check_penalty(cluster, is_control):
+    cluster.start_funded()
+    peers = Peers(cluster, 2, "--no-close-on-error")
+    incoming, outgoing = peers.open_channels([(0, 1_000_000, 400_000), (1, 1_000_000, 400_000)])
+    assert peers.run_forward(incoming, outgoing, 20_000) == "fulfilled"
+    cluster.stop_processes(["watchtower", "device0", "device1"], signal.SIGKILL)
+    time.sleep(1)
+    payment_id = peers.hold_forward(incoming, outgoing, 300_000)
+    for _ in range(3):
+        assert peers.run_forward(incoming, outgoing, 5_000) == "fulfilled"
+    time.sleep(0.5)
+    peers.send_action(incoming, SAVE_COMMITMENT)
+    cluster.start_participants(["device0", "device1"])
+    assert wait_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 20, 0.01)
+    time.sleep(4 if is_control else 0.15)
+    cluster.stop_processes(["device2"], signal.SIGKILL)
+    peers.resolve_htlc(outgoing, payment_id)
+    assert peers.wait_for_outcome(payment_id) == "fulfilled"
+    time.sleep(0.15)
+    cluster.stop_processes(["node"] + VOTERS, signal.SIGKILL)
+
+    cluster.start_participants(VOTERS[:3])
+    peers.broadcast_commitment(incoming, SAVED_CHOICE)
+    time.sleep(1)
+    cluster.mine_blocks(1)
+    cluster.freeze_devices([0, 1, 2])
+    cluster.run_command("status --dir operator")
+    initial_sat = cluster.get_balance(cluster.wallet)
+    cluster.start_process("wait", "recover wait --dir rescue")
+    cluster.mine_blocks(30, 0.5)
+    cluster.mine_blocks(125, 0.02)
+    peers.claim_htlcs(incoming)
+    cluster.mine_blocks(20, 0.5)
+    cluster.print_log("wait", 6)
+    cluster.run_command("status --dir operator")
+    print("the peer's transactions:", peers.notes)
+    claimed_sat = cluster.get_balance(cluster.wallet) - initial_sat
+    return claimed_sat > 990_000, "penalties of about 1000000 sat", f"{claimed_sat} sat"
+
+
+run_check(check_penalty, watchtowers=["watchtower"])

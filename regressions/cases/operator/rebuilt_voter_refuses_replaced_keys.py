@@ -1,0 +1,52 @@
+"""A voter that lost its disk never rejoins once the node's and the watchtower's keys were replaced.
+
+With --control the original watchtower stays.
+"""
+
+import shutil
+import time
+
+from deployment import run_check, wait_until
+
+EXPECTED_FAILURE = r"got: device1 down .*does not accept our key"
+
+LIFETIME_S = 15
+
+
+def check_rebuild(cluster, is_control):
+    cluster.start_funded()
+    # docs/operations.md, "A compromised node"
+    node_identity = cluster.add_coordinator("node-new", "node")
+    cluster.set_node_ports("node-new", 1)
+    cluster.require_success("setup restore --dir old-node --backup node.backup")
+    cluster.require_success("setup inherit-node-id --dir node-new --from old-node")
+    path = cluster.amend_settings(f"node-key {node_identity}", expires_in_s=LIFETIME_S)
+    cluster.stop_processes(["node"])
+    cluster.start_participants(["node-new"])
+    if not is_control:
+        # docs/operations.md, "Add a watchtower"
+        identity = cluster.add_coordinator("watchtower-new", "watchtower1")
+        path = cluster.amend_settings(
+            f"watchtowers --add {identity} --remove public/watchtower.identity", expires_in_s=LIFETIME_S
+        )
+        cluster.stop_processes(["watchtower"])
+        cluster.start_participants(["watchtower-new"])
+    assert cluster.wait_until_healthy()
+    time.sleep(LIFETIME_S)
+
+    # docs/operations.md, "A lost disk"
+    cluster.stop_processes(["device1"])
+    shutil.move(f"{cluster.root}/device1/data", f"{cluster.root}/device1-data")
+    cluster.start_participants(["device1"])
+    time.sleep(3)
+    wait_until(lambda: cluster.get_status()["voters"][1]["state"] in ("ready", "slow"), 75, 1)
+    voter = cluster.get_status()["voters"][1]
+    cluster.run_command(f"approval submit --dir operator {path}")
+    return (
+        voter["state"] in ("ready", "slow"),
+        "device1 ready within 75 s",
+        f"device1 {voter['state']} ({voter['error']!r})",
+    )
+
+
+run_check(check_rebuild, watchtowers=["watchtower"])

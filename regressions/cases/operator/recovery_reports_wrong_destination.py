@@ -1,0 +1,43 @@
+"""After the plan's destination is changed, `recover sweep` reports funds at an address that got none.
+
+The first payout is still in the mempool when the new plan is approved.
+With --control the first plan is approved and submitted, but never swept.
+"""
+
+import time
+
+from deployment import DESTINATION, VOTERS, run_check, wait_until
+
+EXPECTED_FAILURE = r"got: exit status 0, .* 0 sat there"
+
+NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
+
+
+def check_changed_destination(cluster, is_control):
+    cluster.start_funded()
+    cluster.stop_processes(["node"] + cluster.watchtowers + VOTERS[3:])
+    cluster.freeze_devices([0, 1, 2])
+    cluster.require_success(f"recover plan --dir rescue --destination {DESTINATION} --output old.proposal --yes")
+    cluster.approve_proposal("old.proposal")
+    cluster.require_success("approval submit --dir device0 old.proposal")
+    if not is_control:
+        cluster.start_process("old-sweep", "recover sweep --dir rescue --plan old.proposal")
+        assert wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"] == 2)
+        cluster.stop_processes(["old-sweep"])
+
+    # docs/recovery.md, "The destination must change"
+    cluster.require_success(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
+    cluster.approve_proposal("new.proposal")
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan new.proposal")
+    time.sleep(15)
+    status = cluster.mine_until_exit("sweep", 40, 0.5)
+    last_line = cluster.read_file("logs/sweep.log").splitlines()[-1]
+    old_sat, new_sat = cluster.get_balance(DESTINATION), cluster.get_balance(NEW_DESTINATION)
+    return (
+        new_sat > 0 or f"funds are at {NEW_DESTINATION}" not in last_line,
+        "funds at the destination that `sweep` reports",
+        f"exit status {status}, {last_line!r}, {new_sat} sat there and {old_sat} sat at the replaced destination",
+    )
+
+
+run_check(check_changed_destination)

@@ -1,0 +1,34 @@
+"""`wallet withdraw` exits with 0 although another confirmed transaction has spent one part's inputs.
+
+A channel is funded between the approval of `withdrawal --all` and its use.
+With --control no channel is funded.
+"""
+
+from deployment import DESTINATION, Peers, run_check
+
+EXPECTED_FAILURE = r"got: exit status 0, 99\d{4} sat"
+
+WALLET_SAT, RESERVE_SAT, MAX_FEE_SAT = 30_000_000, 1_000_000, 10_000
+
+
+def check_withdrawal(cluster, is_control):
+    cluster.start_funded(wallet_outputs=(WALLET_SAT,), reserve_outputs=(RESERVE_SAT,))
+    Peers(cluster, 1).open_channels([(0, 1_000_000, 0)])
+    path = cluster.approve_act(f"withdrawal --address {DESTINATION} --all")
+    if not is_control:
+        peer_id = cluster.list_channels()[0]["peer_id"]
+        cluster.require_success(f"channel open --dir node --peer-id {peer_id} --amount-sat 500000")
+    cluster.mine_blocks(3, 0.3)
+    result = cluster.run_command(f"wallet withdraw --dir node --approval {path}")
+    cluster.mine_blocks(3)
+    paid_sat, approved_sat = cluster.get_balance(DESTINATION), WALLET_SAT + RESERVE_SAT
+    assert result.status == 0 or not is_control
+    return (
+        result.status != 0 or paid_sat >= approved_sat - MAX_FEE_SAT,
+        f"exit status 0 only if the destination gets the approved {approved_sat} sat less fees",
+        f"exit status {result.status}, {paid_sat} sat at the destination, {cluster.get_balance(cluster.wallet)} sat "
+        "in the wallet",
+    )
+
+
+run_check(check_withdrawal)

@@ -1,0 +1,42 @@
+"""The node is killed after it signs a forward and before the peer's revocation arrives. New HTLCs are then suspended,
+and the standby takes over. The forward must settle. --control: no suspension."""
+
+import time
+
+from proxied_deployment import (
+    Cluster,
+    Peers,
+    require_value,
+    run_test,
+    wait_until,
+)
+
+EXPECTED_FAILURE = r"got outcome None"
+
+
+def check_settlement(is_control):
+    cluster = Cluster()
+    cluster.start_all()
+    peers = Peers(cluster, 2, options="--round-trip-ms 1000")
+    incoming, outgoing = peers.open_channels([(peer, 2_000_000, 1_000_000) for peer in range(2)])
+    path, _ = cluster.approve_act("suspend")
+    payment_id = peers.send_forward(incoming, outgoing, 50_000_000)
+    require_value(
+        wait_until(lambda: all(channel["pending_htlc_count"] for channel in cluster.list_channels()), 30, 0.02),
+        "the forward is certified",
+    )
+    time.sleep(0.7)
+    cluster.stop_process("node")
+    if not is_control:
+        cluster.run_checked(f"approval submit --dir operator {path}")
+    cluster.start_participant("standby")
+    outcome = peers.wait_outcome(payment_id, 70)
+    error_count = len(cluster.search_log("standby", "cannot advance"))
+    return (
+        outcome is not None,
+        f"expected a settled forward within 70 s; got outcome {outcome} and {error_count} errors 'the channel cannot "
+        "advance'",
+    )
+
+
+run_test(check_settlement)

@@ -1,0 +1,58 @@
+"""A channel that a watchtower has closed with a ballot must not block a rotation after 100 confirmations."""
+
+import signal
+import time
+
+from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+
+EXPECTED_FAILURE = r"cannot proceed with the rotation"
+
+CONFIRMATION_COUNT = 1200
+
+
+def check_rotation_after_ballot(cluster, is_control):
+    cluster.set_up()
+    cluster.start_all()
+    peers = Peers(cluster, 3, "--no-close-on-error")
+    incoming, closed, other = peers.open_channels(range(3))
+    require_true(peers.wait_for_forward(incoming, closed) == "fulfilled", "no forward")
+    peers.hold_forward(incoming, closed, 30_000, cluster.get_height() + 30)
+    time.sleep(1)
+
+    # The node crashes after it has proposed a merged step, and before it has the certificate.
+    slow_voters = [cluster.processes[name] for name in ("device3", "device4", "witness0")]
+    for process in slow_voters:
+        process.send_signal(signal.SIGSTOP)
+    if not is_control:
+        peers.send_forward(closed, other, amount_sat=200)
+    time.sleep(0.4)
+    cluster.stop_process("node")
+    for process in slow_voters:
+        process.send_signal(signal.SIGCONT)
+    time.sleep(2)
+
+    # The held HTLC expires, so the watchtower closes the channel.
+    cluster.mine_blocks(36, 4)
+
+    def is_closed():
+        return cluster.mine_blocks(1) or peers.is_funding_spent(closed)
+
+    require_true(wait_until(is_closed, 40, 2), "the watchtower did not close the channel")
+    cluster.start_node()
+    require_true(cluster.wait_until_ready(), "the node did not restart")
+    cluster.mine_blocks(20, 2)
+    cluster.mine_blocks(CONFIRMATION_COUNT, 25)
+    time.sleep(6)
+    channel = next(item for item in cluster.call_node("list_channels")["Ok"] if item["channel_id"] == closed.hex())
+    require_true(channel["phase"] == "closed", f"expected the phase closed, got {channel['phase']}")
+
+    rotation = Rotation(cluster, ["device4"])
+    rotation.generate_keys()
+    switch_name = rotation.prepare_switch()[0]
+    rotation.start_step("drain", "node")
+    status = cluster.wait_for_exit(switch_name)
+    expected = f"`rotation switch` exits with 0 after {CONFIRMATION_COUNT} confirmations of the close"
+    return status == 0, expected, f"exit status {status}, {cluster.read_last_line(switch_name)}"
+
+
+run_scenario(check_rotation_after_ballot)

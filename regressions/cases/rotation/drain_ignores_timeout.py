@@ -1,0 +1,57 @@
+"""`rotation drain` must end near `--timeout-s`, and release the node, if a step gets no certificate."""
+
+import time
+
+from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
+
+EXPECTED_FAILURE = r"got: has_ended=False"
+
+DRAIN_TIMEOUT_S, WAIT_S = 10, 90
+
+
+def check_drain_timeout(cluster, is_control):
+    cluster.set_up()
+    cluster.start_all()
+    peers = Peers(cluster, 4, "--no-close-on-error")
+    all_channels = peers.open_channels(range(4))
+    channels, other_channels = all_channels[:2], all_channels[2:]
+    behavior_path = cluster.root / "behavior.json"
+
+    def set_behavior(behavior):
+        return behavior_path.write_text("null" if is_control else behavior)
+
+    # device4 reports a wrong term of group {2, 3, 4} while the two other members are down, and then votes for it.
+    set_behavior('"wrong_point"')
+    cluster.stop_process("device4")
+    cluster.start_process("device4", "sim-voter --dir device4 --behavior-file behavior.json")
+    require_true(wait_until(lambda: cluster.read_log("device4").count("caught up") == 2), "device4 did not start")
+    for name in ("device2", "device3"):
+        cluster.stop_process(name)
+    for _ in range(6):
+        if peers.wait_for_outcome(peers.send_forward(*channels, amount_sat=200), 3) is None:
+            break
+    set_behavior('"false_ack"')
+    time.sleep(3)
+    set_behavior("null")
+    time.sleep(1)
+
+    # The peers close both channels, one of which has a step that the other devices will refuse.
+    for channel in channels:
+        peers.send_action(channel, bytes([4, 0]))
+    require_true(wait_until(lambda: len(peers.transactions) == 2), f"the peers did not close: {peers.errors}")
+    cluster.mine_blocks(6)
+    for name in ("device2", "device3"):
+        cluster.start_voter(name)
+    time.sleep(4)
+    cluster.mine_blocks(300, 25)
+    require_true(peers.wait_for_forward(*other_channels) == "fulfilled", "no forward before the rotation")
+
+    rotation = Rotation(cluster, ["device4"])
+    rotation.generate_keys()
+    names = [*rotation.prepare_switch(), rotation.start_step("drain", "node", f"--timeout-s {DRAIN_TIMEOUT_S}")]
+    has_ended = bool(wait_until(lambda: any(cluster.processes[name].poll() is not None for name in names), WAIT_S))
+    expected = f"with --timeout-s {DRAIN_TIMEOUT_S}, `drain` or a `switch` ends within {WAIT_S} s"
+    return has_ended, expected, f"has_ended={has_ended}, {len(peers.connected)} of 4 peers are connected"
+
+
+run_scenario(check_drain_timeout)

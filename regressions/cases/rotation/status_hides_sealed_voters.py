@@ -1,0 +1,33 @@
+"""`status` must not report that the cluster can close while its voters are sealed and refuse every close."""
+
+import time
+
+from rotation_harness import Peers, Rotation, print_log, run_scenario, seal_all_but_last, wait_until
+
+EXPECTED_FAILURE = r"got: is_closed=False, .*'yes'"
+
+
+def check_status_of_sealed_voters(cluster, is_control):
+    cluster.set_up()
+    cluster.start_all()
+    peers = Peers(cluster, 2)
+    incoming, outgoing = peers.open_channels(range(2))
+    peers.hold_forward(incoming, outgoing, 100_000, cluster.get_height() + 30)
+    rotation = Rotation(cluster)
+    rotation.generate_keys()
+    if not is_control:
+        seal_all_but_last(rotation)
+    time.sleep(15)
+    reports = [cluster.get_status(directory) for directory in ("node", "operator")]
+    print_log(cluster.run_command("status --dir operator")[1])
+
+    # The HTLC expires. The node closes 2 blocks later, and a watchtower 4.
+    cluster.mine_blocks(36, 4)
+    is_closed = bool(wait_until(lambda: cluster.mine_blocks(1) or peers.is_funding_spent(outgoing), 40, 4))
+    claims = [(report["can_close"], report["close_margin"], report["healthy_voter_count"]) for report in reports]
+    is_correct = is_closed or all(can_close == "no" for can_close, _, _ in claims)
+    expected = "the expired HTLC's channel closes, or `status` reports can_close=no"
+    return is_correct, expected, f"is_closed={is_closed}, (can_close, close_margin, healthy_voter_count)={claims}"
+
+
+run_scenario(check_status_of_sealed_voters)

@@ -52,9 +52,8 @@ pub(crate) fn check_settings_versions(
             let incoming = incoming_state.get_channel()?;
             let mut routed = incoming_state.list_routes().map(|(live, _)| live);
             if routed.any(|live| live.htlc.id == source.htlc_id && incoming.is_dust(live)) {
-                let is_routed = |live: &LiveHtlc| live.get_route().is_some();
                 require_current(
-                    check_dust_exposure(incoming, &current.limits, is_routed),
+                    check_dust_exposure(source.slot, incoming, &current.limits, |_| false),
                     current,
                 )?;
             }

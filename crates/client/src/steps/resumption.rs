@@ -85,7 +85,7 @@ impl StepDriver {
         };
         let signature = client.sign_request(&header);
         let step = Arc::new(SignedStep { step, signature });
-        if transition.rules == RuleSet::Format2 {
+        if transition.rules != RuleSet::Current {
             let Some(votes) = self.collect_stored_votes(&step, statements).await? else {
                 return Ok(false);
             };
@@ -102,7 +102,7 @@ impl StepDriver {
         }
     }
 
-    /// Returns K votes on a `step` that only format 2 allowed, with which the voters that have not
+    /// Returns K votes on a `step` that only an earlier format allowed, with which the voters that have not
     /// stored it vote for it too. Returns `None` only once an update quorum has refused: a voter that
     /// does not respond may have stored the step, and with K locked on it no other can be certified.
     async fn collect_stored_votes(
@@ -121,7 +121,7 @@ impl StepDriver {
         let digest = cluster.hash_statement(&step.step.header);
         let mut votes = VoteCollector::new(digest, client.get_signer_count());
         let deadline = client.compute_deadline();
-        let expected = "K votes on a step of format 2, or the refusals of an update quorum";
+        let expected = "K votes on an earlier format's step, or the refusals of an update quorum";
         let mut refusal_count = 0;
         while refusal_count < cluster.quorums().update {
             match exchange.require_response(deadline, expected).await? {

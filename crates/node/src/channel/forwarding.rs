@@ -372,7 +372,15 @@ impl ChannelTask {
 
     /// Builds a minimum-value HTLC that nobody can claim.
     pub(super) fn build_probe(&self) -> Option<Offer> {
-        let cltv_expiry = self.node.follower.get_height()? + PROBE_EXPIRY_BLOCKS;
+        // The other half of the limit is for voters whose ledger views lag.
+        let max_distance_blocks = self
+            .node
+            .client
+            .get_settings()
+            .limits
+            .max_expiry_distance_blocks;
+        let cltv_expiry =
+            self.node.follower.get_height()? + PROBE_EXPIRY_BLOCKS.min(max_distance_blocks / 2);
         let mut shared = self.handle.shared.lock();
         let ticket = shared.next_ticket;
         shared.next_ticket += 1;

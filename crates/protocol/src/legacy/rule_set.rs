@@ -9,6 +9,8 @@ use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step, Transit
 pub enum RuleSet {
     /// The rules for every new vote.
     Current,
+    /// Gives the same states, without the checks that format 4 lacked or made on a smaller total.
+    Format4,
     /// Without `peak_fee_exposure_sat`, and without the checks of fees and of opening terms that
     /// formats 1 and 2 lacked. It also allows [`crate::Operation::UpdateLegacyAllowances`] of format 3.
     Format2,
@@ -16,7 +18,7 @@ pub enum RuleSet {
 
 impl RuleSet {
     /// For a step that is certified, or that a voter has stored as pending.
-    pub const STORED: &[Self] = &[Self::Current, Self::Format2];
+    pub const STORED: &[Self] = &[Self::Current, Self::Format4, Self::Format2];
 }
 
 impl Transition {

@@ -181,8 +181,16 @@ impl ChannelClaims {
             "a commitment of this channel",
             format_args!("transaction {txid}"),
         )?;
+        let format = channel.parameters().format;
         for input in &self.inputs {
             Rule::ClaimDestination.require_equal("input txid", input.outpoint.txid, txid)?;
+            let claim = &input.claim;
+            Rule::ClaimDestination.require(
+                !claim.is_anchor()
+                    || *claim == Claim::from_anchor(format, claim.get_commitment_owner()),
+                format_args!("an anchor of {format}"),
+                format_args!("another kind at input {}", input.outpoint),
+            )?;
         }
         if self
             .inputs
@@ -191,11 +199,8 @@ impl ChannelClaims {
         {
             let anchors = (commitment.output.iter())
                 .filter(|output| output.script_pubkey == *get_shared_anchor_script());
-            let format = channel.parameters().format;
             Rule::ClaimDestination.require(
-                Claim::from_anchor(format, Side::Local) == Claim::SharedAnchor
-                    && anchors.count() == 1
-                    && self.is_shared_anchor_spend(),
+                anchors.count() == 1 && self.is_shared_anchor_spend(),
                 "only the one shared anchor of a zero-fee commitment",
                 format_args!("other inputs, or transaction {txid} of {format}"),
             )?;

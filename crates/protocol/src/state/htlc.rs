@@ -142,6 +142,11 @@ impl LiveHtlc {
         self.htlc.offerer == Side::Local && self.stage == Stage::Proposed
     }
 
+    /// Tells whether this is an offered HTLC with [`Backing::Probe`].
+    pub fn is_probe(&self) -> bool {
+        matches!(self.get_backing(), Some((_, Backing::Probe)))
+    }
+
     /// Tells whether the HTLC has a settlement, at any stage.
     pub fn is_fulfilled(&self) -> bool {
         matches!(self.removal, Some((Outcome::Fulfilled(_), _)))

@@ -57,7 +57,7 @@ impl Draft<'_> {
             }
         }
         match self.rules {
-            RuleSet::Current => record_fee_exposure(channel, self.limits),
+            RuleSet::Current | RuleSet::Format4 => record_fee_exposure(channel, self.limits),
             RuleSet::Format2 => Ok(()),
         }
     }

@@ -6,7 +6,7 @@
 use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, is_htlc_trimmed};
 
 use super::updates::check_dust_exposure;
-use crate::{Channel, Generation, Limits, LiveHtlc, Rule, Stage, Violation};
+use crate::{Channel, Generation, Limits, LiveHtlc, Rule, Slot, Stage, Violation};
 
 /// The minimum relay feerate of 1 sat/vB, rounded up.
 const MIN_RELAY_FEERATE_PER_KW: u32 = 253;
@@ -136,13 +136,16 @@ pub(super) fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(
 impl Channel {
     /// Bounds what a close can leave to the miners if we accept the incoming `htlc` as a payment, which
     /// has no route and so no vote.
-    pub fn check_incoming_exposure(&self, limits: &Limits, htlc: &Htlc) -> Result<(), Violation> {
+    pub fn check_incoming_exposure(
+        &self,
+        slot: Slot,
+        limits: &Limits,
+        htlc: &Htlc,
+    ) -> Result<(), Violation> {
         if (self.find_htlc(Side::Remote, htlc.id)).is_some_and(|live| self.is_dust(live)) {
             // Later HTLCs do not count, so that the first ones of a batch are accepted.
-            check_dust_exposure(self, limits, |live| {
-                live.htlc.offerer == Side::Remote
-                    && live.htlc.id <= htlc.id
-                    && (live.removal.is_none() || live.is_fulfilled())
+            check_dust_exposure(slot, self, limits, |live| {
+                live.htlc.id <= htlc.id && live.removal.is_none()
             })?;
         }
         check_fee_exposure(self, limits)

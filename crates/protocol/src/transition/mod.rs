@@ -98,7 +98,8 @@ impl Transition {
         )
     }
 
-    pub(crate) fn compute_under(
+    /// [`Self::compute`] under `rules`.
+    pub fn compute_under(
         cluster: &Cluster,
         settings: &Settings,
         slot: Slot,

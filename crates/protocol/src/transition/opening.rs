@@ -152,7 +152,7 @@ impl Draft<'_> {
             revoked_after_signing: false,
             extension: ChannelExtension {
                 has_funding_timelock: opening.funder == Side::Local
-                    && self.rules == RuleSet::Current,
+                    && self.rules != RuleSet::Format2,
                 ..Default::default()
             },
         });

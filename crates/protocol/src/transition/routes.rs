@@ -9,7 +9,7 @@ use lnquorum_channel::Side;
 
 use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
-use super::{Draft, LinkCheck, get_channel, refuse_order};
+use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
     Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, PAYMENT_SLOT, PaymentEntry,
     PaymentTable, Refusal, Route, Rule, Ticket, Violation,
@@ -44,11 +44,12 @@ impl Draft<'_> {
             self.limits.min_expiry_gap_blocks.into(),
         )?;
         live.link = HtlcRouting::Incoming(Some(route));
-        if channel
-            .find_htlc(Side::Remote, htlc_id)
-            .is_some_and(|live| channel.is_dust(live))
+        if self.rules == RuleSet::Current
+            && channel
+                .find_htlc(Side::Remote, htlc_id)
+                .is_some_and(|live| channel.is_dust(live))
         {
-            check_dust_exposure(channel, self.limits, |live| live.get_route().is_some())?;
+            check_dust_exposure(self.parent.slot, channel, self.limits, |_| false)?;
         }
         check_fee_exposure(channel, self.limits)
     }

@@ -1,13 +1,13 @@
 //! BOLT 2 updates, and the limits on the commitment that they produce.
 
 use bitcoin::absolute::LOCK_TIME_THRESHOLD;
-use lnquorum_channel::{Htlc, Side, compute_payment_hash};
+use lnquorum_channel::{Htlc, Side, compute_payment_hash, is_htlc_trimmed};
 
 use super::fees::{check_broadcastable, check_fee_update, check_feerate, check_funder_balance};
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
     Backing, Channel, Fulfillment, Generation, HtlcRouting, Limits, LiveHtlc, Outcome,
-    PROBE_PAYMENT_HASH, Route, Rule, Stage, Ticket, Update, Violation,
+    PROBE_PAYMENT_HASH, Route, Rule, Slot, Stage, Ticket, Update, Violation,
 };
 
 /// The most used, released and fulfilled tickets that a state lists when another one is taken.
@@ -15,6 +15,9 @@ const MAX_LISTED_TICKET_COUNT: usize = 4096;
 
 /// The most fee updates that are in flight.
 const MAX_FEE_UPDATE_COUNT: usize = 64;
+
+/// The most probes that one commitment has.
+const MAX_PROBE_COUNT: usize = 2;
 
 impl Draft<'_> {
     /// Adds the new `updates` of `sender` to the other party's newest commitment.
@@ -24,6 +27,7 @@ impl Draft<'_> {
         updates: &[Update<F>],
         build_link: impl Fn(F) -> HtlcRouting,
     ) -> Result<(), Violation> {
+        let previous_htlc_count = get_channel(&mut self.state)?.htlcs.len();
         for update in updates {
             match *update {
                 Update::Add {
@@ -79,15 +83,10 @@ impl Draft<'_> {
             .any(|update| matches!(update, Update::Add { .. }))
         {
             check_htlc_limits(channel, sender)?;
-            if sender == Side::Local
-                && channel
-                    .htlcs
-                    .iter()
-                    .any(|live| live.is_newly_offered() && channel.is_dust(live))
-            {
-                check_dust_exposure(channel, self.limits, |live| {
-                    live.htlc.offerer == Side::Local
-                })?;
+            let mut offers = (channel.htlcs[previous_htlc_count..].iter())
+                .filter(|live| live.is_newly_offered() && !live.is_probe());
+            if self.rules == RuleSet::Current && offers.any(|live| channel.is_dust(live)) {
+                check_dust_exposure(self.parent.slot, channel, self.limits, |_| false)?;
             }
         }
         if self.rules == RuleSet::Format2 {
@@ -157,7 +156,18 @@ impl Draft<'_> {
                         .iter()
                         .filter(|live| matches!(live.get_backing(), Some((_, Backing::Probe))))
                         .count();
-                    Rule::ForwardBacking.require_at_most("other live probes", probe_count, 1)?;
+                    Rule::ForwardBacking.require_at_most(
+                        "other live probes",
+                        probe_count,
+                        MAX_PROBE_COUNT - 1,
+                    )?;
+                    let has_output = [Side::Local, Side::Remote].into_iter().any(|owner| {
+                        let dust_limit_sat = channel.parameters().get_config(owner).dust_limit_sat;
+                        !is_htlc_trimmed(htlc.amount_msat, dust_limit_sat)
+                    });
+                    if has_output && self.rules == RuleSet::Current {
+                        (self.effects.link_checks).push(LinkCheck::ProbeExpiry(htlc.cltv_expiry));
+                    }
                 }
             }
         }
@@ -227,20 +237,47 @@ pub(super) fn take_ticket(channel: &mut Channel, ticket: Ticket) -> Result<(), V
     Rule::HtlcLimits.require_at_most("listed tickets", listed_count, MAX_LISTED_TICKET_COUNT)
 }
 
-/// Bounds the total of the selected HTLCs that have no output on one of the two commitments.
+/// Bounds what one close loses to HTLCs that have no output on one of the two commitments: those that
+/// we offered, and the incoming ones that are routed, fulfilled or selected by `is_selected`. A replaced
+/// version can still confirm, so its HTLCs count too. A forward from `slot` to itself counts once.
+///
+/// This limit never refuses a probe, so the total always includes [`MAX_PROBE_COUNT`] of them.
 pub(crate) fn check_dust_exposure(
+    slot: Slot,
     channel: &Channel,
     limits: &Limits,
     is_selected: impl Fn(&LiveHtlc) -> bool,
 ) -> Result<(), Violation> {
-    let selected = channel
-        .htlcs
-        .iter()
-        .filter(|live| is_selected(live) && channel.is_dust(live));
-    let exposure_msat: u64 = selected.map(|live| live.htlc.amount_msat).sum();
+    let trimmed =
+        (channel.htlcs.iter().chain(&channel.replaced_htlcs)).filter(|live| channel.is_dust(live));
+    let incoming = trimmed.clone().filter(|live| {
+        live.htlc.offerer == Side::Remote
+            && (live.get_route().is_some() || live.is_fulfilled() || is_selected(live))
+    });
+    let offered = trimmed.filter(|live| match live.get_backing() {
+        Some((ticket, Backing::Forward(source))) if source.slot == slot => {
+            let mut routes = incoming
+                .clone()
+                .filter(|live| live.htlc.id == source.htlc_id)
+                .filter_map(LiveHtlc::get_route);
+            !routes.any(|route| route.slot == slot && route.ticket == ticket)
+        }
+        Some((_, backing)) => backing != Backing::Probe,
+        None => false,
+    });
+    let exposure_msat: u64 = (offered.chain(incoming.clone()))
+        .map(|live| live.htlc.amount_msat)
+        .sum();
+    let parameters = channel.parameters();
+    let (local, remote) = (parameters.local_config, parameters.remote_config);
+    let dust_limit_sat = local.dust_limit_sat.max(remote.dust_limit_sat);
+    let probes_sat = match is_htlc_trimmed(remote.htlc_minimum_msat, dust_limit_sat) {
+        true => MAX_PROBE_COUNT as u64 * remote.htlc_minimum_msat / 1000,
+        false => 0,
+    };
     Rule::DustExposure.require_at_most(
         "dust exposure in sat",
-        exposure_msat.div_ceil(1000),
+        exposure_msat.div_ceil(1000) + probes_sat,
         limits.max_dust_exposure_sat,
     )
 }

@@ -134,8 +134,11 @@ impl Voter {
                 check_funding(channel, validation_context)?;
                 // A revoked commitment of the peer could leave the returned amount to the miners.
                 if is_return {
-                    channel
-                        .check_incoming_exposure(&validation_context.settings.limits, &live.htlc)?;
+                    channel.check_incoming_exposure(
+                        transition.header.slot,
+                        &validation_context.settings.limits,
+                        &live.htlc,
+                    )?;
                 }
                 Ok::<_, Refusal>(validation_context.get_allowance_table())
             }) else {

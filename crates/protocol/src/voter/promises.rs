@@ -32,7 +32,7 @@ pub(super) enum VoteAuthority {
     Owner,
     /// A verified decision.
     Decision,
-    /// The voter is locked on a step that only format 2 allowed. It adopts no such lock from a
+    /// The voter is locked on a step that only an earlier format allowed. It adopts no such lock from a
     /// report, so the vote repeats one that it was free to give.
     Format2Lock,
 }
@@ -149,10 +149,10 @@ impl Voter {
             return Ok(VoteAuthority::Decision);
         }
         let is_locked = self.records.lock().is_locked_on(&step.header);
-        let is_format_2 = is_locked
+        let is_earlier_format = is_locked
             && (self.compute_transition(step, self.get_certified(step.header.slot).as_deref()))
-                .is_ok_and(|transition| transition.rules == RuleSet::Format2);
-        Ok(match is_format_2 {
+                .is_ok_and(|transition| transition.rules != RuleSet::Current);
+        Ok(match is_earlier_format {
             true => VoteAuthority::Format2Lock,
             false => VoteAuthority::Owner,
         })

@@ -109,8 +109,8 @@ impl Voter {
         Ok(Reply::from_vote(digest, Response::StepCheck))
     }
 
-    /// Applies `step`, and checks the offer `statements` that it needs. For a step that only format 2
-    /// allowed, they can instead be K votes on it: an honest voter has then stored and checked it.
+    /// Applies `step`, and checks the offer `statements` that it needs. For a step that only an earlier
+    /// format allowed, they can instead be K votes on it: an honest voter has then stored and checked it.
     fn apply_proposed_step(
         &self,
         step: &Step,
@@ -125,7 +125,7 @@ impl Voter {
                 .is_ok()
         };
         match self.compute_transition(step, parent) {
-            Ok(transition) if transition.rules == RuleSet::Format2 && has_votes() => Ok(transition),
+            Ok(transition) if transition.rules != RuleSet::Current && has_votes() => Ok(transition),
             Ok(transition) => {
                 if let Some(offer) = &transition.effects.checked_offer {
                     offer.verify(&self.cluster, statements)?;

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use lnquorum_channel::Claim;
 use lnquorum_crypto::PublicIdentity;
 
 use crate::spend::{Account, Purpose, SpendRequest};
@@ -49,12 +50,12 @@ impl WalletFees {
         if request.account != Account::Wallet || request.wallet_inputs.is_empty() {
             return Ok(());
         }
-        let htlc = claims.inputs.iter().find(|input| !input.claim.is_anchor());
+        let signed_input = (claims.inputs.iter()).find(|input| input.claim != Claim::SharedAnchor);
         self.watchtowers
             .entry(watchtower_key)
             .or_default()
             .charge_within(
-                (claims.slot, htlc.map(|input| input.outpoint.vout)),
+                (claims.slot, signed_input.map(|input| input.outpoint.vout)),
                 request.fee_sat.max(MIN_WATCHTOWER_CHARGE_SAT),
                 validation_context.now_s,
                 validation_context.settings.limits.daily_fee_limit_sat,
@@ -62,8 +63,9 @@ impl WalletFees {
     }
 }
 
-/// A channel, and the output index of an HTLC or `None` for our anchor. A channel has one confirmed
-/// commitment, so at most one transaction that spends this output pays its fee.
+/// A channel, and an output index or `None` for the commitment's only shared anchor. A channel has one
+/// confirmed commitment, so at most one transaction that spends this output pays its fee. A forged
+/// commitment can have any number of keyed anchors, so those count by their index.
 type CommitmentOutput = (Slot, Option<u32>);
 
 /// The Unix time of the last signature and the highest fee, for each output.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use lnquorum_crypto::{Digest, GroupKeys, IdentityKey};
 use lnquorum_protocol::{
     Certificate, CertifiedState, Cluster, CoordinatorSignature, Missing, Operation, OutputRequest,
-    RecoveryPlan, Refusal, Request, Reservation, Response, Settings, SignedStep, Slot, SlotState,
-    SlotStatement, StateSource, Statement, Step, StepDecision, StepHeader, StepVote, Transition,
-    Vote, VoterIndex, hash_operations,
+    RecoveryPlan, Refusal, Request, Reservation, Response, RuleSet, Settings, SignedStep, Slot,
+    SlotState, SlotStatement, StateSource, Statement, Step, StepDecision, StepHeader, StepVote,
+    Transition, Vote, VoterIndex, hash_operations,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -207,10 +207,26 @@ impl Coordinator {
     /// Signs a step on the known state of `slot`. A step that breaks a rule names a zero state
     /// digest, so that it can still be proposed and the voters' own refusal observed.
     pub fn prepare_step(&self, slot: Slot, operations: Vec<Operation>) -> PreparedStep {
+        self.prepare_step_under(slot, operations, RuleSet::Current)
+    }
+
+    /// [`Self::prepare_step`] under `rules`.
+    pub fn prepare_step_under(
+        &self,
+        slot: Slot,
+        operations: Vec<Operation>,
+        rules: RuleSet,
+    ) -> PreparedStep {
         let parent = self.certified.get(&slot);
         let parent = parent.map(|parent| (&*parent.state, parent.certificate.header.state));
-        let transition =
-            Transition::compute(&self.cluster, &self.settings, slot, parent, &operations);
+        let transition = Transition::compute_under(
+            &self.cluster,
+            &self.settings,
+            slot,
+            parent,
+            &operations,
+            rules,
+        );
         let header = match &transition {
             Ok(transition) => transition.header,
             Err(_) => StepHeader {

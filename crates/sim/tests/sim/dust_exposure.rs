@@ -1,0 +1,109 @@
+//! The rule `dust_exposure` has one total for each channel, and stalls none.
+
+use std::sync::Arc;
+
+use lnquorum_protocol::{
+    Backing, LocalUpdate, Operation, PROBE_PAYMENT_HASH, Route, Rule, RuleSet, Source, Update,
+};
+use lnquorum_testkit::script::{
+    ChannelOptions, Coordinator, InProcessCluster, ScriptedChannel, build_add,
+};
+
+use crate::offer_statements::start_cluster;
+
+/// 25 such HTLCs fit the default limit.
+const AMOUNT_MSAT: u64 = 999_000;
+
+/// Opens slot 1 with 26 incoming HTLCs, of which only HTLC 0 has an output, and routes the first
+/// `route_count` to the same channel.
+fn open_with_routes(
+    cluster: &InProcessCluster,
+    node: &mut Coordinator,
+    route_count: u64,
+) -> ScriptedChannel {
+    let mut terms = ChannelOptions::default().with_zero_fee();
+    (terms.config.dust_limit_sat, terms.config.htlc_minimum_msat) = (1_000, AMOUNT_MSAT);
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let mut channel = ScriptedChannel::open(node, 1, terms, fund).unwrap();
+    cluster.ledger.mine(3);
+    let additions = (0..26).map(|htlc_id| {
+        build_add(
+            htlc_id,
+            AMOUNT_MSAT + 1000 * u64::from(htlc_id == 0),
+            400,
+            (),
+        )
+    });
+    channel.receive_updates(node, additions.collect()).unwrap();
+    node.submit(1, (0..route_count).map(build_route).collect())
+        .unwrap();
+    channel
+}
+
+fn build_route(htlc_id: u64) -> Operation {
+    let route = Route {
+        slot: 1,
+        ticket: htlc_id,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: 300,
+    };
+    Operation::RouteHtlc { htlc_id, route }
+}
+
+fn build_forward(htlc_id: u64) -> LocalUpdate {
+    let backing = Backing::Forward(Source { slot: 1, htlc_id });
+    build_add(htlc_id, AMOUNT_MSAT, 300, (htlc_id, backing))
+}
+
+fn build_probe(ticket: u64) -> LocalUpdate {
+    Update::Add {
+        amount_msat: AMOUNT_MSAT,
+        payment_hash: PROBE_PAYMENT_HASH,
+        cltv_expiry: 300,
+        funding: (ticket, Backing::Probe),
+    }
+}
+
+#[test]
+fn routes_offers_replaced_offers_and_two_probes_share_the_limit() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let mut channel = open_with_routes(&cluster, node, 23);
+    channel.sign_remote(node, vec![build_forward(0)]).unwrap();
+    let replacement = Operation::SignRemote {
+        number: 2,
+        updates: vec![build_probe(100), build_probe(101)],
+        dropped_htlc_ids: vec![0],
+    };
+    node.submit(1, vec![replacement]).unwrap();
+    channel.send_signatures(node).unwrap();
+    let error = node.submit(1, vec![build_route(23)]).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::DustExposure));
+}
+
+#[test]
+fn channel_of_format_4_above_the_limit_advances() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let mut channel = open_with_routes(&cluster, node, 24);
+    let operation = channel.build_sign_remote(node, vec![build_forward(0)]);
+    let mut step = node.prepare_step_under(1, vec![operation.unwrap()], RuleSet::Format4);
+    assert!(node.collect_votes(&step).votes.is_empty());
+
+    // K voters had the step pending at the upgrade.
+    let votes = cluster.forge_votes(&step).unwrap().votes.into_values();
+    step.statements = Arc::new(votes.take(3).map(|vote| vote.vote).collect());
+    let ballot = node.collect_votes(&step);
+    let certified = node.certify_step(&step, &ballot).unwrap();
+    node.deliver_certificate(&certified);
+
+    let replacement = Operation::SignRemote {
+        number: 2,
+        updates: vec![build_probe(100)],
+        dropped_htlc_ids: vec![0],
+    };
+    node.submit(1, vec![replacement]).unwrap();
+    channel.send_signatures(node).unwrap();
+    channel.settle(node).unwrap();
+    (channel.send_updates(node, vec![Update::Fail { htlc_id: 25 }])).unwrap();
+}

@@ -74,6 +74,9 @@ pub(crate) struct Shared {
     pub fence: Fence,
     shutdown: CancellationToken,
     tasks: TaskTracker,
+    /// The parent of `shutdown`. The log writer stops last, so that it writes the other tasks' results.
+    writer_shutdown: CancellationToken,
+    writer_task: TaskTracker,
     /// The runtime that started the client.
     runtime: Handle,
     io_runtime: Option<IoRuntime>,
@@ -124,8 +127,10 @@ impl Client {
                 availability: watch::Sender::new(false),
                 recovered: CancellationToken::new(),
                 fence,
-                shutdown,
+                shutdown: shutdown.child_token(),
                 tasks: TaskTracker::new(),
+                writer_shutdown: shutdown,
+                writer_task: TaskTracker::new(),
                 runtime: Handle::current(),
                 io_runtime,
                 rng: Mutex::new(StdRng::from_seed(options.rng_seed)),
@@ -134,7 +139,9 @@ impl Client {
         };
         if let Some(log) = log {
             client.load_log(&*log).await?;
-            client.spawn_io(|client| client.run_log_writer(log, log_receiver));
+            let writer = client.clone_for_task().run_log_writer(log, log_receiver);
+            let writer = (client.shared.writer_shutdown.clone()).run_until_cancelled_owned(writer);
+            (client.shared.writer_task).spawn_on(writer, client.get_io_runtime());
             client.spawn(|client| client.run_fence(confirmation_requests));
             client.spawn(Self::run_takeover);
             client.spawn(async |client| {
@@ -156,8 +163,11 @@ impl Client {
         self.shared.recovered.cancelled().await;
     }
 
-    /// Writes the certified states to the log, then stops all tasks and closes all links.
+    /// Stops all tasks, then writes the certified states to the log and closes all links.
     pub async fn shut_down(&self) {
+        self.shared.shutdown.cancel();
+        self.shared.tasks.close();
+        self.shared.tasks.wait().await;
         let table_slot = self.get_settings().limits.allowance_slot;
         if self.get_state(table_slot).is_some() {
             self.schedule_checkpoint(table_slot);
@@ -165,9 +175,9 @@ impl Client {
         if let Err(error) = self.flush_log().await {
             tracing::warn!("cannot write the certified states at shutdown: {error}");
         }
-        self.shared.shutdown.cancel();
-        self.shared.tasks.close();
-        self.shared.tasks.wait().await;
+        self.shared.writer_shutdown.cancel();
+        self.shared.writer_task.close();
+        self.shared.writer_task.wait().await;
         self.shared
             .links
             .iter()
@@ -250,8 +260,12 @@ impl Client {
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        self.spawn_on(self.get_io_runtime(), build_task)
+    }
+
+    fn get_io_runtime(&self) -> &Handle {
         let io_runtime = self.shared.io_runtime.as_ref().map(IoRuntime::handle);
-        self.spawn_on(io_runtime.unwrap_or(&self.shared.runtime), build_task)
+        io_runtime.unwrap_or(&self.shared.runtime)
     }
 
     fn spawn_on<F>(

@@ -41,6 +41,8 @@ pub enum Urgency {
     Immediate,
     /// A commit, but nothing waits for it.
     Acknowledgement,
+    /// Like [`Self::Acknowledgement`], for a request that ends no step.
+    Background,
     /// No commit, because it depends on no record, and nothing waits for it yet.
     Prefetch,
 }
@@ -93,6 +95,7 @@ impl Urgency {
             Request::GetTermPoints(_) => Self::Prefetch,
             _ if !request.depends_on_records() => return None,
             Request::Propose { .. } => Self::Vote,
+            Request::RecordOfferStatements { .. } => Self::Background,
             Request::Commit(_) | Request::Apply { .. } if reply.get_missing_slot().is_none() => {
                 Self::Acknowledgement
             }
@@ -229,6 +232,7 @@ impl CommitRateLimit {
                 self.window_step_count += 1;
                 now + ACKNOWLEDGEMENT_DELAY
             }
+            Urgency::Background => now + ACKNOWLEDGEMENT_DELAY,
             Urgency::Prefetch => now + PREFETCH_DELAY,
         }
     }

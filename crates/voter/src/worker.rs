@@ -32,7 +32,7 @@ pub(crate) fn is_bulk_request(request: &Request) -> bool {
 /// commitment, and makes none.
 pub(crate) fn is_short_job(job: &Job, is_device: bool) -> bool {
     match job.request {
-        Request::Commit(_) | Request::Apply { .. } => true,
+        Request::Commit(_) | Request::Apply { .. } | Request::RecordOfferStatements { .. } => true,
         Request::Propose { .. } => !is_device,
         _ => false,
     }

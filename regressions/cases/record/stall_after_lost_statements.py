@@ -11,8 +11,6 @@ from proxied_deployment import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got outcome None"
-
 
 def check_settlement(is_control):
     cluster = Cluster()

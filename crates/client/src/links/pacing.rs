@@ -70,7 +70,10 @@ impl RequestPacer {
 
 fn compute_due_time(batch: &[(u64, Request)], next_frame_at: Instant, now: Instant) -> Instant {
     let is_certificate = |(_, request): &(u64, Request)| {
-        matches!(request, Request::Commit(_) | Request::Apply { .. })
+        matches!(
+            request,
+            Request::Commit(_) | Request::Apply { .. } | Request::RecordOfferStatements { .. }
+        )
     };
     match batch.iter().all(is_certificate) {
         true => now + CERTIFICATE_DELAY,

@@ -57,6 +57,7 @@ pub struct Host {
     pub round_trip: Duration,
     pub hook: Option<Hook>,
     pub drops_requests: bool,
+    pub drops_statement_copies: bool,
     /// The requests for signature shares that the voter has received.
     pub signing_count: usize,
 }
@@ -92,7 +93,8 @@ impl Host {
         (sender, connection_epoch): (PublicIdentity, &ConnectionEpoch),
         ledger: &TestLedger,
     ) -> Option<Response> {
-        if self.drops_requests {
+        let is_statement_copy = matches!(request, Request::RecordOfferStatements { .. });
+        if self.drops_requests || (self.drops_statement_copies && is_statement_copy) {
             return None;
         }
         self.signing_count += usize::from(match &request {
@@ -188,6 +190,7 @@ impl TestCluster {
                 round_trip: Duration::from_millis(10 + 5 * u64::from(voter)),
                 hook: None,
                 drops_requests: false,
+                drops_statement_copies: false,
                 signing_count: 0,
             };
             host.voter.load_record(&value).unwrap();

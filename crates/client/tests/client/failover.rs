@@ -494,10 +494,14 @@ async fn device_that_has_a_certificate_which_the_successor_lacks_is_not_faulty()
     channel.client.shut_down().await;
     assert!(cluster.get_sequence(0, channel.slot) > cluster.get_sequence(1, channel.slot));
     set_reachable(&cluster, &[0, 1, 2, 3, 4, 5, 6]);
-    cluster.set_hook(0, |request, response| {
-        (!matches!(request, Request::GetReport(_) | Request::PromiseStep { .. }))
-            .then_some(response)
-    });
+    for voter in 0..7 {
+        cluster.set_hook(voter, move |request, response| match request {
+            Request::GetReport(_) | Request::PromiseStep { .. } if voter == 0 => None,
+            // As after an upgrade, the successor must have the commitment signed again.
+            Request::GetOfferStatements(_) => Some(Response::OfferStatements(Vec::new())),
+            _ => Some(response),
+        });
+    }
     let signing_count = cluster.lock_host(0).signing_count;
     let client = cluster.start_node(&Arc::default()).await;
     assert_eq!(

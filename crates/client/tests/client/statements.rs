@@ -62,6 +62,43 @@ async fn statements_survive_a_restart_after_which_the_sign_checks_fail() {
         .await;
 }
 
+/// No voter gets the other signers' statements.
+#[tokio::test(start_paused = true)]
+async fn restarted_signers_repeat_their_statements_although_the_sign_checks_fail() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    (0..7).for_each(|voter| cluster.lock_host(voter).drops_statement_copies = true);
+    offer_htlc(&channel).await;
+    channel.client.shut_down().await;
+    (0..7).for_each(|voter| cluster.crash_voter(voter, true));
+    suspend_cluster(&cluster);
+    let client = cluster.start_node(&Arc::default()).await;
+    TestChannel { client, ..channel }
+        .store_secret_and_hold()
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_survive_the_loss_of_the_log_with_a_wiped_and_a_lying_signer() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    (0..5).for_each(|device| cluster.lock_host(device).signing_count = 0);
+    offer_htlc(&channel).await;
+    sleep(Duration::from_millis(100)).await;
+    channel.client.shut_down().await;
+    let mut signers = (0..5).filter(|&device| cluster.lock_host(device).signing_count > 0);
+    cluster.crash_voter(signers.next().unwrap(), false);
+    cluster.set_hook(signers.next().unwrap(), |_, mut response| {
+        if let Response::OfferStatements(votes) = &mut response {
+            votes[0].attestation.signature.0[0] ^= 1;
+        }
+        Some(response)
+    });
+    suspend_cluster(&cluster);
+    let client = cluster.start_node(&Arc::default()).await;
+    TestChannel { client, ..channel }
+        .store_secret_and_hold()
+        .await;
+}
+
 /// With its log, the node has the statements that were logged with the step. Without, the voters
 /// that have validated the step vote again.
 #[tokio::test(start_paused = true)]

@@ -4,12 +4,13 @@ use lnquorum_channel::Side;
 use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SignatureTemplate, SigningJob};
 use rayon::prelude::*;
 
+use super::offers::OfferEvidence;
 use super::{Context, Reply, Voter};
 use crate::settings_version::{check_funded_terms, check_settings_versions};
 use crate::spend::Purpose;
 use crate::{
-    Charge, InvalidRequest, Missing, Refusal, Response, SigningPlan, SigningTarget, SlotState,
-    StateSource, run_sign_checks,
+    Charge, InvalidRequest, Missing, OfferStatement, Refusal, Response, SigningPlan, SigningTarget,
+    SlotState, StateSource, run_sign_checks,
 };
 
 /// Jobs that are worth a task of their own.
@@ -24,6 +25,8 @@ pub(super) struct AdmittedSigning {
     peer_nonce: PublicNonce,
     plan: SigningPlan,
     nonces: Vec<SecretNonce>,
+    /// The statement that accompanies the shares. It is recorded.
+    pub statement: Option<OfferStatement>,
 }
 
 impl Voter {
@@ -52,7 +55,7 @@ impl Voter {
                 }
                 let signing =
                     self.admit_checked_signing(state, number, peer_nonce, plan.clone(), context)?;
-                statement = state.build_offer_statement();
+                statement = signing.statement;
                 self.compute_shares(state, signing)
             }
             SigningTarget::Closing(closing) => {
@@ -130,7 +133,8 @@ impl Voter {
         self.admit_checked_signing(state, number, peer_nonce, plan, context)
     }
 
-    /// Runs the sign checks on the peer's commitment `number`, and takes the nonces.
+    /// Runs the sign checks on the peer's commitment `number`, takes the nonces, and records the
+    /// offer statement.
     fn admit_checked_signing(
         &self,
         state: &SlotState,
@@ -149,11 +153,16 @@ impl Voter {
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
+        let statement = state.build_offer_statement();
+        if let Some(statement) = statement {
+            (self.records.lock()).insert_offer(statement, OfferEvidence::OwnCheck);
+        }
         Ok(AdmittedSigning {
             number,
             peer_nonce,
             plan,
             nonces,
+            statement,
         })
     }
 

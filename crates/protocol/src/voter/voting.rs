@@ -159,13 +159,13 @@ impl Voter {
         let outputs = vote.outputs.map(|PlannedOutputs { terms, signing }| {
             let mut templates = Vec::new();
             let shares = signing.map(|signing| {
+                let signing = signing?;
+                let statement = signing.statement;
                 let shares;
-                (shares, templates) = self.compute_shares(&transition.state, signing?)?;
+                (shares, templates) = self.compute_shares(&transition.state, signing)?;
+                offer = statement;
                 Ok(shares)
             });
-            if matches!(shares, Some(Ok(_))) {
-                offer = transition.state.build_offer_statement();
-            }
             let outputs = encode_value(&StepOutputs {
                 terms,
                 shares,

@@ -7,8 +7,8 @@ use k256::elliptic_curve::ops::Reduce;
 use k256::{FieldBytes, Scalar};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce};
 use lnquorum_protocol::{
-    Act, Backing, Limits, Operation, Refusal, Request, Route, Rule, SignatureProof, SlotState,
-    Source,
+    Act, Backing, Limits, Operation, Refusal, Request, Response, Route, Rule, SignatureProof,
+    SlotState, Source,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
@@ -177,6 +177,31 @@ fn statements_of_witnesses_and_repeated_statements_do_not_count() {
     assert_refused(node, &step, |refusal| {
         matches!(refusal, Refusal::Invalid(_))
     });
+}
+
+#[test]
+fn voters_return_and_record_no_statement_on_an_unchecked_commitment() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let mut channel = offer_forward(&cluster, node);
+    suspend_htlcs(&cluster, node);
+    channel.send_signatures(node).unwrap_err();
+    let colluders = [0, 1].map(|voter| Arc::new(cluster.keys.create_colluder(voter).unwrap()));
+    node.colluders = colluders.into();
+    let votes = prepare_revocation(node, &channel).statements;
+    let statement = node.get_state(2).unwrap().build_offer_statement().unwrap();
+    for voter in 2..7 {
+        let votes = votes.clone();
+        let response = node.call(voter, Request::RecordOfferStatements { statement, votes });
+        assert!(
+            matches!(&response, Some(Response::Refused(refusal)) if is_proof_missing(refusal)),
+            "{response:?}"
+        );
+        assert_eq!(
+            node.call(voter, Request::GetOfferStatements(statement)),
+            Some(Response::OfferStatements(Vec::new()))
+        );
+    }
 }
 
 /// A step that format 2 left pending has a proof in its digest.

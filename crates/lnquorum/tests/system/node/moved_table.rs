@@ -154,7 +154,6 @@ async fn lost_statements_are_obtained_after_a_move() {
 }
 
 #[tokio::test]
-#[ignore = "known stall: no step raises the channel's settings_version"]
 async fn lost_statements_are_obtained_after_a_limit_is_tightened() {
     let fixture = Fixture::start().await;
     amend_after_ownership_step(fixture, "limits daily_write_off_limit_sat=5").await;

@@ -199,6 +199,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             StoredRecord::ApprovalOrders(_)
             | StoredRecord::Epoch(_)
             | StoredRecord::Promise(..)
+            | StoredRecord::Offers(..)
             | StoredRecord::LostState(_) => {}
         }
         Ok(())

@@ -1,0 +1,89 @@
+//! The evidence of passed sign checks, kept for a node process that lacks its own copy.
+//!
+//! A sign check can turn false before the peer's revocation is stored. An [`OfferStatement`] never
+//! expires, so returning it again gives the node nothing that it could not have kept.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::records::{RecordKey, Records};
+use super::{Reply, Voter};
+use crate::{OfferStatement, Refusal, Response, Slot, Vote};
+
+/// What a voter has on one version of the peer's commitment.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct OfferRecord {
+    statement: OfferStatement,
+    evidence: OfferEvidence,
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) enum OfferEvidence {
+    /// The commitment has passed this device's sign checks.
+    OwnCheck,
+    /// The verified signatures of K devices on the statement.
+    Votes(Vec<Vote>),
+}
+
+impl Records {
+    fn find_offer_evidence(&self, statement: &OfferStatement) -> Option<&OfferEvidence> {
+        let mut offers = self.offers.get(&statement.slot)?.iter();
+        Some(&offers.find(|offer| offer.statement == *statement)?.evidence)
+    }
+
+    /// Stores `evidence`, unless `statement` has K votes already. A slot has at most two records:
+    /// one for its certified state, and one for a pending step that signs the next commitment.
+    pub(super) fn insert_offer(&mut self, statement: OfferStatement, evidence: OfferEvidence) {
+        let known = self.find_offer_evidence(&statement);
+        if known == Some(&evidence) || matches!(known, Some(OfferEvidence::Votes(_))) {
+            return;
+        }
+        let offers = self.offers.entry(statement.slot).or_default();
+        offers.retain(|offer| offer.statement.number.abs_diff(statement.number) == 1);
+        offers.push(OfferRecord {
+            statement,
+            evidence,
+        });
+        self.dirty_keys.insert(RecordKey::Offers(statement.slot));
+        self.prune_offers(statement.slot);
+    }
+
+    /// Drops the records of the commitments that the peer has acknowledged in the certified state of
+    /// `slot`. To save a write, the stored value stays until the slot's next record replaces it.
+    pub(super) fn prune_offers(&mut self, slot: Slot) {
+        let certified = (self.slots.get(&slot)).and_then(|record| record.certified.as_ref());
+        if let Some(offers) = self.offers.get_mut(&slot)
+            && let Some(channel) = certified.and_then(|certified| certified.state.channel.as_ref())
+        {
+            offers.retain(|offer| offer.statement.number > channel.history.count);
+            if offers.is_empty() {
+                self.offers.remove(&slot);
+            }
+        }
+    }
+}
+
+impl Voter {
+    pub(super) fn record_offer_statements(
+        &self,
+        statement: OfferStatement,
+        votes: &[Vote],
+    ) -> Result<Response, Refusal> {
+        statement.verify(&self.cluster, votes)?;
+        (self.records.lock()).insert_offer(statement, OfferEvidence::Votes(votes.to_vec()));
+        Ok(Response::Recorded)
+    }
+
+    /// Returns the stored signatures on `statement`, without repeating any sign check.
+    pub(super) fn read_offer_statements(&self, statement: &OfferStatement) -> Reply {
+        let evidence = self.records.lock().find_offer_evidence(statement).cloned();
+        match evidence {
+            Some(OfferEvidence::Votes(votes)) => Response::OfferStatements(votes).into(),
+            Some(OfferEvidence::OwnCheck) => {
+                Reply::from_vote(self.cluster.hash_statement(statement), |vote| {
+                    Response::OfferStatements(vec![vote])
+                })
+            }
+            None => Response::OfferStatements(Vec::new()).into(),
+        }
+    }
+}

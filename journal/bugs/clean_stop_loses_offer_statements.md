@@ -1,0 +1,41 @@
+# Lost offer statements stalled a channel until it closed
+
+Also reported as `stall_after_lost_statements`.
+
+## How it showed
+
+A model-run test of the operator's tools stopped a node with SIGTERM under load, and raised the fee estimate. After the restart, 1 to 5 of 60
+channels logged `the channel cannot advance`, and were force closed at their HTLCs' deadlines. A model-run check of a load's record saw the same
+after a failover during a suspension.
+
+## Cause
+
+`StoreRemoteSecret` needs K devices' statements that the new HTLCs passed the sign checks. Without that rule, a peer acknowledges a commitment that
+was never signed, and a hostile node pays it the channel. Only the node kept the statements, and wrote them up to a second late. `Client::shut_down`
+flushed the log before it stopped the tasks that sign. A node without the statements had the commitment signed again, which repeats checks that can turn false.
+
+## Fix
+
+- A signer stores its statement in the sync that releases it, and returns it later without any check. A statement never expires, so a hostile
+  node gets nothing that it could not have kept.
+- The node copies all K statements to every voter, so that a failed, wiped or lying signer does not matter. No update waits for that.
+- `shut_down` stops the tasks first, and the log writer last.
+
+| Rejected | Why |
+|---|---|
+| Only a later flush | It does not help after a crash, or on a standby. |
+| Only the signers' records | One lying or lost signer leaves K-1 statements. |
+| Waiting for a quorum of copies before `commitment_signed` | Every offer would take a third round. It would close the remaining case: a crash within about 20 ms, a failed signer and a false check, all together. |
+| Accepting every commitment that is pending at an upgrade | A hostile node could certify an unchecked payment and wait for the upgrade. |
+| A step without effect that raises `settings_version` | It repairs one check of many. |
+
+## Cost
+
+Each commitment with new HTLCs adds one request and one small record for each voter, and a second record for each signer. The request shares the
+frame and the sync of the step's certificate under load.
+
+## Tests
+
+`lost_statements_are_obtained_after_a_limit_is_tightened`, `restarted_signers_repeat_their_statements_although_the_sign_checks_fail`,
+`statements_survive_the_loss_of_the_log_with_a_wiped_and_a_lying_signer`, `voters_return_and_record_no_statement_on_an_unchecked_commitment`,
+and both reports' cases in `regressions/`.

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::OnChainError;
+use crate::preemption::HolderCache;
 
 /// The most wallet inputs that selection gives one transaction.
 const MAX_SELECTED_COUNT: usize = 128;
@@ -48,6 +49,7 @@ pub(super) enum SpendingLimit {
 /// The outputs of one account that are not leased.
 pub(super) struct Coins {
     pub script: ScriptBuf,
+    pub holder_cache: HolderCache,
     follower: Follower,
     pool: Mutex<Pool>,
     /// Held while the pool is compared with the mempool.
@@ -107,6 +109,7 @@ impl Coins {
         };
         Arc::new(Self {
             script,
+            holder_cache: HolderCache::default(),
             follower,
             pool: Mutex::new(pool),
             sync_lock: tokio::sync::Mutex::default(),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 /// Within this distance of its deadline, a claim that misses a block is replaced.
 pub(super) const URGENT_BLOCKS: u32 = 12;
-const MIN_URGENT_FACTOR: f64 = 1.5;
+pub(super) const MIN_URGENT_FACTOR: f64 = 1.5;
 /// Bounds what a replacement pays above a feerate that was too low.
 const MAX_FACTOR: f64 = 4.0;
 /// The age at which an attempt is forgotten.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::escalation::{Escalation, FeeAttempts};
+use crate::preemption::BumpRequests;
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
@@ -22,6 +23,7 @@ pub(super) struct FeeEstimator {
     rpc: RpcClient,
     estimates: Mutex<HashMap<u32, (Instant, u32, FeeEstimate)>>,
     pub attempts: FeeAttempts,
+    pub bump_requests: BumpRequests,
 }
 
 impl FeeEstimator {
@@ -30,6 +32,7 @@ impl FeeEstimator {
             rpc,
             estimates: Mutex::default(),
             attempts: FeeAttempts::default(),
+            bump_requests: BumpRequests::default(),
         }
     }
 
@@ -89,8 +92,13 @@ pub(super) fn compute_max_replaceable_fee_sat(terms: &ClaimCosts) -> u64 {
 }
 
 /// Returns the lowest fee at which a claim of `weight` replaces `evicted`. It pays for all that it
-/// evicts, and exceeds the feerates of `evicted` and of its chunk.
-fn compute_eviction_fee_sat(evicted: &MempoolEntry, terms: &ClaimCosts, weight: u64) -> u64 {
+/// evicts, `evicted_sat`, and exceeds the feerates of `evicted` and of its chunk.
+fn compute_eviction_fee_sat(
+    evicted: &MempoolEntry,
+    evicted_sat: u64,
+    terms: &ClaimCosts,
+    weight: u64,
+) -> u64 {
     let scale_fee_sat = |(fee, size): (Amount, u64), new_size: u64| {
         fee.to_sat().saturating_mul(new_size).div_ceil(size.max(1))
     };
@@ -109,8 +117,7 @@ fn compute_eviction_fee_sat(evicted: &MempoolEntry, terms: &ClaimCosts, weight: 
     });
     let same_feerate_sat = scale_fee_sat((evicted.fees.base, evicted.vsize), weight.div_ceil(4));
     let increment_sat = compute_fee_sat(INCREMENTAL_FEERATE, weight + terms.parent_weight);
-    (evicted.fees.descendant.to_sat() + increment_sat)
-        .max(same_feerate_sat.max(chunk_fee_sat).saturating_add(1))
+    (evicted_sat + increment_sat).max(same_feerate_sat.max(chunk_fee_sat).saturating_add(1))
 }
 
 /// What a new transaction must pay.
@@ -120,6 +127,8 @@ pub(super) struct FeeTarget {
     escalation: Option<Escalation>,
     /// The mempool transaction that it evicts.
     evicted: Option<MempoolEntry>,
+    /// Another mempool transaction, whose fee inputs it takes.
+    preempted: Option<MempoolEntry>,
 }
 
 impl FeeTarget {
@@ -139,6 +148,7 @@ impl FeeTarget {
             estimate,
             escalation,
             evicted: original.copied(),
+            preempted: None,
         })
     }
 
@@ -146,6 +156,14 @@ impl FeeTarget {
     pub fn without_eviction(self) -> Self {
         Self {
             evicted: None,
+            ..self
+        }
+    }
+
+    /// Returns the target for a transaction that also replaces `holder`.
+    pub fn with_preemption(self, holder: MempoolEntry) -> Self {
+        Self {
+            preempted: Some(holder),
             ..self
         }
     }
@@ -174,9 +192,14 @@ impl FeeTarget {
         );
         let package_fee_sat = compute_fee_sat(feerate, weight)
             + compute_fee_sat(feerate, terms.parent_weight).saturating_sub(terms.parent_fee_sat);
-        let replacement_fee_sat = (self.evicted).map_or(0, |evicted| {
-            compute_eviction_fee_sat(&evicted, terms, weight)
-        });
+        let conflicts = self.evicted.iter().chain(&self.preempted);
+        let evicted_sat = (conflicts
+            .clone()
+            .map(|entry| entry.fees.descendant.to_sat()))
+        .sum();
+        let replacement_fee_sat = conflicts
+            .map(|entry| compute_eviction_fee_sat(entry, evicted_sat, terms, weight))
+            .fold(0, u64::max);
         (replacement_fee_sat <= terms.max_fee_sat)
             .then(|| package_fee_sat.clamp(replacement_fee_sat, terms.max_fee_sat))
     }

@@ -20,6 +20,7 @@ mod fees;
 mod funding;
 mod mempool;
 mod outputs;
+mod preemption;
 mod preimages;
 mod query;
 mod record;

@@ -13,8 +13,6 @@ from onchain_harness import NODE, PEER, open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 
-EXPECTED_FAILURE = r"got: the upstream peer timed it out"
-
 RESERVE_OUTPUT_COUNT = 8
 
 

@@ -12,8 +12,6 @@ from onchain_harness import NODE, PEER, WATCHTOWER_NAMES, open_channels, run_che
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 
-EXPECTED_FAILURE = r"got: the upstream peer timed it out"
-
 # Any address that is not the cluster's.
 EXTERNAL_ADDRESS = "bcrt1pgxsektq3j6k68kay3wd3p9yennlwqd04dht7t2wvtx3pgmx9rgssjtgwyx"
 # Each start of a watchtower selects a random order of equal outputs, so two orders differ in half of the attempts.

@@ -21,6 +21,7 @@ use crate::steps::proposer::Proposer;
 #[derive(Default)]
 pub(crate) struct SlotTable {
     entries: RwLock<BTreeMap<Slot, Arc<SlotEntry>>>,
+    funding_key_slots: RwLock<BTreeMap<[u8; 32], Slot>>,
     step_count: AtomicU64,
 }
 
@@ -142,6 +143,10 @@ impl SlotTable {
         let mut data = entry.data.lock();
         let step_count = certified.state.sequence + 1;
         let added_count = step_count.saturating_sub(data.get_step_count());
+        if data.certified.is_none() {
+            let state = &certified.state;
+            (self.funding_key_slots.write()).insert(state.get_x_only_funding_key(), state.slot);
+        }
         if added_count > 0 {
             self.step_count.fetch_add(added_count, Ordering::Relaxed);
             data.pending_steps
@@ -157,6 +162,10 @@ impl SlotTable {
 impl StateSource for SlotTable {
     fn get_certified(&self, slot: Slot) -> Option<Arc<CertifiedState>> {
         self.find_entry(slot)?.data.lock().certified.clone()
+    }
+
+    fn find_funding_key_slot(&self, funding_key: &[u8; 32]) -> Option<Slot> {
+        self.funding_key_slots.read().get(funding_key).copied()
     }
 }
 

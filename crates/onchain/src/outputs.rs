@@ -157,6 +157,17 @@ impl OutputScan<'_> {
                     OutputKind::ToRemote,
                     ClosingKind::Remote { .. } | ClosingKind::Revoked { .. },
                 ) => Some(Action::new(Claim::ToRemote, ClaimClass::Uncontested)),
+                // The peer has copied our payment basepoint, which an earlier format allowed.
+                (OutputKind::ToRemote, ClosingKind::Local(_))
+                    if output.script_pubkey
+                        == self
+                            .channel
+                            .setup
+                            .context
+                            .build_to_remote_script(Side::Remote) =>
+                {
+                    Some(Action::new(Claim::ToRemote, ClaimClass::Uncontested))
+                }
                 (OutputKind::Htlc(htlc), _) => {
                     htlc_index += 1;
                     self.plan_htlc(htlc, htlc_index - 1)

@@ -73,7 +73,9 @@ impl ChannelRecord {
     /// Lists the versions of our commitment `number` that a close can sign.
     pub(super) fn list_local_versions(&self, number: u64) -> impl Iterator<Item = LocalCommitment> {
         let decided = (self.ballot_versions.iter())
-            .filter(move |version| version.get_number() == number)
+            .filter(move |version| {
+                version.get_number() == number && number >= self.state.revoked_count
+            })
             .map(|version| version.commitment.clone());
         decided.chain(self.state.get_local_commitment(number))
     }

@@ -407,6 +407,8 @@ impl<'a> Pass<'a> {
             Some(closing) if !matches!(closing.kind, ClosingKind::Local(_)) => {
                 Closing::identify_local(record, &closing.transaction)?.or(Some(closing))
             }
+            // The peer's commitment may be the same transaction, and revoked since.
+            Some(_) if record.state.get_channel()?.check_distinct_keys().is_err() => None,
             cached => cached,
         };
         let closing = self.cache.closing.insert(

@@ -27,6 +27,7 @@ mod memory_budget;
 mod message;
 mod offer;
 mod overview;
+mod own_keys;
 mod point;
 mod quorum;
 mod refusal;

@@ -50,6 +50,7 @@ impl SlotState {
         peer_nonce: PublicNonce,
     ) -> Result<Vec<SigningJob>, Refusal> {
         let channel = self.get_channel()?;
+        channel.check_distinct_keys()?;
         let content = channel
             .get_remote_commitment(number)
             .filter(|_| number + 1 == channel.next_remote_number);
@@ -119,11 +120,16 @@ impl Closing {
             .output
             .iter()
             .filter(|output| output.script_pubkey == *wallet_script);
-        let lost_sat = (channel.local_balance_msat / 1000)
-            .saturating_sub(received.map(|output| output.value.to_sat()).sum());
-        let fee_limit_sat = proposal
-            .closer
-            .select(validation_context.settings.limits.max_closing_fee_sat, 0);
+        let max_fee_sat = validation_context.settings.limits.max_closing_fee_sat;
+        // An earlier format may have opened both ends of the channel. Both balances are then ours.
+        let (owned_sat, fee_limit_sat) = match validation_context.find_peer_slot(&state) {
+            Some(_) => (channel.parameters().funding_sat, max_fee_sat),
+            None => (
+                channel.local_balance_msat / 1000,
+                proposal.closer.select(max_fee_sat, 0),
+            ),
+        };
+        let lost_sat = owned_sat.saturating_sub(received.map(|output| output.value.to_sat()).sum());
         rule.require_at_most(
             "our fee in sat",
             lost_sat,

@@ -13,7 +13,6 @@ import gateway_channel
 from peer import KEY_NAMES, NODE, PEER, Peer
 from policy_harness import IS_CONTROL, capture_refusal, run_check, run_gateway_cluster
 
-EXPECTED_FAILURE = r"got: secret 0 is released, and our commitment 0 is on the ledger"
 
 FUNDING_SAT = 1_000_000
 

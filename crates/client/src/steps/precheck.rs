@@ -28,6 +28,10 @@ impl StateSource for StateOverlay<'_> {
             state: self.state.clone(),
         }))
     }
+
+    fn find_funding_key_slot(&self, funding_key: &[u8; 32]) -> Option<Slot> {
+        self.states.find_funding_key_slot(funding_key)
+    }
 }
 
 impl Client {

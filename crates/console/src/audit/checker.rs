@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lnquorum_crypto::{DeviceSet, GroupKeys, SignatureShare, Terms, Threshold};
-use lnquorum_protocol::{Cluster, Output};
+use lnquorum_protocol::{Channel, Cluster, Output};
 use rayon::prelude::*;
 
 use super::assembly::{SecretTarget, SignatureTarget};
@@ -75,6 +75,10 @@ impl Auditor {
             .map(|state| state.revoked_count)
             .max()
             .unwrap_or(0);
+        let channels = evidence.states.iter().flat_map(|state| &state.channel);
+        if let Some(number) = channels.filter_map(find_mirrored_number).max() {
+            report.add_finding(evidence.slot, number, FindingKind::MirroredCommitment);
+        }
         let mut numbers = BTreeSet::new();
         if self.colluder_sets.len() > 1 {
             numbers.extend([revoked_count, revoked_count.saturating_add(1)]);
@@ -202,6 +206,21 @@ impl Auditor {
             report.add_finding(evidence.slot, number, kind);
         }
     }
+}
+
+/// Returns the peer's highest commitment, if any of them can be the same transaction as ours. A
+/// commitment has a `to_remote` output, or one whose script depends on the revocation basepoint.
+fn find_mirrored_number(channel: &Channel) -> Option<u64> {
+    let (local, remote) = (
+        &channel.parameters().local_keys,
+        &channel.parameters().remote_keys,
+    );
+    let is_mirrored = local.payment_basepoint.to_x_only() == remote.payment_basepoint.to_x_only()
+        || local.revocation_basepoint == remote.revocation_basepoint;
+    channel
+        .next_remote_number
+        .checked_sub(1)
+        .filter(|_| is_mirrored)
 }
 
 fn get_number(output: &Output) -> u64 {

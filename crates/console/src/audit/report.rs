@@ -66,6 +66,12 @@ pub enum FindingKind {
         "the full secret can be assembled, and no quorum has revoked it (colluders: {colluders:?})"
     )]
     UnrevokedSecret { colluders: Vec<u8> },
+    /// An earlier release has signed for such a peer, outside the logs and the sign watermark.
+    /// `number` is the highest commitment of the peer.
+    #[error(
+        "the peer has copied our keys, so a signature on its commitments up to this one may also be valid for ours; close the channel"
+    )]
+    MirroredCommitment,
     /// The device broke its sign watermark.
     #[error("device{device} released terms after signing commitment {signed_number}")]
     ReleaseAfterSignature { device: u8, signed_number: u64 },

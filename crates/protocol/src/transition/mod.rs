@@ -225,6 +225,15 @@ impl Draft<'_> {
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
             Operation::AttachChecks(_) => {}
         }
+        // A channel that an earlier format opened with such keys can only close.
+        if self.rules == RuleSet::Current
+            && matches!(
+                operation,
+                Operation::Open(_) | Operation::SignRemote { .. } | Operation::RevokeLocal { .. }
+            )
+        {
+            get_channel(&mut self.state)?.check_distinct_keys()?;
+        }
         Ok(())
     }
 }

@@ -97,6 +97,7 @@ impl Draft<'_> {
         let format = CommitmentFormat::from_initial_feerate(opening.feerate_per_kw);
         // A stored step from before this limit must still replay.
         self.effects.link_checks.push(LinkCheck::Format(format));
+        self.effects.link_checks.push(LinkCheck::RemoteFundingKey);
         let parameters = ChannelParameters {
             format,
             local_keys: get_party_keys(&self.state.keys),

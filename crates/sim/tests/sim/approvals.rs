@@ -203,7 +203,7 @@ fn replaced_freeze_and_its_plan_are_refused_until_they_are_approved_again() {
 }
 
 /// Yields each stored value once, like a disk that fails after the states are archived.
-struct FailingReader(Mutex<Disk>);
+pub struct FailingReader(pub Mutex<Disk>);
 
 impl RecordReader for FailingReader {
     fn read_value(&self, key: &[u8]) -> Option<Vec<u8>> {

@@ -11,7 +11,7 @@ use crate::life_cycle::open_channel;
 const SLOT: u32 = 1;
 
 /// Runs a rotation that replaces no voter, and starts the next roster.
-fn refresh_keys(cluster: &mut InProcessCluster, node: &mut Coordinator) {
+pub fn refresh_keys(cluster: &mut InProcessCluster, node: &mut Coordinator) {
     let hosts = cluster.hosts.iter();
     let seals = Vec::from_iter(hosts.map(|host| host.lock().core.build_seal(&[]).unwrap()));
     let targets = (node.cluster).check_seals(&Vec::from_iter((0..).zip(&seals)));

@@ -354,6 +354,29 @@ impl Coordinator {
         Ok(certified.state.clone())
     }
 
+    /// Certifies a step under the rules of format 4 with the keys of `voters`, and gives the targets its state.
+    pub fn submit_format_4_step(
+        &mut self,
+        voters: &[Arc<Colluder>],
+        slot: Slot,
+        operations: Vec<Operation>,
+    ) -> Result<Arc<SlotState>, ScriptError> {
+        let (step, mut ballot) = (
+            self.prepare_step_under(slot, operations, RuleSet::Format4),
+            Ballot::default(),
+        );
+        for voter in voters {
+            ballot
+                .votes
+                .insert(voter.index, voter.vote_on_step(step.signed.step.header));
+        }
+        let certified = self.certify_step(&step, &ballot)?;
+        for voter in self.list_honest_targets() {
+            self.call(voter, Request::Adopt(certified.clone()));
+        }
+        Ok(certified.state.clone())
+    }
+
     /// Reserves `slot`. All N devices must be targets or colluders.
     pub fn reserve_slot(&mut self, slot: Slot) -> Result<Arc<SlotState>, ScriptError> {
         let mut share_points = Vec::new();

@@ -9,9 +9,9 @@ use lnquorum_crypto::{
 };
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Operation, Progress,
-    Proposal, RecordedVote, Reply, Request, Response, Roster, RuleSet, Settings, Slot,
-    StoredRecord, Vote, Voter, VoterIndex, VoterKeys,
+    Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Progress, Proposal,
+    RecordedVote, Reply, Request, Response, Roster, Settings, StoredRecord, Vote, Voter,
+    VoterIndex, VoterKeys,
 };
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -304,21 +304,6 @@ impl InProcessCluster {
             ballot.votes.insert(voter, vote);
         }
         Ok(ballot)
-    }
-
-    /// Certifies a step that only the rules of format 4 allow, and gives `node`'s targets its state.
-    pub fn certify_format_4_step(
-        &self,
-        node: &mut Coordinator,
-        slot: Slot,
-        operations: Vec<Operation>,
-    ) -> Result<(), ScriptError> {
-        let step = node.prepare_step_under(slot, operations, RuleSet::Format4);
-        let certified = node.certify_step(&step, &self.forge_votes(&step)?)?;
-        for voter in node.list_honest_targets() {
-            node.call(voter, Request::Adopt(certified.clone()));
-        }
-        Ok(())
     }
 
     /// Returns a coordinator with the node's key.

@@ -394,18 +394,20 @@ impl Coordinator {
                 _ => {}
             }
             if shares.len() >= signer_count {
-                let signature = session.combine_shares(
-                    &self.cluster.resolve_slot_keys(&state),
-                    &shares,
-                    &local.signatures.partial_signature,
-                )?;
-                return Ok(attach_funding_signature(
-                    &commitment.transaction,
-                    &signature.0,
-                ));
+                break;
             }
         }
-        Err(ScriptError::Refused(refusals))
+        let signature = session.combine_shares(
+            &self.cluster.resolve_slot_keys(&state),
+            shares
+                .get(..signer_count)
+                .ok_or(ScriptError::Refused(refusals))?,
+            &local.signatures.partial_signature,
+        )?;
+        Ok(attach_funding_signature(
+            &commitment.transaction,
+            &signature.0,
+        ))
     }
 
     /// Certifies and signs a close with our newest commitment in the known state of `slot`.

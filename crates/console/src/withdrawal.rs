@@ -105,6 +105,7 @@ impl WithdrawalOrder {
         self.distribute_amount_and_fees(&mut parts)?;
         Ok(Withdrawal {
             script_pubkey: self.script_pubkey.clone(),
+            lock_time: rand::random_range(Withdrawal::LOCK_TIMES),
             parts,
         })
     }

@@ -117,8 +117,11 @@ impl From<WithdrawalError> for CallError {
         let code = match error {
             WithdrawalError::Failed(error) => return error.into(),
             WithdrawalError::WrongAct => Code::InvalidArgument,
-            WithdrawalError::Incomplete { .. } | WithdrawalError::Reserved => Code::Unavailable,
-            WithdrawalError::Spent | WithdrawalError::Conflict(_) => Code::FailedPrecondition,
+            WithdrawalError::Incomplete { .. }
+            | WithdrawalError::PendingConflict(_)
+            | WithdrawalError::Unknown(_)
+            | WithdrawalError::Reserved => Code::Unavailable,
+            WithdrawalError::Expired | WithdrawalError::Conflict { .. } => Code::FailedPrecondition,
         };
         Self(Status::new(code, error.to_string()))
     }

@@ -19,6 +19,7 @@ mod replay;
 mod rescan;
 mod rpc;
 mod snapshot;
+mod spend_search;
 mod state;
 mod synchronizer;
 mod wallet_scan;

@@ -28,7 +28,11 @@ impl Wallet {
                 .await
                 .map(drop);
         }
-        self.restore_funding(plan);
+        if !self.lease_funding_inputs(plan) {
+            return Err(OnChainError::Unavailable(
+                "another transaction has reserved an input of the funding".into(),
+            ));
+        }
         let request = SpendRequest {
             purpose: Purpose::Funding(vec![slot]),
             wallet_inputs: plan.inputs.clone(),
@@ -36,6 +40,11 @@ impl Wallet {
             account: Account::Wallet,
         };
         let funding = self.backend.sign_spend(request).await?;
+        if let Some(outpoint) = self.find_mempool_conflict(&funding, None).await? {
+            return Err(OnChainError::Refused(format!(
+                "another transaction in the mempool spends input {outpoint} of the funding"
+            )));
+        }
         if let Err(error) = rpc.send_transaction(&funding).await {
             // The mempool's lowest feerate may have risen above the plan's.
             if !self.bump_funding(plan, slot, &funding, false).await? {

@@ -20,6 +20,7 @@ mod fees;
 mod funding;
 mod mempool;
 mod outputs;
+mod payout;
 mod preemption;
 mod preimages;
 mod query;
@@ -50,7 +51,7 @@ pub use self::record::ChannelRecord;
 use self::scheduler::Scheduler;
 pub use self::spend_events::{OutputSpend, SpendType};
 pub use self::wallet::{FundingPlan, Wallet};
-pub use self::withdrawal::WithdrawalError;
+pub use self::withdrawal::{WithdrawalError, WithdrawalReceipt};
 
 const EVENT_QUEUE_CAPACITY: usize = 4096;
 

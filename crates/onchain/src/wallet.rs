@@ -1,15 +1,14 @@
-//! The threshold wallet: funding transactions and the drain of a recovery.
+//! The threshold wallet: its accounts, and the plans of funding transactions.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bitcoin::{Script, TxOut, Txid};
+use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
-use lnquorum_ledger::{Follower, LedgerView};
+use lnquorum_ledger::{Follower, LedgerView, RpcError};
 use lnquorum_protocol::spend::{
-    Account, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT, WalletInput,
-    build_funding_transaction, compute_wallet_spend_weight,
+    Account, WalletInput, build_funding_transaction, compute_wallet_spend_weight,
 };
 use parking_lot::Mutex;
 
@@ -129,58 +128,35 @@ impl Wallet {
             .or_insert_with(|| self.coins.lease_inputs(plan.inputs.iter().copied()));
     }
 
+    /// Reserves the inputs of `plan`, and tells whether no other transaction holds one of them.
+    pub(super) fn lease_funding_inputs(&self, plan: &FundingPlan) -> bool {
+        let mut leases = self.funding_leases.lock();
+        let lease = (leases.entry(plan.txid)).or_insert_with(|| self.coins.lease_inputs([]));
+        let mut added = self.coins.lease_inputs(plan.inputs.iter().copied());
+        lease.inputs.append(&mut added.inputs);
+        plan.inputs.iter().all(|input| lease.inputs.contains(input))
+    }
+
     /// Releases the inputs of a plan that will not be broadcast.
     pub fn cancel_funding(&self, plan: &FundingPlan) {
         self.funding_leases.lock().remove(&plan.txid);
     }
 
-    /// Pays every confirmed output that is worth its fee and has no spend in the mempool to the
-    /// destination of the active recovery plan. Call it once no channel needs the wallet for fees.
-    pub async fn drain(&self) -> Result<Vec<Txid>, OnChainError> {
-        let mut txids = self.drain_account(Account::Wallet).await?;
-        txids.extend(self.drain_account(Account::FeeReserve).await?);
-        Ok(txids)
-    }
-
-    async fn drain_account(&self, account: Account) -> Result<Vec<Txid>, OnChainError> {
-        let coins = self.get_coins(account);
-        let rpc = self.follower.get_rpc();
-        let feerate = rpc.estimate_feerate(TARGET_BLOCKS).await?;
-        let mut outputs = coins.list_outputs();
-        let limits = self.backend.get_limits();
-        let is_within_cap =
-            |value_sat, fee_sat| fee_sat <= limits.compute_max_claim_fee_sat(value_sat);
-        let input_fee_sat = compute_fee_sat(feerate, WALLET_INPUT_WEIGHT);
-        outputs.retain(|(_, value)| is_within_cap(value.to_sat(), input_fee_sat));
-        let mut txids = Vec::new();
-        for chunk in outputs.chunks(MAX_SPEND_INPUT_COUNT) {
-            let spenders = rpc
-                .get_mempool_spenders(&Vec::from_iter(chunk.iter().map(|(outpoint, _)| *outpoint)))
-                .await?;
-            let unspent = chunk
-                .iter()
-                .zip(spenders)
-                .filter(|(_, spender)| spender.is_none());
-            let lease = coins.lease_inputs(unspent.map(|(&(outpoint, value), _)| WalletInput {
-                outpoint,
-                value_sat: value.to_sat(),
-            }));
-            let fee_sat =
-                compute_fee_sat(feerate, compute_wallet_spend_weight(lease.inputs.len(), 1));
-            let value_sat = lease.sum_values_sat();
-            if value_sat >= fee_sat + DUST_LIMIT_SAT && is_within_cap(value_sat, fee_sat) {
-                let request = SpendRequest {
-                    purpose: Purpose::Drain,
-                    wallet_inputs: lease.inputs.clone(),
-                    fee_sat,
-                    account,
-                };
-                let transaction = self.backend.sign_spend(request).await?;
-                rpc.send_transaction(&transaction).await?;
-                txids.push(transaction.compute_txid());
-            }
-        }
-        Ok(txids)
+    /// Returns an input of `transaction` that another transaction than it or `replaced` spends in the
+    /// mempool. Signing takes time, so call this directly before the broadcast.
+    pub(super) async fn find_mempool_conflict(
+        &self,
+        transaction: &Transaction,
+        replaced: Option<Txid>,
+    ) -> Result<Option<OutPoint>, RpcError> {
+        let outpoints = Vec::from_iter(transaction.input.iter().map(|input| input.previous_output));
+        let spenders = (self.follower.get_rpc().get_mempool_spenders(&outpoints)).await?;
+        let allowed_spenders = [None, Some(transaction.compute_txid()), replaced];
+        Ok(
+            (outpoints.into_iter().zip(spenders)).find_map(|(outpoint, spender)| {
+                (!allowed_spenders.contains(&spender)).then_some(outpoint)
+            }),
+        )
     }
 
     /// Extends `lease` to cover `required_sat` and the fee, and returns the fee.

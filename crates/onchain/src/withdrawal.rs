@@ -1,5 +1,7 @@
 //! Signing and broadcasting the transactions of an approved withdrawal.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
 use lnquorum_ledger::{RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
@@ -16,23 +18,38 @@ pub enum WithdrawalError {
     /// The approval allows another act.
     #[error("the approval is not that of a withdrawal of this release")]
     WrongAct,
-    /// No input is left.
+    /// One of its transactions cannot confirm, and none is in the mempool.
     #[error(
-        "the inputs of the withdrawal are already spent, by itself or by another transaction; check the destination before you propose it again"
+        "another transaction spends input {outpoint} of the withdrawal, which has paid {paid_sat} sat; propose the rest again"
     )]
-    Spent,
-    /// One of its transactions can never confirm.
+    Conflict {
+        /// The input.
+        outpoint: OutPoint,
+        /// What its confirmed transactions have paid to the destination.
+        paid_sat: u64,
+    },
+    /// One of its transactions cannot confirm, and others are in the mempool.
     #[error(
-        "another transaction spends input {0} of the withdrawal; check what the destination has received, and propose the rest again"
+        "another transaction spends input {0} of the withdrawal, and the mempool has other parts of it; repeat the command after they confirm, to learn what was paid"
     )]
-    Conflict(OutPoint),
-    /// This process is building another transaction with one of the inputs.
-    #[error("another transaction has reserved an input of the withdrawal")]
+    PendingConflict(OutPoint),
+    /// The ledger lacks a transaction that the devices no longer sign. An earlier call may have broadcast it.
+    #[error(
+        "the approval has expired and the ledger lacks a transaction of it, but one that was broadcast earlier can still confirm; use `approval propose renewal FILE`, which pays nothing twice"
+    )]
+    Expired,
+    /// The ledger did not say which of the transactions it has.
+    #[error("the withdrawal's state is unknown; repeat the command, which pays nothing twice: {0}")]
+    Unknown(RpcError),
+    /// A concurrent call, which can be one for the same withdrawal, uses one of the inputs.
+    #[error(
+        "a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
+    )]
     Reserved,
     /// No transaction was broadcast.
     #[error(transparent)]
     Failed(#[from] OnChainError),
-    /// Some transactions are in the mempool, or the ledger may have accepted one without answering.
+    /// The ledger has some transactions, or may have accepted one without answering.
     #[error(
         "the ledger has at least {accepted_count} of the withdrawal's {part_count} transactions; repeat the command, which pays nothing twice: {cause}"
     )]
@@ -52,44 +69,67 @@ impl From<RpcError> for WithdrawalError {
     }
 }
 
+/// A withdrawal of which the ledger has every transaction.
+#[derive(Clone, Debug)]
+pub struct WithdrawalReceipt {
+    /// One id for each part of the approval.
+    pub txids: Vec<Txid>,
+    /// Whether blocks have all of them.
+    pub is_confirmed: bool,
+}
+
 /// What the ledger has of one [`WithdrawalPart`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum PartStatus {
     Unspent,
     InMempool(Txid),
-    /// Confirmed transactions spend all its inputs.
-    Spent,
+    Confirmed {
+        txid: Txid,
+        paid_sat: u64,
+    },
     /// Another transaction spends this input.
     Conflict(OutPoint),
 }
 
 impl Wallet {
     /// Signs and broadcasts the transactions that `approval` allows. One that the mempool has is
-    /// replaced once the estimate is above its feerate, within the approval's fee. Returns each
-    /// one's id, or `None` if confirmed transactions have spent all its inputs.
-    pub async fn withdraw(&self, approval: Approval) -> Result<Vec<Option<Txid>>, WithdrawalError> {
+    /// replaced once the estimate is above its feerate, within the approval's fee. If the approval has
+    /// expired at the Unix time `now_s`, this only reads the ledger.
+    pub async fn withdraw(
+        &self,
+        approval: Approval,
+        now_s: u64,
+    ) -> Result<WithdrawalReceipt, WithdrawalError> {
         let Act::Withdraw(withdrawal) = &approval.proposal.act else {
             return Err(WithdrawalError::WrongAct);
         };
-        let mut statuses = Vec::new();
-        for part in &withdrawal.parts {
-            statuses.push(self.read_part_status(withdrawal, part).await?);
+        let mut statuses =
+            (self.read_part_statuses(withdrawal).await).map_err(WithdrawalError::Unknown)?;
+        if statuses.is_empty() {
+            return Err(WithdrawalError::WrongAct);
         }
+        check_conflicts(&statuses)?;
         let mut has_effect = false;
-        let result = self
-            .advance_parts(&approval, withdrawal, &mut statuses, &mut has_effect)
-            .await;
-        let txids = Vec::from_iter(statuses.iter().map(|status| match status {
-            PartStatus::InMempool(txid) => Some(*txid),
+        let result = if now_s < approval.proposal.expires_at_s {
+            (self.advance_parts(&approval, withdrawal, &mut statuses, &mut has_effect)).await
+        } else if statuses.contains(&PartStatus::Unspent) {
+            return Err(WithdrawalError::Expired);
+        } else {
+            Ok(())
+        };
+        let txids = Vec::from_iter(statuses.iter().filter_map(|status| match status {
+            PartStatus::InMempool(txid) | PartStatus::Confirmed { txid, .. } => Some(*txid),
             _ => None,
         }));
-        let accepted_count = txids.iter().flatten().count();
         match result {
-            Ok(()) if accepted_count == 0 => Err(WithdrawalError::Spent),
-            Ok(()) => Ok(txids),
-            Err(cause) if has_effect || accepted_count > 0 => Err(WithdrawalError::Incomplete {
-                accepted_count,
-                part_count: txids.len(),
+            Ok(()) => Ok(WithdrawalReceipt {
+                txids,
+                is_confirmed: (statuses.iter())
+                    .all(|status| matches!(status, PartStatus::Confirmed { .. })),
+            }),
+            Err(cause) if has_effect || !txids.is_empty() => Err(WithdrawalError::Incomplete {
+                accepted_count: txids.len(),
+                part_count: statuses.len(),
                 cause: Box::new(cause),
             }),
             Err(cause) => Err(cause),
@@ -111,24 +151,30 @@ impl Wallet {
         for (part, status) in withdrawal.parts.iter().zip(statuses) {
             let replaced = match *status {
                 PartStatus::Unspent => None,
-                PartStatus::InMempool(txid) => Some(txid),
-                PartStatus::Spent => continue,
-                PartStatus::Conflict(outpoint) => return Err(WithdrawalError::Conflict(outpoint)),
+                // A replacement would evict our own spend of the change.
+                PartStatus::InMempool(txid)
+                    if rpc.get_mempool_spenders(&[OutPoint::new(txid, 1)]).await? == [None] =>
+                {
+                    Some(txid)
+                }
+                _ => continue,
             };
             let result = self.sign_part(approval, part, estimate, replaced).await?;
-            signed.extend(result.map(|result| (part, status, result)));
+            signed.extend(result.map(|result| (status, replaced, result)));
         }
-        for (part, status, (transaction, lease)) in signed {
+        for (status, replaced, (transaction, mut lease)) in signed {
+            if (self.find_mempool_conflict(&transaction, replaced).await?).is_some() {
+                return Err(WithdrawalError::Reserved);
+            }
             if let Err(error) = rpc.send_transaction(&transaction).await {
-                *has_effect = !matches!(
-                    error.get_code(),
-                    Some(error_code::REJECTED | error_code::MISSING_INPUTS)
-                );
+                // Inputs are also missing once another version of this transaction has confirmed.
+                *has_effect = error.get_code() != Some(error_code::REJECTED);
                 return Err(error.into());
             }
             *status = PartStatus::InMempool(transaction.compute_txid());
-            if part.amount_sat.is_some() && transaction.output.len() > 1 {
-                lease.record_broadcast(&transaction, false);
+            match transaction.output.len() {
+                1 => lease.record_spend(),
+                _ => lease.record_broadcast(&transaction, false),
             }
         }
         Ok(())
@@ -171,34 +217,78 @@ impl Wallet {
     }
 
     /// The mempool is asked first, so a spend that confirms between the calls is seen by one of them.
-    async fn read_part_status(
+    async fn read_part_statuses(
         &self,
         withdrawal: &Withdrawal,
-        part: &WithdrawalPart,
-    ) -> Result<PartStatus, RpcError> {
+    ) -> Result<Vec<PartStatus>, RpcError> {
         let rpc = self.follower.get_rpc();
-        let outpoints = Vec::from_iter(part.inputs.iter().map(|input| input.outpoint));
-        let spenders = rpc.get_mempool_spenders(&outpoints).await?;
-        let mut spends = outpoints.iter().zip(spenders);
-        if let Some((outpoint, txid)) = spends.find_map(|(outpoint, txid)| Some((outpoint, txid?)))
-        {
-            let transaction = rpc.get_transaction(txid).await?;
-            let inputs = transaction.input.iter().map(|input| &input.previous_output);
-            let is_payment = transaction.output.first().is_some_and(|output| {
-                output.script_pubkey == withdrawal.script_pubkey
-                    && (part.amount_sat)
-                        .is_none_or(|amount_sat| amount_sat == output.value.to_sat())
-            });
-            return Ok(match is_payment && inputs.eq(&outpoints) {
-                true => PartStatus::InMempool(txid),
-                false => PartStatus::Conflict(*outpoint),
-            });
+        let (mut mempool_spends, mut searched_outpoints) = (Vec::new(), Vec::new());
+        for part in &withdrawal.parts {
+            let outpoints = Vec::from_iter(part.inputs.iter().map(|input| input.outpoint));
+            let spenders = rpc.get_mempool_spenders(&outpoints).await?;
+            let mut spends = outpoints.iter().zip(spenders);
+            match spends.find_map(|(outpoint, txid)| Some((*outpoint, txid?))) {
+                Some((outpoint, txid)) => {
+                    mempool_spends.push((outpoint, rpc.get_transaction(txid).await?.into()));
+                }
+                None => searched_outpoints.extend(outpoints),
+            }
         }
-        let outputs = rpc.get_unspent_outputs(&outpoints).await?;
-        Ok(match outputs.iter().position(Option::is_none) {
-            None => PartStatus::Unspent,
-            Some(_) if outputs.iter().all(Option::is_none) => PartStatus::Spent,
-            Some(index) => PartStatus::Conflict(outpoints[index]),
-        })
+        let mut spends = rpc.find_confirmed_spends(&searched_outpoints).await?;
+        let confirmed_outpoints = BTreeSet::from_iter(spends.keys().copied());
+        spends.extend(mempool_spends);
+        let get_status = |part: &WithdrawalPart| {
+            let spend =
+                (part.inputs.iter()).find_map(|input| spends.get_key_value(&input.outpoint));
+            let Some((outpoint, transaction)) = spend else {
+                return PartStatus::Unspent;
+            };
+            let txid = transaction.compute_txid();
+            match get_paid_sat(withdrawal, part, transaction) {
+                None => PartStatus::Conflict(*outpoint),
+                Some(paid_sat) if confirmed_outpoints.contains(outpoint) => {
+                    PartStatus::Confirmed { txid, paid_sat }
+                }
+                Some(_) => PartStatus::InMempool(txid),
+            }
+        };
+        Ok(withdrawal.parts.iter().map(get_status).collect())
+    }
+}
+
+/// Returns what `transaction` pays to the destination, if it is `part` of this very `withdrawal`.
+fn get_paid_sat(
+    withdrawal: &Withdrawal,
+    part: &WithdrawalPart,
+    transaction: &Transaction,
+) -> Option<u64> {
+    let output = transaction.output.first()?;
+    let inputs = transaction.input.iter().map(|input| input.previous_output);
+    (transaction.lock_time.to_consensus_u32() == withdrawal.lock_time
+        && inputs.eq(part.inputs.iter().map(|input| input.outpoint))
+        && output.script_pubkey == withdrawal.script_pubkey
+        && (part.amount_sat).is_none_or(|amount_sat| amount_sat == output.value.to_sat()))
+    .then_some(output.value.to_sat())
+}
+
+fn check_conflicts(statuses: &[PartStatus]) -> Result<(), WithdrawalError> {
+    let (mut conflict, mut is_pending, mut total_sat) = (None, false, 0);
+    for status in statuses {
+        match *status {
+            PartStatus::Unspent => {}
+            PartStatus::InMempool(_) => is_pending = true,
+            PartStatus::Confirmed { paid_sat, .. } => {
+                total_sat = paid_sat.saturating_add(total_sat)
+            }
+            PartStatus::Conflict(outpoint) => conflict = Some(outpoint),
+        }
+    }
+    match conflict {
+        None => Ok(()),
+        Some(outpoint) if is_pending => Err(WithdrawalError::PendingConflict(outpoint)),
+        Some(outpoint) => Err(WithdrawalError::Conflict {
+            outpoint,
+            paid_sat: total_sat,
+        }),
     }
 }

@@ -1,5 +1,8 @@
 //! Administrative acts, each of which takes the approval of K device consoles.
 
+use std::io;
+use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
@@ -66,19 +69,53 @@ pub struct Payment {
 pub const MAX_WITHDRAWAL_INPUT_COUNT: usize = 32_768;
 
 /// An approved withdrawal. Each transaction has exactly the listed inputs, so it pays once.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Withdrawal {
     /// The recipient.
-    #[borsh(
-        serialize_with = "borsh_adapter::serialize",
-        deserialize_with = "borsh_adapter::deserialize"
-    )]
     pub script_pubkey: ScriptBuf,
+    /// The `nLockTime` of its transactions, which tells them from those of an equal withdrawal. It is
+    /// a random one of [`Self::LOCK_TIMES`], or 0 in an approval from before format 5.
+    pub lock_time: u32,
     /// One part for each transaction.
     pub parts: Vec<WithdrawalPart>,
 }
 
+/// Precedes a nonzero `lock_time`, where earlier formats have the number of parts.
+const LOCK_TIME_MARKER: u32 = u32::MAX;
+
+impl BorshSerialize for Withdrawal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        borsh_adapter::serialize(&self.script_pubkey, writer)?;
+        if self.lock_time != 0 {
+            (LOCK_TIME_MARKER, self.lock_time).serialize(writer)?;
+        }
+        self.parts.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Withdrawal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let script_pubkey = borsh_adapter::deserialize(reader)?;
+        let (lock_time, part_count) = match u32::deserialize_reader(reader)? {
+            LOCK_TIME_MARKER => (
+                NonZeroU32::deserialize_reader(reader)?.get(),
+                u32::deserialize_reader(reader)?,
+            ),
+            part_count => (0, part_count),
+        };
+        let parts = (0..part_count).map(|_| WithdrawalPart::deserialize_reader(reader));
+        Ok(Self {
+            script_pubkey,
+            lock_time,
+            parts: parts.collect::<Result<_, _>>()?,
+        })
+    }
+}
+
 impl Withdrawal {
+    /// Unix times before the genesis block, so always final, and above those of BOLT 3's commitments.
+    pub const LOCK_TIMES: Range<u32> = 0x2100_0000..1_231_006_505;
+
     /// Returns the largest total of the fees.
     pub fn sum_max_fees_sat(&self) -> u64 {
         let fees_sat = self.parts.iter().map(|part| part.max_fee_sat);

@@ -1,13 +1,14 @@
 //! The file that carries a proposal from console to console and gathers their signatures.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use bitcoin::{Address, Amount, Network, Script};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{DeviceSet, Digest};
-use lnquorum_protocol::spend::MAX_SPEND_INPUT_COUNT;
+use lnquorum_protocol::spend::{Account, MAX_SPEND_INPUT_COUNT};
 use lnquorum_protocol::{
     Act, Approval, Cluster, MAX_WITHDRAWAL_INPUT_COUNT, ManifestError, PAYMENT_SLOT, Proposal,
     Refusal, Settings, Withdrawal,
@@ -180,6 +181,11 @@ impl ProposalFile {
     /// Requires the signatures of K devices and an expiry after `now_s`, in a verified file.
     pub fn check_approved(&self, cluster: &Cluster, now_s: u64) -> Result<(), ApprovalError> {
         self.check_expiry(now_s)?;
+        self.check_approval_count(cluster)
+    }
+
+    /// Requires the signatures of K devices, in a verified file.
+    pub fn check_approval_count(&self, cluster: &Cluster) -> Result<(), ApprovalError> {
         let approval_count = self.approval.votes.len();
         let required_count = cluster.threshold().k().into();
         if approval_count < required_count {
@@ -232,6 +238,9 @@ fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), Str
             {
                 return Err("the commitments must be of distinct slots, in slot order".into());
             }
+            if plan.destination == *cluster.get_script(Account::FeeReserve) {
+                return Err("the destination is the cluster's own fee reserve".into());
+            }
             validate_destination(cluster, &plan.destination)
         }
     }
@@ -239,6 +248,15 @@ fn validate_act(cluster: &Cluster, base: &Settings, act: &Act) -> Result<(), Str
 
 fn validate_withdrawal(cluster: &Cluster, withdrawal: &Withdrawal) -> Result<(), String> {
     validate_destination(cluster, &withdrawal.script_pubkey)?;
+    if withdrawal.lock_time != 0 {
+        let Range { start, end } = Withdrawal::LOCK_TIMES;
+        check_range(
+            "lock_time",
+            withdrawal.lock_time.into(),
+            start.into(),
+            u64::from(end) - 1,
+        )?;
+    }
     let dust_limit_sat = withdrawal.script_pubkey.minimal_non_dust().to_sat();
     let max_amount_sat = Amount::MAX_MONEY.to_sat();
     let mut outpoints = BTreeSet::new();

@@ -5,8 +5,6 @@ The control proposes the second withdrawal only after the first one was broadcas
 
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 
-EXPECTED_FAILURE = r"got: 100000 sat"
-
 ADDRESS, SCRIPT = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "0014751e76e8199196d454941c45d1b3a323f1433bd6"
 AMOUNT_SAT = 100_000
 

@@ -7,8 +7,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import NODE
 
-EXPECTED_FAILURE = r"got: 0 sat after Withdraw OK, BroadcastFunding OK"
-
 ADDRESS, SCRIPT = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "0014751e76e8199196d454941c45d1b3a323f1433bd6"
 AMOUNT_SAT = 100_000
 

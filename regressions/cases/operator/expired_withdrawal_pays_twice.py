@@ -8,8 +8,6 @@ import time
 
 from deployment import DESTINATION, run_check
 
-EXPECTED_FAILURE = r"the proposal expired .* 1400000 sat"
-
 AMOUNT_SAT = 700_000
 LIFETIME_S = 12
 

@@ -5,8 +5,6 @@ The ledger estimates 600 sat/vB, and mines any feerate. With --control it estima
 
 from deployment import DESTINATION, VOTERS, run_check
 
-EXPECTED_FAILURE = r"got: exit status None, 0 sat"
-
 
 def check_payout(cluster, is_control):
     cluster.start_funded()

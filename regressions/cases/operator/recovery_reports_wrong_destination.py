@@ -4,11 +4,7 @@ The first payout is still in the mempool when the new plan is approved.
 With --control the first plan is approved and submitted, but never swept.
 """
 
-import time
-
 from deployment import DESTINATION, VOTERS, run_check, wait_until
-
-EXPECTED_FAILURE = r"got: exit status 0, .* 0 sat there"
 
 NEW_DESTINATION = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry"
 
@@ -29,12 +25,12 @@ def check_changed_destination(cluster, is_control):
     cluster.require_success(f"recover plan --dir rescue --destination {NEW_DESTINATION} --output new.proposal --yes")
     cluster.approve_proposal("new.proposal")
     cluster.start_process("sweep", "recover sweep --dir rescue --plan new.proposal")
-    time.sleep(15)
+    wait_until(lambda: cluster.read_file("logs/sweep.log").count("paid the wallet") == 2, 60)
     status = cluster.mine_until_exit("sweep", 40, 0.5)
     last_line = cluster.read_file("logs/sweep.log").splitlines()[-1]
     old_sat, new_sat = cluster.get_balance(DESTINATION), cluster.get_balance(NEW_DESTINATION)
     return (
-        new_sat > 0 or f"funds are at {NEW_DESTINATION}" not in last_line,
+        status == 0 and old_sat == 0 and f"{NEW_DESTINATION} has received {new_sat} sat" in last_line,
         "funds at the destination that `sweep` reports",
         f"exit status {status}, {last_line!r}, {new_sat} sat there and {old_sat} sat at the replaced destination",
     )

@@ -6,8 +6,6 @@ With --control the destination is the cluster's wallet, which is refused.
 
 from deployment import VOTERS, run_check
 
-EXPECTED_FAILURE = r"got: exit status None"
-
 BLOCK_COUNT = 40
 
 

@@ -6,8 +6,6 @@ With --control no channel is funded.
 
 from deployment import DESTINATION, Peers, run_check
 
-EXPECTED_FAILURE = r"got: exit status 0, 99\d{4} sat"
-
 WALLET_SAT, RESERVE_SAT, MAX_FEE_SAT = 30_000_000, 1_000_000, 10_000
 
 

@@ -8,6 +8,7 @@ mod channels;
 mod close_requests;
 mod key_search;
 mod payment_keys;
+mod payouts;
 mod start;
 mod sweep;
 

@@ -1,14 +1,16 @@
 //! The last phase of a recovery: close, resolve, and drain the wallet.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bitcoin::{OutPoint, Script, ScriptBuf};
 use lnquorum_client::SlotRecord;
 use lnquorum_ledger::{LedgerView, SearchStage, SyncError};
 use lnquorum_onchain::{ChannelRecord, OnChain, OnChainConfig, OnChainError};
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Act, Approval, CommitmentId, Slot};
+use lnquorum_protocol::{Act, Approval, CommitmentId, RecoveryPlan, Slot};
 use tokio::sync::watch;
 
 use super::backend::RecoveryBackend;
@@ -54,6 +56,9 @@ pub struct Progress {
     /// The search for channels without a record, if a device has lost its state and the last pass
     /// of the search has succeeded. The totals above include its amounts.
     pub key_search: Option<KeySearchProgress>,
+    /// In the result of a sweep with a plan, what each script has received from the accounts since
+    /// its start. That includes withdrawals and the payouts of replaced plans.
+    pub payouts_sat: BTreeMap<ScriptBuf, u64>,
 }
 
 impl Recovery {
@@ -84,10 +89,11 @@ impl Recovery {
         search_progress: watch::Receiver<Option<KeySearchProgress>>,
         mut report: impl FnMut(&Progress),
     ) -> Result<Progress, AdminError> {
-        let commitments = match &options.plan {
-            Some(approval) => self.activate_plan(approval).await?,
-            None => Vec::new(),
+        let plan = match &options.plan {
+            Some(approval) => Some(self.activate_plan(approval).await?),
+            None => None,
         };
+        let commitments = plan.map_or_else(Vec::new, |plan| plan.commitments.clone());
         let backend = RecoveryBackend {
             client: self.client.clone(),
             commitments: (commitments.iter())
@@ -130,7 +136,9 @@ impl Recovery {
         let (mut reported, mut last_error, mut waiting_height) = (None, None, None);
         let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
         let mut unrequested = commitments;
+        let mut account_outpoints = BTreeSet::new();
         loop {
+            account_outpoints.extend(self.list_account_outpoints());
             self.request_closes(&onchain, &mut unrequested);
             let progress = measure_progress();
             let is_unchanged = reported.as_ref() == Some(&progress);
@@ -158,27 +166,38 @@ impl Recovery {
             if options.plan.is_none() && is_resolved && self.lost_devices.is_empty() {
                 return Ok(progress);
             }
-            if options.plan.is_some()
+            if let Some(plan) = plan
                 && (is_resolved || options.drains_early)
                 && let Some(height) = self.follower.get_height()
             {
                 let depth = self.client.get_settings().limits.confirmation_depth;
-                match self.drain_wallet(&onchain).await {
-                    Ok(true) => waiting_height = Some(height + depth),
+                let drain = self.drain_wallet(&onchain, &plan.destination, &mut account_outpoints);
+                let error = match drain.await {
+                    Ok(true) => {
+                        waiting_height = Some(height + depth);
+                        None
+                    }
                     Ok(false)
                         if is_resolved
                             && ledger.is_wallet_known
                             && waiting_height.is_none_or(|waiting| height >= waiting) =>
                     {
-                        return Ok(measure_progress());
+                        match self.sum_payouts_sat(&account_outpoints).await {
+                            Ok(payouts_sat) => {
+                                return Ok(Progress {
+                                    payouts_sat,
+                                    ..measure_progress()
+                                });
+                            }
+                            Err(error) => Some(error.into()),
+                        }
                     }
-                    Ok(false) => {}
-                    Err(error)
-                        if last_error.replace(error.to_string()) != Some(error.to_string()) =>
-                    {
-                        tracing::warn!(%error, "cannot drain the wallet; retrying");
-                    }
-                    Err(_) => {}
+                    result => result.err(),
+                };
+                if let Some(error) = error
+                    && last_error.replace(error.to_string()) != Some(error.to_string())
+                {
+                    tracing::warn!(%error, "cannot drain the wallet; retrying");
                 }
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -186,7 +205,10 @@ impl Recovery {
     }
 
     /// Submits the plan. Devices that have recorded it accept it again after its expiry.
-    async fn activate_plan(&self, approval: &Approval) -> Result<Vec<CommitmentId>, AdminError> {
+    async fn activate_plan<'a>(
+        &self,
+        approval: &'a Approval,
+    ) -> Result<&'a RecoveryPlan, AdminError> {
         let Act::Recover(plan) = &approval.proposal.act else {
             return Err(AdminError::Refused(
                 "the proposal is not a recovery plan".into(),
@@ -196,7 +218,7 @@ impl Recovery {
             .submit_approval(Arc::new(approval.clone()))
             .await
             .map_err(convert_client_error)?;
-        Ok(plan.commitments.clone())
+        Ok(plan)
     }
 
     /// Starts the close of each channel of `commitments` that is funded, and removes it from them.
@@ -275,33 +297,30 @@ impl Recovery {
         progress
     }
 
-    /// Returns whether any wallet output has a spend that is not confirmed yet.
-    async fn drain_wallet(&self, onchain: &OnChain) -> Result<bool, OnChainError> {
-        let list_outpoints = || {
-            let scripts = Account::ALL.map(|account| self.client.cluster().get_script(account));
-            let mut outpoints: Vec<_> = scripts
-                .into_iter()
-                .flat_map(|script| self.follower.list_wallet_outputs(script))
-                .map(|(outpoint, _)| outpoint)
-                .collect();
-            outpoints.sort_unstable();
-            outpoints
-        };
-        let outpoints = list_outpoints();
-        let txids = onchain.get_wallet().drain().await?;
-        for txid in &txids {
-            tracing::info!(%txid, "paid the wallet to the destination");
+    /// Returns whether any wallet output has a spend that is not confirmed yet. Adds the inputs of the
+    /// payouts to `account_outpoints`.
+    async fn drain_wallet(
+        &self,
+        onchain: &OnChain,
+        destination: &Script,
+        account_outpoints: &mut BTreeSet<OutPoint>,
+    ) -> Result<bool, OnChainError> {
+        let outpoints = self.list_account_outpoints();
+        let payouts = onchain.get_wallet().drain(destination).await?;
+        for payout in &payouts {
+            tracing::info!(txid = %payout.compute_txid(), "paid the wallet to the destination");
+            account_outpoints.extend(payout.input.iter().map(|input| input.previous_output));
         }
         let spenders = self
             .follower
             .get_rpc()
-            .get_mempool_spenders(&outpoints)
+            .get_mempool_spenders(&Vec::from_iter(outpoints.iter().copied()))
             .await?;
         // A block may have taken a spend out of the mempool, and brought change.
         self.follower.wait_until_current().await;
-        Ok(!txids.is_empty()
+        Ok(!payouts.is_empty()
             || spenders.iter().any(Option::is_some)
-            || list_outpoints() != outpoints)
+            || self.list_account_outpoints() != outpoints)
     }
 }
 

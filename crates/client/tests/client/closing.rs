@@ -192,6 +192,7 @@ async fn wallet_spend_needs_only_k_devices() {
         value_sat: 1_000_000,
     }];
     let withdrawal = Withdrawal {
+        lock_time: Withdrawal::LOCK_TIMES.start,
         script_pubkey: channel
             .get_state()
             .get_channel()

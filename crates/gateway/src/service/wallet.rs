@@ -46,9 +46,11 @@ impl Service {
     ) -> CallResult<proto::WithdrawResponse> {
         let approval = parse_approval("approval", &request.approval)?;
         self.require_wallet_view().await?;
-        let txids = self.onchain.get_wallet().withdraw(approval).await?;
+        let (wallet, now_s) = (self.onchain.get_wallet(), self.client.get_time_s());
+        let receipt = wallet.withdraw(approval, now_s).await?;
         Ok(proto::WithdrawResponse {
-            txids: txids.into_iter().map(format_optional_txid).collect(),
+            txids: Vec::from_iter(receipt.txids.iter().map(|txid| txid.to_byte_array().into())),
+            is_confirmed: receipt.is_confirmed,
         })
     }
 

@@ -8,7 +8,7 @@ pub use lnquorum_device::commands::parse_hex;
 use lnquorum_node::control::ControlClient;
 use lnquorum_protocol::{Approval, Cluster};
 use lnquorum_setup::{
-    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, ProposalFile, get_unix_time_s, read_toml,
+    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, ProposalFile, read_toml,
 };
 
 /// The directory of a running node.
@@ -37,11 +37,12 @@ impl NodeDirectory {
         Ok(client)
     }
 
-    /// Loads the proposal file at `path`, which must have K unexpired approvals.
+    /// Loads the proposal file at `path`, which must have K approvals. It may have expired, because
+    /// an act that began earlier can still take effect.
     pub fn load_approval(&self, path: &Path) -> anyhow::Result<Approval> {
         let cluster = Cluster::new(self.load_directory()?.manifest.clone())?;
         let file = ProposalFile::load(path, &cluster)?;
-        file.check_approved(&cluster, get_unix_time_s())?;
+        file.check_approval_count(&cluster)?;
         Ok(file.approval)
     }
 

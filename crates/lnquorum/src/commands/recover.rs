@@ -271,7 +271,7 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
             required_count
         }
     );
-    let destination = format_address(&cluster, &plan.destination);
+    let destination = plan.destination.clone();
     let options = SweepOptions {
         plan: Some(file.approval),
         drains_early,
@@ -283,19 +283,32 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
         has_started = true;
         println!("{progress}");
     };
-    let progress = match args.run_sweep(&recovery, options, print_progress).await {
+    let mut progress = match args.run_sweep(&recovery, options, print_progress).await {
         Err(error) if has_started => anyhow::bail!(ControlError::Pending(format!(
             "the sweep has stopped, and its transactions can still confirm; run it again: {error}"
         ))),
         result => result?,
     };
     let remaining_sat = progress.abandoned_sat + progress.wallet_sat;
+    let address = format_address(&cluster, &destination);
+    let payout = match progress.payouts_sat.remove(&destination) {
+        Some(paid_sat) => format!("{address} has received {paid_sat} sat during this run"),
+        None => format!(
+            "{address} has received nothing during this run, and any earlier payout went to the destination of its own plan"
+        ),
+    };
+    for (script, paid_sat) in &progress.payouts_sat {
+        println!(
+            "An earlier plan, withdrawal or funding has paid {paid_sat} sat to {}.",
+            format_address(&cluster, script)
+        );
+    }
     let outcome =
-        format!("at {destination}, except {remaining_sat} sat that are worth less than their fee.");
+        format!("{payout}. {remaining_sat} sat remain that are worth less than their fee.");
     match describe_lost_state(&recovery) {
-        None => println!("Recovery is complete: the funds are {outcome}"),
+        None => println!("Recovery is complete: {outcome}"),
         Some(text) => println!(
-            "The funds that were found are {outcome}\n{text} HTLCs and our own commitments cannot be found from the keys.\nKeep the devices, and run this again after a peer has closed."
+            "The funds that were found are swept: {outcome}\n{text} HTLCs and our own commitments cannot be found from the keys.\nKeep the devices, and run this again after a peer has closed."
         ),
     }
     if progress.unconfirmed_count > 0 {

@@ -41,7 +41,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Action::Query(query) => query.print_answer().await?,
             Action::Withdraw { node, approval } => {
                 let approval = node.load_approval(&approval)?;
-                let txids: Vec<Option<Txid>> = match node.connect().await {
+                let txids: Vec<Txid> = match node.connect().await {
                     Ok(client) => {
                         let approval = borsh::to_vec(&approval)?;
                         client.call(Request::Withdraw { approval }).await?
@@ -51,11 +51,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                         withdraw_without_node(node.load_directory()?.clone(), approval).await?
                     }
                 };
-                for (number, txid) in (1..).zip(txids) {
-                    match txid {
-                        Some(txid) => println!("{txid}"),
-                        None => eprintln!("transaction {number}: its inputs are already spent"),
-                    }
+                for txid in txids {
+                    println!("{txid}");
                 }
             }
         }
@@ -67,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn withdraw_without_node(
     mut directory: CoordinatorDirectory,
     approval: Approval,
-) -> anyhow::Result<Vec<Option<Txid>>> {
+) -> anyhow::Result<Vec<Txid>> {
     ensure!(
         directory.name == Name::Node,
         "only the node's key may withdraw, and this directory belongs to {}",
@@ -75,9 +72,18 @@ async fn withdraw_without_node(
     );
     // A gateway may be listening there.
     directory.config.listen = None;
-    let client = Client::connect(&directory).await?;
-    let follower = follow_wallet(client.cluster(), &directory.config.ledger).await?;
+    // An earlier run may have broadcast the withdrawal, so these failures are not final.
+    let build_pending_error = |cause: String| {
+        ControlError::Pending(format!(
+            "the withdrawal's state is unknown; repeat the command, which pays nothing twice: {cause}"
+        ))
+    };
+    let client = (Client::connect(&directory).await)
+        .map_err(|error| build_pending_error(error.to_string()))?;
+    let follower = (follow_wallet(client.cluster(), &directory.config.ledger).await)
+        .map_err(|error| build_pending_error(error.to_string()))?;
+    let now_s = client.get_time_s();
     let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_node());
-    let result = onchain.get_wallet().withdraw(approval).await;
-    Ok(result.map_err(ControlError::from)?)
+    let result = onchain.get_wallet().withdraw(approval, now_s).await;
+    Ok(result.map_err(ControlError::from)?.txids)
 }

@@ -64,7 +64,8 @@ pub(crate) async fn handle_request(
         Request::Withdraw { approval } => {
             let approval = decode_approval(&approval)?
                 .ok_or_else(|| ControlError::Refused("the approval is empty".into()))?;
-            encode_answer(node.onchain.get_wallet().withdraw(approval).await?)
+            let (wallet, now_s) = (node.onchain.get_wallet(), node.client.get_time_s());
+            encode_answer(wallet.withdraw(approval, now_s).await?.txids)
         }
         Request::GetFees => encode_answer(node.fee_policies.build_schedule()),
         Request::SetDefaultFee(policy) => set_fee_policy(node, None, Some(policy)).await,
@@ -168,9 +169,12 @@ impl From<WithdrawalError> for ControlError {
     fn from(error: WithdrawalError) -> Self {
         match error {
             WithdrawalError::Failed(error) => error.into(),
-            WithdrawalError::Incomplete { .. } => Self::Pending(error.to_string()),
-            WithdrawalError::Reserved => Self::Unavailable(error.to_string()),
-            WithdrawalError::WrongAct | WithdrawalError::Spent | WithdrawalError::Conflict(_) => {
+            WithdrawalError::Incomplete { .. }
+            | WithdrawalError::PendingConflict(_)
+            | WithdrawalError::Expired
+            | WithdrawalError::Unknown(_)
+            | WithdrawalError::Reserved => Self::Pending(error.to_string()),
+            WithdrawalError::WrongAct | WithdrawalError::Conflict { .. } => {
                 Self::Refused(error.to_string())
             }
         }

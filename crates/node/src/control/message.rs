@@ -46,8 +46,7 @@ pub enum Request {
     },
     /// Answered with a [`PaymentReceipt`] once the payment is fulfilled.
     Pay(PayRequest),
-    /// Answered with the [`Txid`] of each transaction of an approved withdrawal, or `null` for one
-    /// whose inputs are already spent.
+    /// Answered with the [`Txid`] of each transaction of an approved withdrawal, once the ledger has all.
     Withdraw {
         /// The Borsh encoding of the approval.
         #[serde(with = "hex")]

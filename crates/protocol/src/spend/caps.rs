@@ -16,7 +16,7 @@ impl Limits {
     }
 
     /// Returns the fee of `weight` at `max_bump_feerate_per_kw`.
-    pub(super) fn compute_max_bump_fee_sat(&self, weight: u64) -> u64 {
+    pub fn compute_max_bump_fee_sat(&self, weight: u64) -> u64 {
         weight.saturating_mul(self.max_bump_feerate_per_kw.into()) / 1000
     }
 

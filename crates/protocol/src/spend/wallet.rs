@@ -1,5 +1,6 @@
 //! The wallet's key, and the transactions that pay out of the wallet.
 
+use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxOut};
 use lnquorum_channel::Side;
 
@@ -166,6 +167,7 @@ pub(super) fn draft_withdrawal(
         .ok_or(Refusal::Invalid(InvalidRequest::EmptyWithdrawal))?;
     Rule::Withdrawal.require_at_most("fee_sat", request.fee_sat, part.max_fee_sat)?;
     let mut draft = Draft::new();
+    draft.transaction.lock_time = LockTime::from_consensus(withdrawal.lock_time);
     draft
         .transaction
         .output

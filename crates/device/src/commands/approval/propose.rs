@@ -79,6 +79,11 @@ enum ActArgs {
         #[arg(long)]
         fee_reserve: bool,
     },
+    /// Give a withdrawal a new expiry. It keeps its inputs, so both approvals together pay once.
+    Renewal {
+        /// The withdrawal's proposal file.
+        file: PathBuf,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -168,6 +173,16 @@ pub async fn propose_act(args: Args) -> anyhow::Result<()> {
             let follower = follow_wallet(cluster, operator.ledger()).await?;
             let withdrawal = plan_withdrawal(cluster, &follower, &order).await?;
             (Act::Withdraw(withdrawal), Vec::new())
+        }
+        ActArgs::Renewal { file } => {
+            let name = file.display().to_string();
+            let bytes = std::fs::read(&file).with_context(|| format!("cannot read {name}"))?;
+            let act = ProposalFile::parse(&bytes, &name)?.approval.proposal.act;
+            ensure!(
+                matches!(act, Act::Withdraw(_)),
+                "{name} is not a withdrawal"
+            );
+            (act, Vec::new())
         }
     };
     args.proposal

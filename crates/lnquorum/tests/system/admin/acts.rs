@@ -234,7 +234,7 @@ async fn an_approved_withdrawal_pays_once() {
         .fee
         .to_sat();
     assert_eq!(read_balance_sat(), initial_sat - 250_000 - fee_sat);
-    assert_command_fails(directory, withdraw, "");
+    assert_eq!(run_command(directory, withdraw).trim(), txid.to_string());
     scenario.mine(1).await;
     assert_eq!(
         scenario

@@ -83,11 +83,13 @@ async fn one_approval_pays_an_amount_from_2106_outputs_once() {
     wallet.approve_withdrawal("amount", &format!("--amount-sat {amount_sat}"));
     let first = wallet.run_withdrawal("amount").await.assert_status(0, "");
     assert_eq!(wallet.run_withdrawal("amount").await.stdout, first.stdout);
+    let txids = first.stdout.clone();
     let fee_sat = wallet.confirm_transactions(first).await;
     let expected = [amount_sat, balance_sat - amount_sat - fee_sat, 0];
     assert_eq!(wallet.read_balances_sat().await, expected);
 
-    (wallet.run_withdrawal("amount").await).assert_status(1, "already spent");
+    let repetition = wallet.run_withdrawal("amount").await.assert_status(0, "");
+    assert_eq!(repetition.stdout, txids);
     wallet.fixture.ledger.mine_mempool().await.unwrap();
     assert_eq!(wallet.read_balances_sat().await, expected);
 }
@@ -146,6 +148,38 @@ async fn withdrawal_pays_nothing_if_another_transaction_has_spent_one_of_its_inp
     wallet.fixture.ledger.mine_mempool().await.unwrap();
     let expected = [1000, 300 * OUTPUT_SAT - 1000 - fee_sat, 0];
     assert_eq!(wallet.read_balances_sat().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_does_not_report_the_transaction_of_an_equal_one() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 2, 50_000)).await;
+    wallet.approve_withdrawal("first", "--amount-sat 1000");
+    wallet.approve_withdrawal("second", "--amount-sat 1000");
+    approve_act(
+        wallet.fixture.cluster.directory(),
+        "renewed",
+        "renewal first",
+    );
+    let first = wallet.run_withdrawal("first").await.assert_status(0, "");
+    for _ in ["in the mempool", "confirmed"] {
+        (wallet.run_withdrawal("second").await).assert_status(1, "has paid 0 sat");
+        let renewed = wallet.run_withdrawal("renewed").await.assert_status(0, "");
+        assert_eq!(renewed.stdout, first.stdout);
+        wallet.fixture.ledger.mine_mempool().await.unwrap();
+    }
+    assert_eq!(wallet.read_balances_sat().await[0], 1000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it() {
+    let wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
+    wallet.approve_withdrawal("amount", "--amount-sat 1000");
+    wallet.run_withdrawal("amount").await.assert_status(0, "");
+    let behavior = Behavior::default().with_error("gettxspendingprevout", -32603, "injected");
+    (wallet.fixture.ledger.set_behavior(&behavior).await).unwrap();
+    (wallet.run_withdrawal("amount").await).assert_status(PENDING_STATUS, "injected");
 }
 
 #[tokio::test(flavor = "multi_thread")]

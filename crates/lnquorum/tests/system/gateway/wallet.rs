@@ -71,10 +71,8 @@ async fn gateway_reports_the_amended_policy_and_withdraws_once() {
         [list_wallet_outputs(&fixture).await.remove(0).spending_txid]
     );
     fixture.ledger.mine_mempool().await.unwrap();
-    assert_code(
-        call_twice!(fixture, withdraw, request),
-        Code::FailedPrecondition,
-    );
+    let response = call_twice!(fixture, withdraw, request).unwrap();
+    assert_eq!((response.txids, response.is_confirmed), (txids, true));
     let script = bitcoin::Script::from_bytes(&policy.withdrawal_scripts[0]);
     assert_eq!(
         fixture.ledger.get_balance(script).await.unwrap().to_sat(),

@@ -234,6 +234,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
         value_sat: DEPOSITS_SAT[1],
     }];
     let withdrawal = Withdrawal {
+        lock_time: Withdrawal::LOCK_TIMES.start,
         script_pubkey: ScriptBuf::new().to_p2wsh(),
         parts: vec![WithdrawalPart {
             account: Account::Wallet,

@@ -1,0 +1,56 @@
+//! A single search for the confirmed spends of outpoints that no follower watches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Transaction};
+
+use crate::{RpcClient, RpcError};
+
+impl RpcClient {
+    /// Returns the confirmed transaction that spends each of `outpoints`, for those that have one.
+    /// bitcoind has no index of spends, so this reads blocks from the tip down to the oldest spend.
+    pub async fn find_confirmed_spends(
+        &self,
+        outpoints: &[OutPoint],
+    ) -> Result<BTreeMap<OutPoint, Arc<Transaction>>, RpcError> {
+        let outputs = self.get_unspent_outputs(outpoints).await?;
+        let mut targets: BTreeSet<_> = (outpoints.iter().zip(outputs))
+            .filter_map(|(outpoint, output)| output.is_none().then_some(*outpoint))
+            .collect();
+        let mut spends = BTreeMap::new();
+        if targets.is_empty() {
+            return Ok(spends);
+        }
+        let mut txids = Vec::from_iter(targets.iter().map(|outpoint| outpoint.txid));
+        txids.dedup();
+        // Without a transaction index, only the spends end the search.
+        let mut min_height = 1;
+        if let Ok(creation_heights) = self.get_confirmation_heights(&txids).await {
+            targets.retain(|outpoint| creation_heights.contains_key(&outpoint.txid));
+            match creation_heights.into_values().min() {
+                Some(height) => min_height = height,
+                None => return Ok(spends),
+            }
+        }
+        let tip = self.get_tip().await?;
+        let mut hash = tip.hash;
+        for _ in min_height..=tip.height {
+            let block = self.get_block(hash).await?;
+            hash = block.header.prev_blockhash;
+            for transaction in block.txdata.into_iter().map(Arc::new) {
+                for input in &transaction.input {
+                    if targets.remove(&input.previous_output) {
+                        spends.insert(input.previous_output, transaction.clone());
+                    }
+                }
+            }
+            if targets.is_empty() {
+                return Ok(spends);
+            }
+        }
+        Err(RpcError::Unreachable(
+            "the chain was reorganized during the search for a spend".into(),
+        ))
+    }
+}

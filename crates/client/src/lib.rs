@@ -31,6 +31,7 @@ mod options;
 pub mod peer_rules;
 mod points;
 mod preimages;
+mod receipts;
 mod records;
 mod refusals;
 mod roster;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use lnquorum_channel::Side;
 use lnquorum_protocol::{
-    HtlcPreimage, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Request, Response,
-    Rule, Slot, SlotState, Source,
+    HtlcPreimage, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, Refusal,
+    Request, Response, Rule, Slot, SlotState, Source, check_funding,
 };
 use tokio::time::sleep;
 
@@ -33,11 +33,14 @@ impl Client {
     /// Checks that the incoming HTLC `source` can be claimed, and sets its allowance aside.
     ///
     /// Call it for every part of a received payment right before releasing the preimage, also for a
-    /// part that passed earlier. It does not wait, and a repeated call changes nothing.
+    /// part that passed earlier. It does not wait, and a repeated call changes nothing. It returns
+    /// [`Missing::Ledger`] while the ledger view is stale, behind K voters, or still searches for the
+    /// funding output or the fee reserve.
     pub fn accept_payment_part(&self, source: Source) -> Result<()> {
         let Source { slot, htlc_id } = source;
         let state = self.require_state(slot)?;
         let channel = state.get_channel()?;
+        let confirmed_height = self.get_confirmed_height();
         let htlc = self.with_validation_context(&self.get_settings(), |validation_context| {
             let live = (channel.find_htlc(Side::Remote, htlc_id))
                 .filter(|live| live.removal.is_none() || live.is_fulfilled())
@@ -45,23 +48,41 @@ impl Client {
                     let actual = format_args!("unknown or failed id {htlc_id}");
                     Rule::FeeReserve.build_violation("an incoming HTLC", actual)
                 })?;
+            Rule::FeeReserve.require(
+                channel.is_irrevocable(live),
+                "an irrevocably committed HTLC",
+                format_args!("revocable id {htlc_id}"),
+            )?;
+            // The time is read first, so that the height is at least that of its block.
             let ledger = validation_context.ledger;
-            let height = ledger.get_height().ok_or(Missing::Ledger)?;
+            let (tip_time_s, own_height) =
+                (ledger.get_tip_time_s().zip(ledger.get_height())).ok_or(Missing::Ledger)?;
+            Rule::ExpiryMargin.require_at_most(
+                "age of the ledger's tip in seconds",
+                validation_context.now_s.saturating_sub(tip_time_s),
+                MAX_TIP_AGE_S,
+            )?;
+            let height = own_height.max(confirmed_height.ok_or(Missing::Ledger)?);
             let gap_blocks = validation_context.settings.limits.min_expiry_gap_blocks;
             Rule::ExpiryMargin.require_at_least(
                 "blocks until expiry",
                 live.htlc.cltv_expiry.saturating_sub(height),
                 gap_blocks / 2 + SETTLEMENT_MARGIN_BLOCKS + 1,
             )?;
-            Rule::FundingConfirmed.require(
-                (ledger.get_spend(&channel.parameters().funding_outpoint)).is_none(),
-                "an unspent funding output",
-                "a closed channel",
-            )?;
+            let outpoint = &channel.parameters().funding_outpoint;
+            let is_current = own_height == height && ledger.is_history_known(outpoint);
+            if !is_current && !ledger.is_known_spent(outpoint) {
+                return Err(Missing::Ledger.into());
+            }
+            check_funding(channel, validation_context)?;
             Ok::<_, Refusal>(live.htlc)
         })?;
         self.check_watchtowers().map_err(Refusal::from)?;
-        self.request_allowance(&state, &htlc)
+        let is_balance_known = self.shared.options.ledger.is_balance_known();
+        match self.request_allowance(&state, &htlc) {
+            Err(_) if !is_balance_known => Err(Refusal::from(Missing::Ledger).into()),
+            result => result,
+        }
     }
 
     /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every
@@ -82,11 +103,15 @@ impl Client {
             sequence: state.sequence,
             preimages: Vec::from_iter(preimages),
         };
+        (self.record_on_quorum(request, "an update quorum to record the preimages")).await
+    }
+
+    /// Sends `request` until an update quorum has recorded it. A timeout names what is `expected`.
+    pub(crate) async fn record_on_quorum(&self, request: Request, expected: &str) -> Result<()> {
         let mut exchange = Exchange::start(self, self.list_voters(), request);
         let (deadline, mut missing_count) =
             (self.compute_deadline(), self.cluster().quorums().update);
         while missing_count > 0 {
-            let expected = "an update quorum to record the preimages";
             match exchange.require_response(deadline, expected).await? {
                 (_, Response::Recorded) => missing_count -= 1,
                 (voter, _) => exchange.schedule_retry(voter),
@@ -166,6 +191,7 @@ impl Client {
         Ok(recorded)
     }
 
+    /// Omits the preimage of an HTLC whose receipt K voters report as cancelled.
     /// Also gives each preimage to all voters again if one of them lacks it, as after a lost disk.
     async fn collect_preimages(
         &self,
@@ -176,7 +202,8 @@ impl Client {
         let mut exchange = Exchange::start(self, self.list_voters(), request);
         let (deadline, mut reporter_count) = (self.compute_deadline(), 0);
         let mut recorded = RecordedPreimages::new();
-        let mut report_counts = BTreeMap::<Slot, usize>::new();
+        let mut report_counts = BTreeMap::<(Slot, HtlcPreimage), usize>::new();
+        let mut cancellation_counts = BTreeMap::<(Slot, Option<u64>), usize>::new();
         while reporter_count < voter_count {
             let expected = "the preimages of a close quorum";
             let (voter, response) = exchange.require_response(deadline, expected).await?;
@@ -185,21 +212,33 @@ impl Client {
                 continue;
             };
             reporter_count += 1;
-            for (state, list) in states.iter().zip(lists) {
-                let channel = state.get_channel()?;
-                let valid =
-                    channel.select_incoming_preimages(list.into_iter().take(MAX_PREIMAGE_COUNT));
-                if !valid.is_empty() {
-                    *report_counts.entry(state.slot).or_default() += valid.len();
-                    recorded.entry(state.slot).or_default().extend(valid);
+            for (state, report) in states.iter().zip(lists) {
+                let preimages = report.preimages.into_iter().take(MAX_PREIMAGE_COUNT);
+                for item in state.get_channel()?.select_incoming_preimages(preimages) {
+                    *report_counts.entry((state.slot, item)).or_default() += 1;
+                }
+                let htlc_ids = report
+                    .cancelled_htlc_ids
+                    .into_iter()
+                    .take(MAX_PREIMAGE_COUNT);
+                for htlc_id in BTreeSet::from_iter(htlc_ids) {
+                    *cancellation_counts
+                        .entry((state.slot, Some(htlc_id)))
+                        .or_default() += 1;
                 }
             }
         }
-        for (&slot, preimages) in &recorded {
-            if report_counts[&slot] < preimages.len() * reporter_count {
-                let preimages = Vec::from_iter(preimages.iter().copied());
-                self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
+        cancellation_counts.retain(|_, count| *count >= self.get_signer_count());
+        let mut incomplete_slots = BTreeSet::new();
+        for ((slot, item), report_count) in report_counts {
+            if !cancellation_counts.contains_key(&(slot, item.htlc_id)) {
+                recorded.entry(slot).or_default().insert(item);
+                incomplete_slots.extend((report_count < reporter_count).then_some(slot));
             }
+        }
+        for slot in incomplete_slots {
+            let preimages = Vec::from_iter(recorded[&slot].iter().copied());
+            self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
         }
         Ok(recorded)
     }

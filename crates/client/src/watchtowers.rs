@@ -94,11 +94,7 @@ impl Client {
         if self.shared.log.is_none() {
             return;
         }
-        let statuses = self.list_statuses();
-        let mut heights = Vec::from_iter(statuses.iter().filter_map(|status| status.ledger_height));
-        heights.sort_unstable();
-        // K-1 voters cannot raise the K-th highest.
-        let Some(height) = heights.into_iter().nth_back(self.get_signer_count() - 1) else {
+        let Some(height) = self.get_confirmed_height() else {
             return;
         };
         let mut passes = self.list_watchtower_passes().into_iter();
@@ -109,6 +105,14 @@ impl Client {
                 .watchtowers
                 .record_observation(is_current, Instant::now());
         }
+    }
+
+    /// Returns the K-th highest ledger height of the voters, which K-1 of them cannot raise.
+    pub(crate) fn get_confirmed_height(&self) -> Option<u32> {
+        let statuses = self.list_statuses();
+        let mut heights = Vec::from_iter(statuses.iter().filter_map(|status| status.ledger_height));
+        heights.sort_unstable();
+        heights.into_iter().nth_back(self.get_signer_count() - 1)
     }
 
     fn list_statuses(&self) -> Vec<VoterStatus> {

@@ -199,6 +199,14 @@ impl Follower {
             .collect()
     }
 
+    /// Returns the watched outpoints that are spent, and whose spend the view still searches for.
+    pub fn list_spend_searches(&self) -> Vec<OutPoint> {
+        (self.shared.state.read().searches.iter())
+            .filter(|(_, search)| matches!(search.stage, SearchStage::Spent { .. }))
+            .map(|(outpoint, _)| *outpoint)
+            .collect()
+    }
+
     /// Returns the confirmed unspent outputs of the tracked `script`, in no particular order.
     pub fn list_wallet_outputs(&self, script: &Script) -> Vec<(OutPoint, Amount)> {
         let script_index = self.shared.config.find_script(script);
@@ -233,7 +241,16 @@ impl LedgerView for Follower {
     }
 
     fn is_history_known(&self, outpoint: &OutPoint) -> bool {
-        self.get_search_stage(outpoint).is_none()
+        let state = self.shared.state.read();
+        state.index.is_root(outpoint) && !state.searches.contains_key(outpoint)
+    }
+
+    fn is_known_spent(&self, outpoint: &OutPoint) -> bool {
+        // In this order, so that a search that ends between the two reads hides nothing.
+        matches!(
+            self.get_search_stage(outpoint),
+            Some(SearchStage::Spent { .. })
+        ) || self.get_spend(outpoint).is_some()
     }
 
     fn is_balance_known(&self) -> bool {

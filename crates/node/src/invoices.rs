@@ -1,34 +1,43 @@
-//! Payments to the node. The preimages stay on the node, and each invoice is paid once.
+//! Payments to the node. A preimage stays on the node until its parts add up, and each invoice is
+//! paid once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lnquorum_channel::{Htlc, Side, compute_payment_hash};
+use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Evidence, HtlcPreimage, SlotState, Source};
+use lnquorum_protocol::{Evidence, MAX_RECEIPT_SOURCE_COUNT, Receipt, SlotState, Source};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::channel::{Input, Outcome};
 use crate::control::Invoice;
 use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
 use crate::node::Node;
 use crate::payment_store::{PaymentStore, Record};
+use crate::receipts::{Claimability, check_part, decide_receipt, fetch_receipts, list_live_htlcs};
 
 /// How long the parts of a payment wait for the rest.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_PART_COUNT: usize = 64;
 /// BOLT 4: the recipient fails a payment of more than this multiple of the invoice's amount.
 const MAX_OVERPAYMENT_FACTOR: u64 = 2;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The invoices of the node.
 pub struct Invoices {
     store: Arc<PaymentStore>,
     entries: Mutex<BTreeMap<[u8; 32], Entry>>,
+    /// It is locked before `entries`.
+    restoration: Mutex<Restoration>,
+}
+
+/// The progress of [`restore_receipts`].
+enum Restoration {
+    /// The HTLCs that have arrived meanwhile. Any of them may be a source of a receipt.
+    Pending(Vec<(Source, Htlc)>),
+    /// The sources of the restored receipts.
+    Complete(BTreeSet<Source>),
 }
 
 struct Entry {
@@ -55,6 +64,7 @@ impl Invoices {
         let invoices = Self {
             store,
             entries: Mutex::default(),
+            restoration: Mutex::new(Restoration::Pending(Vec::new())),
         };
         for record in invoices.store.read_records()? {
             match record {
@@ -119,6 +129,36 @@ impl Invoices {
     }
 }
 
+/// Settles the receipts of earlier processes, from this disk and from the voters, and then passes on
+/// the HTLCs that have waited for that.
+pub(crate) async fn restore_receipts(node: Arc<Node>) {
+    let mut receipts = fetch_receipts(&node).await;
+    for entry in node.invoices.entries.lock().values_mut() {
+        if let Status::Restored(sources) = &entry.status {
+            let receipt = Receipt {
+                preimage: entry.preimage,
+                sources: sources.clone(),
+            };
+            if has_unsettled_part(&node, &receipt) {
+                entry.status = Status::Settling(sources.clone());
+                receipts.insert(Arc::new(receipt));
+            }
+        }
+    }
+    let sources = receipts.iter().flat_map(|receipt| receipt.sources.clone());
+    let sources = BTreeSet::from_iter(sources);
+    let mut restoration = node.invoices.restoration.lock();
+    if let Restoration::Pending(parts) = &*restoration {
+        for (source, htlc) in parts.iter().filter(|(source, _)| !sources.contains(source)) {
+            add_part(&node, *source, htlc);
+        }
+    }
+    *restoration = Restoration::Complete(sources);
+    for receipt in receipts {
+        tokio::spawn(settle_invoice(node.clone(), receipt, true));
+    }
+}
+
 /// Fulfills the irrevocable incoming `htlc` of the channel with `state` once its invoice has the
 /// whole amount, or fails it.
 pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
@@ -126,6 +166,14 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
         slot: state.slot,
         htlc_id: htlc.id,
     };
+    match &mut *node.invoices.restoration.lock() {
+        Restoration::Pending(parts) => parts.push((source, *htlc)),
+        Restoration::Complete(restored) if restored.contains(&source) => {}
+        Restoration::Complete(_) => add_part(node, source, htlc),
+    }
+}
+
+fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
     let reject_part = || {
         let height = node.follower.get_height().unwrap_or(0);
         fail_part(
@@ -138,26 +186,25 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
     let Some(entry) = entries.get_mut(&htlc.payment_hash) else {
         return reject_part();
     };
-    let (sources, is_restored) = match &mut entry.status {
+    let sources: Vec<_> = match &mut entry.status {
         Status::Paid(sources) if sources.contains(&source) => {
             return send_outcome(node, source, Outcome::Fulfilled(entry.preimage));
         }
         Status::Settling(receipt) if receipt.contains(&source) => return,
-        Status::Restored(receipt) if receipt.contains(&source) => (receipt.clone(), true),
         Status::Paid(_) | Status::Settling(_) | Status::Restored(_) => return reject_part(),
         Status::Open(parts) => {
-            for (part, _) in parts.extract_if(.., |(part, _)| !is_claimable(node, *part)) {
+            for (part, _) in parts.extract_if(.., |(part, _)| is_unclaimable(node, *part)) {
                 fail_part(node, part, &MPP_TIMEOUT);
             }
             let amounts_msat = parts.iter().map(|&(_, amount_msat)| amount_msat);
             let total_msat = amounts_msat.fold(htlc.amount_msat, u64::saturating_add);
             let max_total_msat = entry.amount_msat.saturating_mul(MAX_OVERPAYMENT_FACTOR);
-            if parts.len() >= MAX_PART_COUNT
+            if parts.len() >= MAX_RECEIPT_SOURCE_COUNT
                 || (entry.amount_msat > 0 && total_msat > max_total_msat)
             {
                 return reject_part();
             }
-            if !is_claimable(node, source) {
+            if is_unclaimable(node, source) {
                 return fail_part(node, source, &TEMPORARY_NODE_FAILURE);
             }
             parts.push((source, htlc.amount_msat));
@@ -165,100 +212,61 @@ pub(crate) fn receive_part(node: &Arc<Node>, state: &SlotState, htlc: &Htlc) {
                 tokio::spawn(expire_part(node.clone(), htlc.payment_hash, source));
                 return;
             }
-            (parts.iter().map(|&(part, _)| part).collect(), false)
+            parts.iter().map(|&(part, _)| part).collect()
         }
     };
     entry.status = Status::Settling(sources.clone());
-    tokio::spawn(settle_invoice(
-        node.clone(),
-        entry.preimage,
-        sources,
-        is_restored,
-    ));
+    let preimage = entry.preimage;
+    let receipt = Arc::new(Receipt { preimage, sources });
+    tokio::spawn(settle_invoice(node.clone(), receipt, false));
 }
 
-/// Tells whether the HTLC `source` is on an open channel, and the time and the fee reserve suffice
-/// to claim it on the ledger.
-fn is_claimable(node: &Node, source: Source) -> bool {
-    (node.registry.find_by_slot(source.slot)).is_some_and(|incoming| !incoming.is_closing())
-        && (node.client.accept_payment_part(source))
-            .inspect_err(|error| tracing::warn!(?source, "refusing a payment: {error}"))
-            .is_ok()
+/// A part without evidence either way keeps waiting: [`decide_receipt`] requires that evidence.
+fn is_unclaimable(node: &Node, source: Source) -> bool {
+    check_part(node, source) == Claimability::Unclaimable
 }
 
-/// Fulfills all of `sources` once their receipt is durable. If one was lost during that write, or
-/// while the node was down, it fails all and reopens the invoice. An error stops the node.
+fn has_unsettled_part(node: &Node, receipt: &Receipt) -> bool {
+    (list_live_htlcs(node, receipt).iter()).any(|live| live.removal.is_none())
+}
+
+/// Fulfills all sources of `receipt` once it is durable, or fails all and reopens the invoice, which
+/// this disk may lack. An error stops the node.
 async fn settle_invoice(
     node: Arc<Node>,
-    preimage: [u8; 32],
-    sources: Vec<Source>,
+    receipt: Arc<Receipt>,
     is_restored: bool,
 ) -> io::Result<()> {
+    let (preimage, sources) = (receipt.preimage, &receipt.sources);
     let (invoices, payment_hash) = (&node.invoices, compute_payment_hash(&preimage));
     if !is_restored {
         invoices
             .write_receipt(payment_hash, sources.clone())
             .await?;
     }
-    while node.follower.get_height().is_none() && !has_removed_part(&node, &sources) {
-        sleep(RETRY_DELAY).await;
-    }
-    if sources.iter().all(|&source| is_claimable(&node, source))
-        || (is_restored && is_preimage_released(&node, &sources, preimage).await)
-    {
-        if sources.iter().any(|source| source.slot != sources[0].slot) {
-            let records = (sources.iter()).map(|&source| record_preimage(&node, source, preimage));
-            futures::future::join_all(records).await;
+    let is_released = decide_receipt(&node, &receipt).await;
+    let has_invoice = (invoices.entries.lock().get(&payment_hash)).is_some_and(
+        |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
+    );
+    if is_released {
+        if has_invoice {
+            invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
         }
-        invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
-        for source in sources {
-            node.keep_preimage(source, preimage);
+        for &source in sources {
+            (node.onchain).add_preimage(source.slot, Some(source.htlc_id), preimage);
             send_outcome(&node, source, Outcome::Fulfilled(preimage));
         }
     } else {
-        invoices.write_receipt(payment_hash, Vec::new()).await?;
-        invoices.set_status(&payment_hash, Status::Open(Vec::new()));
-        for source in sources {
+        // Without an unsettled part, the states no longer tell whether the invoice was paid.
+        if has_invoice && has_unsettled_part(&node, &receipt) {
+            invoices.write_receipt(payment_hash, Vec::new()).await?;
+            invoices.set_status(&payment_hash, Status::Open(Vec::new()));
+        }
+        for &source in sources {
             fail_part(&node, source, &MPP_TIMEOUT);
         }
     }
     Ok(())
-}
-
-/// Stores `preimage` for `source` on the voters, unless that HTLC has ended. The payer can then
-/// learn it on another channel, even if this process is lost before it settles `source`.
-async fn record_preimage(node: &Node, source: Source, preimage: [u8; 32]) {
-    let htlc_id = Some(source.htlc_id);
-    let preimages = [HtlcPreimage { htlc_id, preimage }];
-    while (node.client.record_preimages(source.slot, &preimages).await)
-        .is_err_and(|error| error.is_retryable())
-    {
-        sleep(RETRY_DELAY).await;
-    }
-}
-
-/// Tells whether an earlier process may have given `preimage` to the voters for one of `sources`.
-async fn is_preimage_released(node: &Node, sources: &[Source], preimage: [u8; 32]) -> bool {
-    while !has_removed_part(node, sources) {
-        // Until a slot is rebuilt, its pending step may fulfill a part.
-        let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;
-        let reads = (sources.iter()).map(|source| node.client.read_preimages(source.slot));
-        match futures::future::try_join_all(reads).await {
-            Ok(lists) if lists.iter().flatten().any(|item| item.preimage == preimage) => break,
-            Ok(_) if is_rebuilt => return has_removed_part(node, sources),
-            _ => sleep(RETRY_DELAY).await,
-        }
-    }
-    true
-}
-
-fn has_removed_part(node: &Node, sources: &[Source]) -> bool {
-    sources.iter().any(|source| {
-        let state = node.client.get_state(source.slot);
-        let channel = state.as_ref().and_then(|state| state.channel.as_ref());
-        let live = channel.and_then(|channel| channel.find_htlc(Side::Remote, source.htlc_id));
-        live.is_none_or(|live| live.removal.is_some())
-    })
 }
 
 /// Fails the HTLC `source` if it still waits for other parts after [`PART_TIMEOUT`], or when it
@@ -280,7 +288,7 @@ async fn expire_part(node: Arc<Node>, payment_hash: [u8; 32], source: Source) {
         let Some(index) = parts.iter().position(|&(part, _)| part == source) else {
             return;
         };
-        if has_timed_out || !is_claimable(&node, source) {
+        if has_timed_out || is_unclaimable(&node, source) {
             parts.remove(index);
             return fail_part(&node, source, &MPP_TIMEOUT);
         }

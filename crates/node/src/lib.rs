@@ -20,6 +20,7 @@ mod payment_split;
 mod payment_store;
 mod payments;
 mod peer;
+mod receipts;
 mod registry;
 mod reservations;
 mod resumption;

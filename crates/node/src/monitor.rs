@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lnquorum_channel::Side;
+use lnquorum_channel::wire::ChannelId;
+use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -20,12 +22,14 @@ const LEDGER_NOTIFICATION_INTERVAL: Duration = Duration::from_millis(500);
 const FEERATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// An anchor pays for confirmation, so a commitment needs only a feerate that relays.
 const COMMITMENT_TARGET_BLOCKS: u32 = 144;
+const FUNDING_SPENT_REASON: &str = "the funding output is spent";
 
 /// Notifies the unconfirmed channels of each new height at once, and of other changes in batches.
 pub(crate) async fn follow_ledger(node: Arc<Node>) {
     let mut changes = node.follower.subscribe_changes();
     loop {
         let height = node.follower.get_height();
+        mark_spent_channels(&node);
         node.ledger_changes.send_replace(());
         let deadline = Instant::now() + LEDGER_NOTIFICATION_INTERVAL;
         if changes.changed().await.is_err() {
@@ -34,6 +38,21 @@ pub(crate) async fn follow_ledger(node: Arc<Node>) {
         while node.follower.get_height() == height
             && matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
         {}
+    }
+}
+
+/// Stops the funded channels whose closing transaction the view still searches for. The resolver
+/// reports a close only after that search, which can take hours.
+fn mark_spent_channels(node: &Node) {
+    for outpoint in node.follower.list_spend_searches() {
+        if let Some(handle) =
+            (node.registry).find_by_id(&ChannelId::from_funding_outpoint(&outpoint))
+            && let Some(channel) = &handle.get_state().channel
+            && channel.parameters().funding_outpoint == outpoint
+            && channel.phase != Phase::Opening
+        {
+            handle.mark_closing(node, FUNDING_SPENT_REASON);
+        }
     }
 }
 
@@ -122,7 +141,7 @@ pub(crate) async fn relay_onchain_events(
                 let reason = match reason {
                     CloseReason::Requested => "a force close was requested",
                     CloseReason::HtlcDeadline => "an HTLC has reached its deadline",
-                    CloseReason::FundingSpent => "the funding output is spent",
+                    CloseReason::FundingSpent => FUNDING_SPENT_REASON,
                 };
                 if let Some(handle) = node.registry.find_by_slot(slot) {
                     handle.mark_closing(&node, reason);

@@ -17,7 +17,7 @@ use crate::accounting::Accounting;
 use crate::channel::ChannelTask;
 use crate::control::{self, ControlError, Request};
 use crate::fee_policy::FeePolicies;
-use crate::invoices::Invoices;
+use crate::invoices::{Invoices, restore_receipts};
 use crate::load::StepLoad;
 use crate::monitor;
 use crate::node::Node;
@@ -106,6 +106,7 @@ impl NodeHandle {
             node.start_channels();
             rebuilt_sender.send_replace(true);
             tokio::spawn(payments::resume_payments(node.clone()));
+            tokio::spawn(restore_receipts(node.clone()));
             tokio::spawn(resolve_stalled_routes(node.clone()));
             tokio::spawn(warm_channels(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));

@@ -47,7 +47,13 @@ pub trait LedgerView: Send + Sync {
     /// Returns the confirmed transaction that spends `outpoint`.
     fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend>;
 
-    /// Returns false while the view still searches for the history of the watched `outpoint`. Until
+    /// Tells whether `outpoint` is known to be spent, even if the view still searches for its spend.
+    /// False is no evidence that it is unspent: only [`Self::get_unspent_output`] gives that.
+    fn is_known_spent(&self, outpoint: &OutPoint) -> bool {
+        self.get_spend(outpoint).is_some()
+    }
+
+    /// Returns false until the view watches the funding `outpoint` and has found its history. Until
     /// then `None` from [`Self::get_spend`] does not mean that it is unspent.
     fn is_history_known(&self, _outpoint: &OutPoint) -> bool {
         true

@@ -51,7 +51,7 @@ impl ValidationContext<'_> {
         let mut totals = ChannelTotals::default();
         for channel in states.into_iter().flat_map(|state| &state.channel) {
             let funding_outpoint = &channel.parameters().funding_outpoint;
-            if self.ledger.get_spend(funding_outpoint).is_none() {
+            if !self.ledger.is_known_spent(funding_outpoint) {
                 totals.open_channel_count += 1;
                 totals.pending_htlc_count += channel.htlcs.len() as u64;
                 let expiries = channel.htlcs.iter().map(|live| live.htlc.cltv_expiry);

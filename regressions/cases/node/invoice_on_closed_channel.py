@@ -35,8 +35,6 @@ from wire_channel import WireChannel
 from wire_htlcs import get_removal, process_messages, send_part
 from wire_setup import get_summary, open_ready_channel
 
-EXPECTED_FAILURE = r"got update_fulfill_htlc"
-
 AMOUNT_MSAT = 500_000_000
 
 

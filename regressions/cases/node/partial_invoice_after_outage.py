@@ -38,8 +38,6 @@ from taproot import (
 from wire_channel import WireChannel
 from wire_setup import get_summary
 
-EXPECTED_FAILURE = r"got it for 10000000 msat"
-
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
 EXPIRY_BLOCKS = 24
 verify_commitment = WireChannel.verify_commitment

@@ -1,48 +1,63 @@
-"""After one failover, the standby fulfills some parts of an invoice and fails the others.
+"""After a failover, the standby fulfills one part of an invoice and fails the other.
 
-When the first host writes the receipt, a partition leaves it only one voter, which records the preimage of every part.
-Whether the standby's reads include that voter is random, so each run tries several invoices.
+When the first host writes the receipt, a partition leaves it only one voter, which gets all its requests.
+Paused voters fix the standby's quorums: they omit that voter while the first part settles, and include it after a
+restart of the standby, while the second part settles.
 --control: no partition precedes the failover.
 """
 
+import os
 import signal
+from contextlib import contextmanager
+from pathlib import Path
 
+from checks import require_true
 from multi_part_harness import (
     cut_links_at_receipt,
     describe_partial_settlement,
     insert_proxies,
     prepare_standby,
-    restore_links,
     send_first_parts,
     settle_part,
     start_host,
 )
 from node_harness import run_scenario
 
-EXPECTED_FAILURE = r"got it for \d+ msat"
+AMOUNTS_MSAT = [490_000_000, 10_000_000]
 
-AMOUNTS_MSAT = [12_500_000] * 32
-# The voter that stays reachable in each attempt.
-VOTER_INDEXES = (6, 5, 4, 3, 2, 1, 0)
+
+@contextmanager
+def pause_processes(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def list_watchtower_pids(cluster):
+    paths = Path(f"/proc/{cluster.processes[0].pid}/task").glob("*/children")
+    child_pids = [int(pid) for path in paths for pid in path.read_text().split()]
+    return [pid for pid in child_pids if "watchtower" in Path(f"/proc/{pid}/cmdline").read_text().split("\0")]
 
 
 def check_invoice(cluster, is_control):
-    first_host, standby = (cluster.node_directory, cluster.config["node"]), prepare_standby(cluster)
-    proxies = insert_proxies(cluster)
-    for voter_index in VOTER_INDEXES:
-        cluster.stop_last_process()
-        start_host(cluster, first_host)
-        channels = send_first_parts(cluster, AMOUNTS_MSAT)
-        other_proxies = proxies[:voter_index] + proxies[voter_index + 1 :]
-        cut_links_at_receipt(cluster, channels[-1], [] if is_control else other_proxies)
-        cluster.stop_last_process(signal.SIGKILL)
-        start_host(cluster, standby)
-        restore_links(proxies)
-        for channel in channels:
-            settle_part(channel, 3)
-        if violation := describe_partial_settlement(channels, AMOUNTS_MSAT):
-            return violation
-    return None
+    standby, proxies = prepare_standby(cluster), insert_proxies(cluster)
+    cluster.restart_node()
+    channels = send_first_parts(cluster, AMOUNTS_MSAT)
+    watchtower_pids = list_watchtower_pids(cluster)
+    require_true(watchtower_pids, "the cluster has no watchtower process")
+    # A watchtower's poll would copy that voter's preimages to the others.
+    with pause_processes(watchtower_pids):
+        cut_links_at_receipt(cluster, channels[-1], [] if is_control else proxies[1:])
+        for channel, paused_pids in zip(channels, (cluster.voter_pids[:1], cluster.voter_pids[-2:]), strict=True):
+            cluster.stop_last_process(signal.SIGKILL)
+            with pause_processes(paused_pids):
+                start_host(cluster, standby)
+                require_true(settle_part(channel, 60), "the standby left a part unsettled")
+    return describe_partial_settlement(channels, AMOUNTS_MSAT)
 
 
 run_scenario(check_invoice)

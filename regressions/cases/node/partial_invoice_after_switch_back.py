@@ -19,8 +19,6 @@ from multi_part_harness import (
 )
 from node_harness import run_scenario
 
-EXPECTED_FAILURE = r"got it for 10000000 msat"
-
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
 
 

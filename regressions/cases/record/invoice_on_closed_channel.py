@@ -36,8 +36,6 @@ from taproot import (
 )
 from wire_htlcs import get_removal, process_messages, send_part
 
-EXPECTED_FAILURE = r"got the preimage"
-
 INVOICE_MSAT = 900_000_000
 # The node sends no channel_reestablish for a channel that it knows to be closed.
 wire_channel.TIMEOUT_S = 20

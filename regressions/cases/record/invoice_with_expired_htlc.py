@@ -18,8 +18,6 @@ from proxied_deployment import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got outcome fulfilled"
-
 TIP_AGE_S = 10 * 3600
 
 

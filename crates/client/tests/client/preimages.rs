@@ -1,11 +1,15 @@
 //! Preimages that the voters keep outside a channel's sequence.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::ClientError;
-use lnquorum_protocol::{HtlcPreimage, RecordKey, Request, Response, Source, Update};
+use lnquorum_client::{Client, ClientError};
+use lnquorum_protocol::{
+    HtlcPreimage, Missing, PreimageReport, Receipt, RecordKey, Refusal, Request, Response, Source,
+    Update,
+};
 use tokio::time::sleep;
 
 use crate::channel::{TestChannel, start_with_channel};
@@ -24,6 +28,11 @@ const FALSE_RECORD: HtlcPreimage = HtlcPreimage {
 /// Returns a channel with the irrevocable incoming HTLC 0 on the hash of [`PREIMAGE`].
 async fn start_with_htlc() -> (TestCluster, TestChannel) {
     let (cluster, _, channel) = start_with_channel(2).await;
+    commit_htlc(&channel).await;
+    (cluster, channel)
+}
+
+async fn hold_htlc(channel: &TestChannel) {
     let addition = Update::Add {
         amount_msat: 2_000_000,
         payment_hash: compute_payment_hash(&PREIMAGE),
@@ -32,10 +41,13 @@ async fn start_with_htlc() -> (TestCluster, TestChannel) {
     };
     let hold = channel.build_hold_with(&[], vec![addition]);
     channel.submit(vec![hold], None).await.unwrap();
+}
+
+async fn commit_htlc(channel: &TestChannel) {
+    hold_htlc(channel).await;
     channel.revoke_local().await.unwrap();
     channel.sign_remote(Vec::new()).await.unwrap();
     channel.store_secret_and_hold().await;
-    (cluster, channel)
 }
 
 async fn read_as_watchtower(cluster: &TestCluster, voter_count: usize) -> BTreeSet<HtlcPreimage> {
@@ -67,7 +79,10 @@ async fn two_lying_voters_neither_hide_nor_invent_a_preimage() {
     let (cluster, channel) = start_with_htlc().await;
     for voter in [0, 1] {
         cluster.set_hook(voter, |request, response| match request {
-            Request::GetPreimages(_) => Some(Response::Preimages(vec![vec![FALSE_RECORD]])),
+            Request::GetPreimages(_) => Some(Response::Preimages(vec![PreimageReport {
+                preimages: vec![FALSE_RECORD],
+                cancelled_htlc_ids: vec![0; 3],
+            }])),
             _ => Some(response),
         });
     }
@@ -129,4 +144,125 @@ async fn preimage_of_format_3_selects_every_htlc_with_its_hash() {
         ..RECORD
     };
     assert_eq!(read_as_watchtower(&cluster, 1).await, [expected].into());
+}
+
+/// Returns the node's client and the unrecorded receipt of a payment on two channels.
+async fn start_with_two_parts() -> (TestCluster, Client, Arc<Receipt>) {
+    let (cluster, first) = start_with_htlc().await;
+    let second = TestChannel::open(&cluster, &first.client).await;
+    commit_htlc(&second).await;
+    let receipt = Receipt {
+        preimage: PREIMAGE,
+        sources: [first.slot, second.slot]
+            .map(|slot| Source { slot, htlc_id: 0 })
+            .into(),
+    };
+    (cluster, first.client, Arc::new(receipt))
+}
+
+/// Returns the number of slots for which a watchtower that reads all voters finds a preimage.
+async fn count_released_slots(cluster: &TestCluster) -> usize {
+    let watchtower = cluster.start_watchtower().await;
+    watchtower.list_records().await.unwrap();
+    watchtower.list_preimages_from(7).await.unwrap().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn preimage_of_one_part_on_one_voter_releases_all_parts_until_the_receipt_is_cancelled() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    let slot = receipt.sources[0].slot;
+    let request = Request::RecordPreimages {
+        slot,
+        sequence: 0,
+        preimages: vec![RECORD],
+    };
+    assert_eq!(cluster.call_voter(0, request), Response::Recorded);
+    assert_eq!(count_released_slots(&cluster).await, 2);
+
+    cluster.lock_host(0).drops_requests = true;
+    client.record_receipt(&receipt, None).await.unwrap();
+    cluster.lock_host(0).drops_requests = false;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    assert_eq!(client.read_receipts(slot).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_at_the_timeout_height_is_ignored() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    for (timeout_height, slot_count) in [(HEIGHT, 0), (HEIGHT + 1, 2)] {
+        (client.record_receipt(&receipt, Some(timeout_height)).await).unwrap();
+        client.release_receipt(&receipt).await.unwrap();
+        assert_eq!(
+            client.is_receipt_released(&receipt).await,
+            Ok(slot_count > 0)
+        );
+        assert_eq!(count_released_slots(&cluster).await, slot_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_survives_restarts_and_two_lying_voters_cannot_forge_one() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
+    for voter in 0..7 {
+        // The previous voter catches up. The clock is simulated.
+        sleep(Duration::from_secs(1)).await;
+        cluster.crash_voter(voter, true);
+        cluster.connect_node(&client, voter);
+    }
+    for voter in [0, 1] {
+        let forged = Arc::new(Receipt {
+            preimage: PREIMAGE,
+            sources: receipt.sources[..1].into(),
+        });
+        cluster.set_hook(voter, move |request, response| match request {
+            Request::GetReceipts(_) => Some(Response::Receipts([forged.clone()].into())),
+            _ => Some(response),
+        });
+    }
+    let receipts = client.read_receipts(receipt.sources[0].slot).await;
+    assert_eq!(receipts.unwrap(), [receipt]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_part_needs_an_unspent_funding_output_at_the_height_of_k_voters() {
+    let (cluster, channel) = start_with_htlc().await;
+    let source = Source {
+        slot: channel.slot,
+        htlc_id: 0,
+    };
+    // The view has no spend of the funding output either.
+    cluster.ledger.outputs.lock().clear();
+    let not_yet = Refusal::from(Missing::Ledger).to_string();
+    for (voter_count, lag_blocks, expected_text) in [
+        (2, 90, "funding_confirmed"),
+        (3, 1, &not_yet[..]),
+        (3, 90, "expiry_margin"),
+    ] {
+        for voter in 0..voter_count {
+            cluster.set_hook(voter, move |_, mut response| {
+                if let Response::Status(status) = &mut response {
+                    status.ledger_height = Some(HEIGHT + lag_blocks);
+                }
+                Some(response)
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        let error = channel.client.accept_payment_part(source).unwrap_err();
+        assert!(error.to_string().contains(expected_text), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocable_htlc_is_no_payment_part() {
+    let (_cluster, _, channel) = start_with_channel(2).await;
+    hold_htlc(&channel).await;
+    let source = Source {
+        slot: channel.slot,
+        htlc_id: 0,
+    };
+    let error = channel.client.accept_payment_part(source).unwrap_err();
+    assert!(error.to_string().contains("revocable id 0"), "{error}");
 }

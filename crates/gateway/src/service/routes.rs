@@ -181,6 +181,9 @@ impl Service {
         request: proto::RequestAllowanceRequest,
     ) -> CallResult<proto::RequestAllowanceResponse> {
         let proto::RequestAllowanceRequest { slot, htlc_id } = request;
+        if let Some(channel) = &self.require_state(slot)?.channel {
+            (self.follower).watch_outpoint(channel.parameters().funding_outpoint);
+        }
         // The view may lack a recent deposit, or a block that expires the HTLC or closes its channel.
         self.wait_for_ledger().await;
         self.client.accept_payment_part(Source { slot, htlc_id })?;

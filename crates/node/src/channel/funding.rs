@@ -42,7 +42,7 @@ impl ChannelTask {
         if !self.is_funding_broadcast && !self.has_broadcast_funding() {
             self.release_funding_plan();
         } else if self.handle.get_funding_depth(&self.node) == 0
-            && self.node.follower.get_spend(&outpoint).is_none()
+            && !self.node.follower.is_known_spent(&outpoint)
         {
             self.broadcast_funding().await;
         }

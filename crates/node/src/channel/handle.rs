@@ -66,6 +66,8 @@ pub(crate) struct ChannelHandle {
 
 pub(super) struct Shared {
     pub state: Arc<SlotState>,
+    /// The sequence number of this process's first step; `u64::MAX` until a restored slot is resumed.
+    pub first_own_sequence: u64,
     pub mailbox: Vec<Input>,
     /// The last connection on which the channel became usable.
     pub usable_connection: Option<Arc<Connection>>,
@@ -103,6 +105,7 @@ impl ChannelHandle {
             setup: channel.setup.clone(),
             shared: Mutex::new(Shared {
                 state,
+                first_own_sequence: 0,
                 mailbox: Vec::new(),
                 usable_connection: None,
                 created_at: Instant::now(),
@@ -123,6 +126,13 @@ impl ChannelHandle {
     /// Returns the latest certified state that the channel's task has seen.
     pub fn get_state(&self) -> Arc<SlotState> {
         self.shared.lock().state.clone()
+    }
+
+    /// Tells whether this process has certified a step. Until then, a pending step of an earlier
+    /// process can still fail an HTLC.
+    pub fn has_ownership(&self) -> bool {
+        let shared = self.shared.lock();
+        shared.state.sequence >= shared.first_own_sequence
     }
 
     /// Sets the `reason` that is sent if the incoming HTLC `htlc_id` is failed.

@@ -120,6 +120,7 @@ impl ChannelTask {
         let note = (node.client.get_logged_note(handle.slot)).and_then(|note| Note::decode(&note));
         let mut task = Self::new(node, handle, note.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
+        task.handle.shared.lock().first_own_sequence = u64::MAX;
         let annotation = Annotation::load(&task.node.client, task.handle.slot);
         if annotation.is_shutdown_requested {
             task.begin_shutdown();
@@ -277,7 +278,7 @@ impl ChannelTask {
     async fn resume_slot(&mut self) -> Result<(), Interruption> {
         let resumed = self.node.client.resume_slot(self.handle.slot).await?;
         if self.is_unrebuilt {
-            self.restore_preimages(&resumed.state).await?;
+            self.handle.shared.lock().first_own_sequence = resumed.state.sequence + 1;
             self.restored_sequence = Some(resumed.state.sequence);
         }
         self.set_state(resumed.state);

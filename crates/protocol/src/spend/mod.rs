@@ -147,10 +147,7 @@ impl SpendRequest {
         let funding_outpoint = state.get_channel()?.parameters().funding_outpoint;
         Rule::ClaimFee.require(
             !claims.is_shared_anchor_spend()
-                || validation_context
-                    .ledger
-                    .get_spend(&funding_outpoint)
-                    .is_none(),
+                || !validation_context.ledger.is_known_spent(&funding_outpoint),
             "the anchor of an unconfirmed commitment",
             CLOSED_CHANNEL,
         )?;

@@ -24,7 +24,7 @@ impl ConnectionEpoch {
 
 impl Voter {
     /// Refuses the requests of a process that a later one has replaced. A claim waits for the guard,
-    /// so every report after a claim has all votes of the processes before it.
+    /// so every report after a claim has all votes and receipts of the processes before it.
     pub(super) fn check_epoch(
         &self,
         request: &Request,
@@ -34,7 +34,10 @@ impl Voter {
         let Some(claimed) = claimed.filter(|_| !matches!(request, Request::ClaimEpoch(_))) else {
             return Ok(None);
         };
-        let is_vote = matches!(request, Request::Propose { .. } | Request::VoteClose(_));
+        let is_vote = matches!(
+            request,
+            Request::Propose { .. } | Request::VoteClose(_) | Request::RecordReceipt { .. }
+        );
         let guard = is_vote.then(|| self.epoch_barrier.read());
         let records = self.records.lock();
         if (records.find_epoch(&context.sender)).is_some_and(|current| current.epoch > claimed) {

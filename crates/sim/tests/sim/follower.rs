@@ -479,3 +479,18 @@ async fn impossible_tip_height_is_malformed() {
     let result = rpc.wait_for_height(1, Duration::ZERO).await;
     assert!(matches!(result, Err(RpcError::Malformed(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn spent_outpoint_is_known_spent_before_its_spend_is_found() {
+    let test = TestLedger::create();
+    let (outpoint, _) = test.confirm_old_spend(1);
+    (test.ledger).set_behavior(Behavior::default().with_error("getblock", -1, "Block not found"));
+    let follower = test.start_follower(FollowerConfig::default(), &[]);
+    wait_until_synced(&follower).await;
+    assert!(!follower.is_history_known(&outpoint));
+    follower.watch_outpoint(outpoint);
+    sleep(SETTLING_TIME).await;
+    assert_eq!(follower.get_spend(&outpoint), None);
+    assert!(follower.is_known_spent(&outpoint));
+    assert_eq!(follower.list_spend_searches(), [outpoint]);
+}

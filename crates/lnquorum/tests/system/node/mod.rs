@@ -15,6 +15,7 @@ mod mutual_close;
 mod payments;
 pub mod proxy;
 pub mod raw_peer;
+mod receipts;
 mod reestablish;
 mod stalled_routes;
 mod watchtower_lag;

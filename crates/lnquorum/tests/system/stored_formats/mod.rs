@@ -192,6 +192,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Step(_)
             | StoredRecord::Preimages(..)
             | StoredRecord::HtlcPreimages(..)
+            | StoredRecord::Receipts(..)
             | StoredRecord::Checkpoint(..) => {}
             // The fields of these two are private.
             StoredRecord::Administration(record) => settings_text = Some(format!("{record:?}")),

@@ -1,0 +1,93 @@
+//! What a node without its disk learns from the voters and the ledger before it settles an invoice.
+
+use std::sync::Arc;
+
+use lnquorum_channel::compute_payment_hash;
+use lnquorum_client::Client;
+use lnquorum_node::PaymentStore;
+use lnquorum_node::control::{ChannelPhase, ChannelSummary, Invoice};
+use lnquorum_protocol::{Receipt, Source};
+use lnquorum_setup::Name;
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::Behavior;
+use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Payment, Resolution};
+
+use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT};
+
+/// Stores a receipt for two parts, and with `is_released` the preimage of the second. The first part
+/// is unclaimable after one block. Returns what each channel receives after `downtime_blocks`.
+async fn resume_receipt(is_released: bool, downtime_blocks: u32) -> [u64; 2] {
+    let mut fixture = Fixture::start().await;
+    // The node keeps both parts pending, because it waits for a third.
+    let arguments = format!("invoice --amount-msat {}", 3 * FORWARD_MSAT);
+    let invoice: Invoice =
+        serde_json::from_str(&fixture.run_command(&arguments).await.unwrap()).unwrap();
+    let (height, mut sources) = (fixture.ledger.mine(0).await.unwrap(), Vec::new());
+    for (channel_id, expiry_blocks) in [(fixture.incoming, 20), (fixture.outgoing, 200)] {
+        let part = Payment {
+            payment_hash: Some(invoice.payment_hash),
+            cltv_expiry: height + expiry_blocks,
+            forward: None,
+            ..fixture.build_forward(Resolution::Hold).await
+        };
+        (fixture.send_action(channel_id, ChannelAction::AddHtlc(part))).await;
+        let slot = fixture.wait_until_idle(channel_id, 1).await.slot;
+        sources.push(Source { slot, htlc_id: 0 });
+    }
+    fixture.cluster.kill(Process::Node);
+
+    let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
+    let records = PaymentStore::open(&directory.data_directory)
+        .and_then(|store| store.take_snapshot())
+        .unwrap();
+    let preimage = (records.values().flat_map(|value| value.windows(32)))
+        .map(|bytes| bytes.try_into().unwrap())
+        .find(|bytes| compute_payment_hash(bytes) == invoice.payment_hash)
+        .unwrap();
+    let client = Client::connect(&directory).await.unwrap();
+    client.list_records().await.unwrap();
+    let (slot, receipt) = (sources[1].slot, Arc::new(Receipt { preimage, sources }));
+    (client.record_receipt(&receipt, Some(height + 12)).await).unwrap();
+    if is_released {
+        let preimages = receipt.list_preimages(slot);
+        client.record_preimages(slot, &preimages).await.unwrap();
+    }
+    client.shut_down().await;
+
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.ledger.mine(downtime_blocks).await.unwrap();
+    fixture.start_node().await;
+    (fixture.wait_until_both_idle(0).await)
+        .map(|summary| summary.local_balance_msat - PUSH_SAT * 1000)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreleased_receipt_with_an_unclaimable_part_fails_all_parts() {
+    assert_eq!(resume_receipt(false, 1).await, [0; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreleased_receipt_with_claimable_parts_fulfills_all_parts() {
+    assert_eq!(resume_receipt(false, 0).await, [FORWARD_MSAT; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preimage_recorded_for_one_part_fulfills_all_parts() {
+    assert_eq!(resume_receipt(true, 1).await, [FORWARD_MSAT; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn channel_is_closing_while_its_closing_transaction_is_searched() {
+    let mut fixture = Fixture::start_with_anchors().await;
+    let action = ChannelAction::Broadcast(CommitmentChoice::Latest);
+    fixture.send_action(fixture.incoming, action).await;
+    fixture.wait_for_closing(fixture.incoming).await;
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.ledger.mine(3).await.unwrap();
+    let behavior = Behavior::default().with_error("getblock", -1, "Block not found on disk");
+    fixture.ledger.set_behavior(&behavior).await.unwrap();
+    fixture.start_node().await;
+    let is_closing = |summary: &ChannelSummary| summary.phase == ChannelPhase::Closing;
+    let summary = fixture.wait_for_summary(fixture.incoming, is_closing).await;
+    assert_eq!(summary.close_reason.unwrap(), "the funding output is spent");
+}

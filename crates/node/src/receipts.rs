@@ -1,0 +1,184 @@
+//! Decides, durably on the voters, whether all parts of a received payment are fulfilled or all fail.
+//!
+//! No part is fulfilled before an update quorum has the preimage of every part, and no part of a
+//! stored receipt fails before an update quorum has its cancellation. Every attempt starts from the
+//! voters' records, so a later process continues where an earlier one stopped.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lnquorum_channel::{Side, compute_payment_hash};
+use lnquorum_client::ClientError;
+use lnquorum_protocol::{LiveHtlc, Receipt, Refusal, SlotState, Source};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+
+/// How long a complete payment waits for evidence that its parts are claimable.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long one check waits for the ledger view to reach the server's tip.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_CONCURRENT_READ_COUNT: usize = 16;
+
+/// Whether an incoming HTLC can be claimed on the ledger. The worst case sorts last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Claimability {
+    Claimable,
+    /// The ledger view or the channel's state is not current.
+    Unknown,
+    Unclaimable,
+}
+
+/// Checks that the HTLC `source` is on an open channel, and that the time and the fee reserve
+/// suffice to claim it on the ledger.
+pub(crate) fn check_part(node: &Node, source: Source) -> Claimability {
+    if (node.registry.find_by_slot(source.slot)).is_none_or(|incoming| incoming.is_closing()) {
+        return Claimability::Unclaimable;
+    }
+    match node.client.accept_payment_part(source) {
+        Ok(()) => Claimability::Claimable,
+        Err(ClientError::Rejected(Refusal::NotYet(_))) => Claimability::Unknown,
+        Err(error) => {
+            tracing::warn!(?source, "refusing a payment: {error}");
+            Claimability::Unclaimable
+        }
+    }
+}
+
+/// Returns true if all sources of `receipt` are to be fulfilled, and false if all are to fail.
+pub(crate) async fn decide_receipt(node: &Node, receipt: &Arc<Receipt>) -> bool {
+    let deadline = Instant::now() + EVIDENCE_TIMEOUT;
+    loop {
+        match try_decide_receipt(node, receipt, deadline).await {
+            Ok(Some(is_released)) => return is_released,
+            Ok(None) => {}
+            Err(error) => tracing::debug!(%error, "cannot decide a receipt; retrying"),
+        }
+        wait_before_retry(node).await;
+    }
+}
+
+/// Returns `None` if the attempt must be repeated.
+async fn try_decide_receipt(
+    node: &Node,
+    receipt: &Arc<Receipt>,
+    deadline: Instant,
+) -> Result<Option<bool>, ClientError> {
+    let client = &node.client;
+    let claimability = check_receipt(node, receipt).await;
+    let htlcs = list_live_htlcs(node, receipt);
+    if claimability == Claimability::Claimable {
+        // A watchtower's close is due before this height, and a claim from it can still confirm.
+        let margin_blocks = client.get_settings().limits.min_expiry_gap_blocks / 4;
+        let min_expiry = htlcs.iter().map(|live| live.htlc.cltv_expiry).min();
+        let timeout_height = min_expiry.unwrap_or(0).saturating_sub(margin_blocks);
+        client.record_receipt(receipt, Some(timeout_height)).await?;
+        if check_receipt(node, receipt).await != Claimability::Claimable {
+            return Ok(None);
+        }
+        client.release_receipt(receipt).await?;
+        // The voters ignore a release that reaches them at `timeout_height` or later.
+        return Ok(client.is_receipt_released(receipt).await?.then_some(true));
+    }
+    if htlcs.iter().any(LiveHtlc::is_fulfilled) || client.is_receipt_released(receipt).await? {
+        // The payer may have the preimage, and the record may be that of a minority.
+        client.record_receipt(receipt, Some(u32::MAX)).await?;
+        client.release_receipt(receipt).await?;
+        return Ok(Some(true));
+    }
+    if claimability == Claimability::Unknown && Instant::now() < deadline {
+        return Ok(None);
+    }
+    client.record_receipt(receipt, None).await?;
+    Ok(Some(false))
+}
+
+/// Returns the worst claimability of the sources of `receipt`, at the ledger's current tip.
+async fn check_receipt(node: &Node, receipt: &Receipt) -> Claimability {
+    let is_current = (timeout(LEDGER_TIMEOUT, node.follower.wait_until_current()).await).is_ok();
+    let check_source = |&source: &Source| {
+        let has_ownership = (node.registry.find_by_slot(source.slot))
+            .is_some_and(|incoming| incoming.has_ownership());
+        match check_part(node, source) {
+            Claimability::Claimable if !(is_current && has_ownership) => Claimability::Unknown,
+            claimability => claimability,
+        }
+    };
+    (receipt.sources.iter().map(check_source).max()).unwrap_or(Claimability::Unclaimable)
+}
+
+/// Returns the sources of `receipt` that the certified states still have.
+pub(crate) fn list_live_htlcs(node: &Node, receipt: &Receipt) -> Vec<LiveHtlc> {
+    let find_htlc = |source: &Source| {
+        let state = node.client.get_state(source.slot)?;
+        (state
+            .channel
+            .as_ref()?
+            .find_htlc(Side::Remote, source.htlc_id))
+        .cloned()
+    };
+    receipt.sources.iter().filter_map(find_htlc).collect()
+}
+
+/// Returns the receipts that earlier processes have left at the voters for unsettled HTLCs.
+pub(crate) async fn fetch_receipts(node: &Node) -> BTreeSet<Arc<Receipt>> {
+    loop {
+        match try_fetch_receipts(node).await {
+            Ok(receipts) => return receipts,
+            Err(error) => tracing::debug!(%error, "cannot read the receipts; retrying"),
+        }
+        wait_before_retry(node).await;
+    }
+}
+
+async fn try_fetch_receipts(node: &Node) -> Result<BTreeSet<Arc<Receipt>>, ClientError> {
+    let (client, mut states) = (&node.client, node.client.list_states());
+    states.retain(|state| list_unrouted_htlcs(state).next().is_some());
+    let reads = Vec::from_iter(states.iter().map(|state| client.read_receipts(state.slot)));
+    let reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
+    let mut receipts = BTreeSet::from_iter(reads.try_concat().await?);
+    let covered_sources: BTreeSet<_> =
+        (receipts.iter().flat_map(|receipt| receipt.sources.clone())).collect();
+    // A preimage has no receipt if format 4 recorded it, or if voters have lost their disks.
+    let voter_count = client.cluster().quorums().close;
+    let recorded = client
+        .list_preimages_of(states.clone(), voter_count)
+        .await?;
+    for state in &states {
+        for item in recorded.get(&state.slot).into_iter().flatten() {
+            let (preimage, payment_hash) = (item.preimage, compute_payment_hash(&item.preimage));
+            for LiveHtlc { htlc, .. } in list_unrouted_htlcs(state) {
+                let source = Source {
+                    slot: state.slot,
+                    htlc_id: htlc.id,
+                };
+                if htlc.payment_hash == payment_hash
+                    && item.htlc_id.is_none_or(|id| id == htlc.id)
+                    && !covered_sources.contains(&source)
+                {
+                    let sources = vec![source];
+                    receipts.insert(Arc::new(Receipt { preimage, sources }));
+                }
+            }
+        }
+    }
+    Ok(receipts)
+}
+
+/// Lists the incoming HTLCs of `state` that have neither a route nor a removal.
+pub(crate) fn list_unrouted_htlcs(state: &SlotState) -> impl Iterator<Item = &LiveHtlc> {
+    (state.channel.iter().flat_map(|channel| &channel.htlcs)).filter(|live| {
+        live.htlc.offerer == Side::Remote && live.removal.is_none() && live.get_route().is_none()
+    })
+}
+
+/// Never returns in a fenced process, whose successor decides.
+async fn wait_before_retry(node: &Node) {
+    sleep(RETRY_DELAY).await;
+    if node.client.is_fenced() {
+        std::future::pending::<()>().await;
+    }
+}

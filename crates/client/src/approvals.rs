@@ -81,7 +81,7 @@ impl Client {
     /// An amendment needs a close quorum, and the other acts the K devices that they name.
     pub async fn submit_approval(&self, approval: Arc<Approval>) -> Result<usize> {
         let signer_count = self.get_signer_count();
-        let (voters, required_count) = match approval.verify(self.cluster())? {
+        let (voters, required_count) = match approval.verify_with_any_roster(self.cluster())? {
             Act::Freeze(freeze) => (freeze.devices.into(), signer_count),
             Act::Recover(plan) => (plan.devices.into(), signer_count),
             _ => (self.list_voters(), self.cluster().quorums().close),
@@ -116,8 +116,8 @@ impl Client {
         Ok(recorded_count)
     }
 
-    /// Applies the amendments that `voter` sent: an expired one only if K voters have recorded it.
-    /// Returns whether all are valid.
+    /// Applies the amendments that `voter` sent: one that has expired or is of an earlier roster only
+    /// if K voters have recorded it. Returns whether all are valid.
     pub(crate) async fn apply_amendments(
         &self,
         voter: VoterIndex,
@@ -125,7 +125,7 @@ impl Client {
     ) -> bool {
         let mut expired_version = None;
         for approval in amendments {
-            let settings = match approval.verify(self.cluster()) {
+            let settings = match approval.verify_with_any_roster(self.cluster()) {
                 Ok(Act::Amend(settings)) => settings,
                 Ok(_) => continue,
                 Err(refusal) => {
@@ -133,7 +133,10 @@ impl Client {
                     return false;
                 }
             };
-            if expired_version.is_none() && self.get_time_s() < approval.proposal.expires_at_s {
+            if expired_version.is_none()
+                && self.get_time_s() < approval.proposal.expires_at_s
+                && approval.has_current_signatures(self.cluster())
+            {
                 self.apply_approval(approval);
             } else if settings.version > self.get_settings().version {
                 expired_version = Some(settings.version);

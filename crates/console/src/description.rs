@@ -23,12 +23,11 @@ pub fn describe_proposal(
         false => format!("EXPIRED {} ago", format_duration(now_s - expires_at_s)),
     };
     let approvers = file.list_approvers();
-    let approvals = format!(
-        "{} of {} ({})",
-        approvers.len(),
-        cluster.threshold().k(),
-        format_devices(approvers)
-    );
+    let (required_count, names) = (cluster.threshold().k(), format_devices(approvers));
+    let approvals = match file.approval.has_current_signatures(cluster) {
+        true => format!("{} of {required_count} ({names})", approvers.len()),
+        false => format!("0 of {required_count} (a rotation has invalidated those of {names})"),
+    };
     fields.extend([
         build_field("expires", format!("{expiry} (Unix time {expires_at_s})")),
         build_field("fingerprint", fingerprint.to_string()),

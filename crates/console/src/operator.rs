@@ -135,7 +135,7 @@ impl Operator {
     }
 
     /// Returns the amendments that every voter can still adopt: those that K voters have recorded,
-    /// and unexpired ones after them.
+    /// and unexpired ones of the current roster after them.
     async fn read_adoptable_amendments(&self) -> Result<Vec<Arc<Approval>>, AdminError> {
         let reports = self
             .read_amendment_reports(self.count_intersecting_voters())
@@ -144,7 +144,10 @@ impl Operator {
         let now_s = get_unix_time_s();
         while let Some(next) = (reports.iter())
             .filter_map(|report| report.statement.amendments.get(amendments.len()))
-            .find(|approval| now_s < approval.proposal.expires_at_s)
+            .find(|approval| {
+                now_s < approval.proposal.expires_at_s
+                    && approval.has_current_signatures(&self.cluster)
+            })
         {
             amendments.push(next.clone());
         }

@@ -224,10 +224,12 @@ impl Approval {
         }
     }
 
-    /// Adds or replaces the signature of `device`, whose key is `identity`.
+    /// Adds or replaces the signature of `device`, whose key is `identity`, and drops those of earlier rosters.
     pub fn add_vote(&mut self, cluster: &Cluster, device: VoterIndex, identity: &IdentityKey) {
-        let attestation = identity.attest(&cluster.hash_statement(&self.proposal));
-        self.votes.retain(|vote| vote.voter != device);
+        let digest = cluster.hash_statement(&self.proposal);
+        let attestation = identity.attest(&digest);
+        (self.votes)
+            .retain(|vote| vote.voter != device && cluster.verify_vote(&digest, vote).is_ok());
         self.votes.push(Vote {
             voter: device,
             attestation,
@@ -235,8 +237,27 @@ impl Approval {
         self.votes.sort_by_key(|vote| vote.voter);
     }
 
-    /// Returns the act if K devices approved it. Expiry is a separate check, [`check_expiry`].
+    /// Tells whether all signatures are of the current roster.
+    pub fn has_current_signatures(&self, cluster: &Cluster) -> bool {
+        let digest = cluster.hash_statement(&self.proposal);
+        cluster.verify_quorum(&digest, &self.votes, 0).is_ok()
+    }
+
+    /// Returns the act if K devices of the current roster approved it. Expiry is a separate check,
+    /// [`check_expiry`].
     pub fn verify(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
+        let act = self.verify_with_any_roster(cluster)?;
+        Rule::ConsoleApproval.require(
+            self.has_current_signatures(cluster),
+            "approvals from after the last rotation",
+            "earlier ones; approve the same file again",
+        )?;
+        Ok(act)
+    }
+
+    /// Like [`Self::verify`], for an act that voters have recorded. A signature has no date, so a key
+    /// that a rotation has replaced can still complete any other approval of its roster.
+    pub fn verify_with_any_roster(&self, cluster: &Cluster) -> Result<&Act, Refusal> {
         cluster.verify_quorum_of_any_roster(
             &cluster.hash_statement(&self.proposal),
             &self.votes,
@@ -291,7 +312,7 @@ pub fn list_recorded_amendments(
             let voters: VoterSet = agreeing.map(|(voter, _)| voter).collect();
             voters.len() >= cluster.threshold().k().into()
                 && matches!(act, Act::Amend(settings) if settings.version == version)
-                && approval.verify(cluster).is_ok()
+                && approval.verify_with_any_roster(cluster).is_ok()
         })
     };
     (version + 1..).map_while(find_recorded).cloned().collect()
@@ -306,7 +327,7 @@ impl Settings {
         let mut current = &cluster.manifest().settings;
         for amendment in amendments {
             let version = current.version + 1;
-            current = match amendment.verify(cluster)? {
+            current = match amendment.verify_with_any_roster(cluster)? {
                 Act::Amend(settings) if settings.version == version => settings,
                 _ => {
                     return Err(Refusal::Invalid(InvalidRequest::AmendmentOrder { version }));

@@ -172,7 +172,7 @@ impl Hold {
         let settings = match self
             .amendment
             .as_ref()
-            .map(|approval| approval.verify(cluster))
+            .map(|approval| approval.verify_with_any_roster(cluster))
             .transpose()?
         {
             None => &cluster.manifest().settings,

@@ -19,7 +19,7 @@ use crate::{Cluster, CommitmentPoint, Epoch, Manifest, Sharing, Slot, SlotState,
 pub struct Lineage {
     /// The id under the first manifest.
     pub cluster_id: Digest,
-    /// The voters of each earlier roster, oldest first. Their certificates and approvals stay valid.
+    /// The voters of each earlier roster, oldest first. Their certificates and recorded acts stay valid.
     pub earlier_voters: Vec<Vec<PublicIdentity>>,
     /// The secrets that existed at the last rotation.
     pub carried: Arc<CarriedSecrets>,

@@ -105,7 +105,7 @@ impl Cluster {
             ..
         } = &report.statement;
         let are_consecutive = (u64::from(version) + 1..).zip(amendments).all(|(expected, approval)| {
-            matches!(approval.verify(self), Ok(Act::Amend(settings)) if u64::from(settings.version) == expected)
+            matches!(approval.verify_with_any_roster(self), Ok(Act::Amend(settings)) if u64::from(settings.version) == expected)
         });
         if *request != ReportRequest::for_amendments(version)
             || !slots.is_empty()

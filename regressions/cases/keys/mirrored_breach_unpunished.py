@@ -25,7 +25,6 @@ from policy_harness import (
 )
 from taproot import decode_scalar
 
-
 FUNDING_SAT, RETURNED_SAT, FEE_TOLERANCE_SAT, MIRRORED_NUMBER = 1_000_000, 480_000, 50_000, 3
 COPIED_KEY_NAMES = ("revocation_basepoint", "payment_basepoint", "delayed_payment_basepoint")
 

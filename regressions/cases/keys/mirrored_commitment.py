@@ -13,7 +13,6 @@ import gateway_channel
 from peer import KEY_NAMES, NODE, PEER, Peer
 from policy_harness import IS_CONTROL, capture_refusal, run_check, run_gateway_cluster
 
-
 FUNDING_SAT = 1_000_000
 
 

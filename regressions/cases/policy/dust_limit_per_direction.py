@@ -13,7 +13,6 @@ from peer import NODE, PEER, build_addition, build_fulfillment
 from policy_harness import IS_CONTROL, build_route_change, capture_refusal, run_check, run_gateway_cluster
 from taproot import build_taproot_script
 
-
 BALANCE_SAT, DUST_LIMIT_SAT, HTLC_COUNT = 500_000, 1_000, 25
 FORWARD_MSAT = (DUST_LIMIT_SAT - 1) * 1000
 

@@ -10,7 +10,6 @@ from gateway_channel import GatewayChannel
 from peer import NODE, PEER
 from policy_harness import IS_CONTROL, capture_refusal, run_check, run_gateway_cluster
 
-
 PROBE_MSAT, MAX_CLTV_EXPIRY = 1_000_000, 499_999_999
 PROBE_PAYMENT_HASH = b"lnquorum probe without preimage."
 

@@ -22,7 +22,6 @@ from policy_harness import (
 )
 from taproot import FundingKey
 
-
 FUNDING_SAT, CHANGE_SAT, FEE_SAT, FORWARD_COUNT = 8_000_000, 99_000, 1_000, 5
 HALF_SAT = (FUNDING_SAT - FEE_SAT) // 2
 OUTER_BALANCE_MSAT = 1_000_000_000

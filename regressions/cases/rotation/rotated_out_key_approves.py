@@ -6,8 +6,6 @@ Two consoles approve a withdrawal, device4 is replaced, and its old directory th
 
 from rotation_harness import DESTINATION, Rotation, print_log, run_scenario
 
-EXPECTED_FAILURE = r"got: exit status 0, and 15000000 sat"
-
 ACT = f"withdrawal --address {DESTINATION} --amount-sat 15000000"
 
 

@@ -24,8 +24,8 @@ use self::cryptography::CryptographicCheck;
 use self::links::LinkCheck;
 use crate::history::{HistoryEntry, HistoryHead};
 use crate::{
-    Channel, Cluster, Limits, LiveHtlc, OfferStatement, Operation, Phase, Refusal, Rule, Settings,
-    Slot, SlotState, StepHeader, Violation, hash_operations,
+    Act, Approval, Channel, Cluster, Limits, LiveHtlc, OfferStatement, Operation, Phase, Refusal,
+    Rule, Settings, Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
 pub(crate) use self::links::require_evidence;
@@ -166,6 +166,14 @@ impl Transition {
 }
 
 impl Draft<'_> {
+    /// Format 4 accepted the approvals of an earlier roster in a new step.
+    fn verify_approval<'a>(&self, approval: &'a Approval) -> Result<&'a Act, Refusal> {
+        match self.rules {
+            RuleSet::Current => approval.verify(self.cluster),
+            RuleSet::Format4 | RuleSet::Format2 => approval.verify_with_any_roster(self.cluster),
+        }
+    }
+
     fn apply_operation(&mut self, operation: &Operation) -> Result<(), Refusal> {
         match operation {
             Operation::Reserve(_) => Err(Rule::KeySlot.build_violation(

@@ -167,7 +167,7 @@ impl Draft<'_> {
         }
         let approval = opening.push_approval.as_ref();
         let approved_msat = match approval
-            .map(|approval| approval.verify(self.cluster))
+            .map(|approval| self.verify_approval(approval))
             .transpose()?
         {
             Some(&Act::Push { slot, amount_msat }) if slot == self.state.slot => amount_msat,

@@ -115,7 +115,7 @@ impl Draft<'_> {
 
     pub(super) fn add_payment(&mut self, approval: &Approval) -> Result<(), Refusal> {
         Rule::PaymentApproval.require_equal("slot", self.state.slot, PAYMENT_SLOT)?;
-        let Act::Pay(payment) = *approval.verify(self.cluster)? else {
+        let Act::Pay(payment) = *self.verify_approval(approval)? else {
             return Err(Rule::PaymentApproval
                 .build_violation("the approval of a payment", "another act")
                 .into());

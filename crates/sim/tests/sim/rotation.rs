@@ -1,10 +1,18 @@
 //! A hostile node keeps a quorum's votes from before a rotation, and presents them afterward.
 
-use lnquorum_channel::Claim;
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use lnquorum_channel::{Claim, Side};
 use lnquorum_crypto::VoterSet;
-use lnquorum_protocol::{Epoch, Operation, ProposalEpoch};
+use lnquorum_protocol::{
+    Act, Epoch, Freeze, Operation, PAYMENT_SLOT, Payment, ProposalEpoch, Refusal, Request,
+    Response, Rule, Settings,
+};
 use lnquorum_testkit::build_test_limits;
-use lnquorum_testkit::script::{ClusterKeys, Coordinator, InProcessCluster};
+use lnquorum_testkit::script::{
+    ChannelOptions, ClusterKeys, Coordinator, Counterparty, Disk, InProcessCluster,
+};
 
 use crate::life_cycle::open_channel;
 
@@ -75,4 +83,66 @@ fn decision_of_an_earlier_roster_releases_no_lock() {
     let certified = node.certify_step(&revoking_step, &ballot).unwrap();
     node.deliver_certificate(&certified);
     node.force_close(SLOT).unwrap();
+}
+
+#[test]
+fn approval_of_an_earlier_roster_counts_only_for_a_recorded_act() {
+    let keys = ClusterKeys::generate((3, 5, 2), build_test_limits(), 1).unwrap();
+    let mut cluster = InProcessCluster::start(keys.clone());
+    let node = &mut cluster.connect_node();
+    let approve_with_old_keys = |act| keys.approve_act(act, ClusterKeys::NOW_S + 60);
+    let build_request = |act| Request::SubmitApproval(Arc::new(approve_with_old_keys(act)));
+    let [recorded, unrecorded] = [1, 2].map(|version| {
+        build_request(Act::Amend(Settings {
+            version,
+            ..node.settings.clone()
+        }))
+    });
+    for voter in 0..7 {
+        node.call(voter, recorded.clone());
+    }
+    refresh_keys(&mut cluster, node);
+
+    cluster.hosts[0].lock().disk = Disk::default();
+    cluster.hosts[0].lock().reboot();
+    node.relay_reports();
+    assert_eq!(cluster.hosts[0].lock().core.get_settings().version, 1);
+    assert_eq!(node.call(0, recorded), Some(Response::Recorded));
+
+    let freeze = Act::Freeze(Freeze {
+        devices: (0..3).collect(),
+        coordinator_key: keys.node.public_identity(),
+    });
+    for request in [unrecorded, build_request(freeze)] {
+        let response = node.call(0, request);
+        let Some(Response::Refused(Refusal::Policy(violation))) = response else {
+            panic!("expected a violation, got {response:?}");
+        };
+        assert_eq!(violation.rule, Rule::ConsoleApproval);
+    }
+
+    node.reserve_slot(PAYMENT_SLOT).unwrap();
+    let payment = approve_with_old_keys(Act::Pay(Payment {
+        payment_hash: [1; 32],
+        amount_msat: 1_000,
+        fee_limit_msat: 0,
+    }));
+    let terms = ChannelOptions {
+        funder: Side::Local,
+        ..ChannelOptions::default()
+    };
+    let state = node.reserve_slot(SLOT).unwrap();
+    let mut opening =
+        (Counterparty::new(0).build_opening(&state, terms, |_| OutPoint::null())).unwrap();
+    opening.push_approval = Some(approve_with_old_keys(Act::Push {
+        slot: SLOT,
+        amount_msat: terms.push_msat,
+    }));
+    for (slot, operation) in [
+        (PAYMENT_SLOT, Operation::AddPayment(Box::new(payment))),
+        (SLOT, Operation::Open(Box::new(opening))),
+    ] {
+        let error = node.submit(slot, vec![operation]).unwrap_err();
+        assert_eq!(error.get_rule(), Some(Rule::ConsoleApproval));
+    }
 }

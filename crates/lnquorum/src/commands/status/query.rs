@@ -162,7 +162,7 @@ async fn query_settings(
     let response = call_voter(connection, Request::GetAmendments { after_version }).await?;
     if let Response::Amendments(amendments) = response
         && let Some(approval) = amendments.last()
-        && let Act::Amend(settings) = approval.verify(cluster)?
+        && let Act::Amend(settings) = approval.verify_with_any_roster(cluster)?
     {
         return Ok(settings.clone());
     }

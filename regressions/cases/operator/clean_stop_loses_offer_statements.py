@@ -11,7 +11,6 @@ import time
 
 from deployment import VOTERS, Peers, log, run_check, wait_until
 
-
 IS_UPGRADE = "--upgrade" in sys.argv
 CHANNEL_COUNT, MAX_PENDING_COUNT, MAX_RESTART_COUNT = 60, 100, 1 if IS_UPGRADE else 8
 AMOUNT_SAT, EXPIRY_BLOCKS = 30_000, 40

@@ -1,0 +1,65 @@
+"""If the history begins during a force close, its sweeps are `deposit` entries and an HTLC transaction's fee is a
+`withdrawal`.
+
+The history begins at a failover, or with --upgrade at the upgrade from LNQUORUM_OLD_BIN. With --control the close
+comes afterward.
+"""
+
+import signal
+import sys
+import time
+
+from operator_harness import (
+    read_history,
+    restart_cluster,
+    select_old_release,
+)
+from rotation_harness import (
+    Cluster,
+    Peers,
+    require_true,
+    run_scenario,
+)
+
+EXPECTED_FAILURE = r"got: .*'deposit'"
+
+IS_UPGRADE = "--upgrade" in sys.argv
+
+
+def check_history(cluster, is_control):
+    (select_old_release if IS_UPGRADE else Cluster.set_up)(cluster, slot_pool_size=4)
+    cluster.check_command("setup backup --dir node --output node.backup")
+    cluster.start_all()
+    time.sleep(3)
+    peers = Peers(cluster, 2, "--no-close-on-error" + " --anchors" * IS_UPGRADE)
+    channels = peers.open_channels([0, 1])
+    peers.hold_forward(*channels, 70_000, cluster.get_height() + 40)
+
+    def close_channel():
+        cluster.check_command(f"channel close --force --dir {cluster.node_name} {channels[1].hex()}")
+        cluster.mine_blocks(4, 1)
+
+    def begin_history():
+        if IS_UPGRADE:
+            restart_cluster(cluster)
+        else:
+            cluster.stop_process("node", signal.SIGTERM)
+            cluster.check_command("setup restore --dir standby --backup node.backup")
+            cluster.start_node("standby")
+            require_true(cluster.wait_until_ready(), "the standby did not start")
+        time.sleep(3)
+
+    for run_step in [begin_history, close_channel] if is_control else [close_channel, begin_history]:
+        run_step()
+    cluster.mine_blocks(215, 1, 0.08)
+    time.sleep(2)
+    require_true(cluster.get_balance(cluster.wallet_address) > 20_490_000, "the channel was not swept")
+    entries = [
+        (entry["kind"], entry["account"], entry["amount_msat"], entry["fee_msat"])
+        for entry in read_history(cluster)
+        if entry["kind"] in ("deposit", "withdrawal")
+    ]
+    return not entries, "no `deposit` or `withdrawal`, because nobody deposited or withdrew", entries
+
+
+run_scenario(check_history)

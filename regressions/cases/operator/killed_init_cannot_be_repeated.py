@@ -1,0 +1,52 @@
+"""`setup init` cannot be repeated after an interruption, and the directory that it leaves starts as a lost voter.
+
+The command is interrupted while the relay is down. With --strace it is instead killed when it creates `data`.
+With --control it is not interrupted, or with --strace it is killed before the key file is written.
+"""
+
+import signal
+import sys
+
+from operator_harness import (
+    run_logged,
+)
+from rotation_harness import (
+    require_true,
+    run_scenario,
+    wait_until,
+)
+
+EXPECTED_FAILURE = r"the key file exists"
+
+
+def check_repetition(cluster, is_control):
+    has_relay, relay_address = "--strace" not in sys.argv, cluster.allocate_address()
+    command = (
+        f"setup init --dir device0 --name device0 --exchange public --address {cluster.allocate_address()} "
+        f"--ledger-url http://{cluster.allocate_address()} --no-passphrase "
+        f"{f'--relay {relay_address}' if has_relay else ''}"
+    )
+    if has_relay and not is_control:
+        cluster.start_process("init", command)
+        require_true(
+            wait_until(lambda: "retrying" in cluster.read_log("init")), "`setup init` does not wait for the relay"
+        )
+        cluster.stop_process("init", signal.SIGTERM)
+    elif not has_relay:
+        path = "public" if is_control else str(cluster.root / "device0/data")
+        cluster.start_process(
+            "init", command, ["strace", "-f", "-o", "/dev/null", "-P", path, "-e", "inject=mkdir,mkdirat:signal=KILL"]
+        )
+        require_true(cluster.wait_for_exit("init", 20) in (-9, 137), "strace did not kill `setup init`")
+    if has_relay:
+        cluster.start_process("relay", f"setup relay --exchange relay --listen {relay_address}")
+    status, _, error = run_logged(cluster, command)
+    has_store = (cluster.root / "device0/data/store").exists()
+    return (
+        status == 0 and has_store,
+        "the repeated `setup init` exits with 0, and the voter has a store",
+        f"exit status {status}, has_store={has_store}: {error.strip()}",
+    )
+
+
+run_scenario(check_repetition)

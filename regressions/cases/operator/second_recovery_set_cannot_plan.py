@@ -1,0 +1,85 @@
+"""After `recover plan` with three devices and the loss of one, no three of the four surviving devices can plan.
+
+The first set has only a vote on a channel's last merged step, and device3 and device4 have its certificate. With
+--control the first set is frozen, but does not run `recover plan`.
+"""
+
+import itertools
+import time
+
+from operator_harness import (
+    freeze_devices,
+    mine_until_exit,
+    run_logged,
+    start_delay_proxy,
+)
+from rotation_harness import (
+    DESTINATION,
+    Peers,
+    require_true,
+    run_scenario,
+    wait_until,
+)
+
+EXPECTED_FAILURE = r"failed for 4 of the 4 sets"
+
+DELAY_S, CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 0.3, 1_000_000, 10_000
+
+
+def check_recovery(cluster, is_control):
+    cluster.set_up(slot_pool_size=4)
+    proxy_address, config_path = cluster.allocate_address(), cluster.root / "node/config.toml"
+    start_delay_proxy(proxy_address, cluster.addresses["device2"], DELAY_S)
+    config_path.write_text(config_path.read_text().replace(cluster.addresses["device2"], proxy_address))
+    cluster.start_all()
+    peers = Peers(cluster, 2)
+    channels = peers.open_channels([0, 1])
+    expected_sat = (
+        cluster.get_balance(cluster.wallet_address)
+        + cluster.get_balance(cluster.reserve_address)
+        + CHANNEL_BALANCES_SAT
+    )
+    for name in ["device0", "device1"]:
+        cluster.stop_process(name)
+    time.sleep(3)
+    payment_id = peers.send_forward(*channels)
+    require_true(wait_until(lambda: peers.changes[payment_id], 30, 0.001), "the HTLC was not added")
+    time.sleep(DELAY_S / 2)
+    for name in ["device2", "node", "watchtower", *cluster.voters]:
+        cluster.stop_process(name)
+
+    for index in (0, 1, 2):
+        cluster.start_voter(f"device{index}")
+    freeze_devices(cluster, (0, 1, 2))
+    if not is_control:
+        cluster.check_command(f"recover plan --dir rescue --destination {DESTINATION} --yes --output unused.proposal")
+    cluster.stop_process("device0")
+    for index in (3, 4):
+        cluster.start_voter(f"device{index}")
+
+    errors = []
+    for set_index, devices in enumerate(itertools.combinations((1, 2, 3, 4), 3)):
+        # Each freeze must expire later than the one that it replaces.
+        time.sleep(1.1)
+        directory = f"rescue{set_index}"
+        freeze_devices(cluster, devices, directory)
+        status, _, error = run_logged(
+            cluster, f"recover plan --dir {directory} --destination {DESTINATION} --yes --output plan.proposal"
+        )
+        if status != 0:
+            errors.append((devices, error.strip().splitlines()[-1]))
+            continue
+        for index in devices:
+            cluster.check_command(f"approval approve --dir device{index} --yes plan.proposal")
+        cluster.start_process("sweep", f"recover sweep --dir {directory} --plan plan.proposal")
+        require_true(mine_until_exit(cluster, "sweep", 300) == 0, "`recover sweep` did not succeed")
+        break
+    paid_sat = cluster.get_balance(DESTINATION)
+    return (
+        paid_sat >= expected_sat - MAX_FEE_SAT and not errors,
+        f"any three honest devices recover {expected_sat} sat less fees",
+        f"{paid_sat} sat; `recover plan` failed for {len(errors)} of the 4 sets {errors[:1]}",
+    )
+
+
+run_scenario(check_recovery)

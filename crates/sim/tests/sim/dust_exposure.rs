@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 
+use bitcoin::FeeRate;
 use lnquorum_protocol::{
-    Backing, LocalUpdate, Operation, PROBE_PAYMENT_HASH, Route, Rule, RuleSet, Source, Update,
+    Backing, LocalUpdate, Missing, Operation, PROBE_PAYMENT_HASH, Route, Rule, RuleSet, Source,
+    Update, run_sign_checks,
 };
 use lnquorum_testkit::script::{
-    ChannelOptions, Coordinator, InProcessCluster, ScriptedChannel, build_add,
+    ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add,
+    build_preimage,
 };
 
+use crate::life_cycle::open_channel;
 use crate::offer_statements::start_cluster;
 
 /// 25 such HTLCs fit the default limit.
@@ -106,4 +110,57 @@ fn channel_of_format_4_above_the_limit_advances() {
     channel.send_signatures(node).unwrap();
     channel.settle(node).unwrap();
     (channel.send_updates(node, vec![Update::Fail { htlc_id: 25 }])).unwrap();
+}
+
+#[test]
+fn unclaimable_forwards_of_a_replaced_version_count_against_the_limit() {
+    let (cluster, amount_msat) = (start_cluster(), 5_000_000);
+    let node = &mut cluster.connect_node();
+    let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(&cluster, node, slot));
+    cluster
+        .ledger
+        .set_min_feerate(FeeRate::from_sat_per_kwu(5_000));
+    let additions = (0..6).map(|htlc_id| build_add(htlc_id, amount_msat, 400, ()));
+    incoming.receive_updates(node, additions.collect()).unwrap();
+    let unrouted = node.certified[&1].clone();
+    let build_operation = |htlc_id| Operation::RouteHtlc {
+        htlc_id,
+        route: Route {
+            slot: 2,
+            ticket: htlc_id,
+            amount_msat,
+            cltv_expiry: 300,
+        },
+    };
+    node.submit(1, (0..5).map(build_operation).collect())
+        .unwrap();
+    let offer = build_add(100, amount_msat, 300, (0, Backing::DailyLimit));
+    let first_version = incoming.build_sign_remote(node, vec![offer]).unwrap();
+    let fulfillments = (0..5).map(|htlc_id| Update::Fulfill {
+        htlc_id,
+        preimage: build_preimage(htlc_id),
+    });
+    let replacement = Operation::SignRemote {
+        number: 2,
+        updates: fulfillments.collect(),
+        dropped_htlc_ids: vec![0],
+    };
+    node.submit(1, vec![first_version]).unwrap();
+    node.submit(1, vec![replacement]).unwrap();
+    incoming.settle(node).unwrap();
+
+    node.submit(1, vec![build_operation(5)]).unwrap();
+    let backing = Backing::Forward(Source {
+        slot: 1,
+        htlc_id: 5,
+    });
+    let result = outgoing.sign_remote(node, vec![build_add(5, amount_msat, 300, (5, backing))]);
+    assert_eq!(result.unwrap_err().get_rule(), Some(Rule::DustExposure));
+
+    // A device whose state lacks the routes must ask for a later one.
+    node.certified.insert(1, unrouted);
+    let result = node.with_validation_context(&cluster.ledger, ClusterKeys::NOW_S, |context| {
+        run_sign_checks(&node.get_state(2).unwrap(), context, |_| Ok(()))
+    });
+    assert_eq!(result, Err(Missing::State(1).into()));
 }

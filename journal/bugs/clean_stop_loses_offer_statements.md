@@ -20,6 +20,9 @@ flushed the log before it stopped the tasks that sign. A node without the statem
   node gets nothing that it could not have kept.
 - The node copies all K statements to every voter, so that a failed, wiped or lying signer does not matter. No update waits for that.
 - `shut_down` stops the tasks first, and the log writer last.
+- Earlier releases stored no statement, so their pending commitments must be signed again after an upgrade. A voter marks exactly those commitments
+  when it loads them, and judges their dust as their format did: twice the limit, which was one for each direction, and for format 3 without the fee estimate.
+  All other checks apply, so a check that turns false during an upgrade can still stall such a commitment.
 
 | Rejected | Why |
 |---|---|
@@ -38,4 +41,5 @@ frame and the sync of the step's certificate under load.
 
 `lost_statements_are_obtained_after_a_limit_is_tightened`, `restarted_signers_repeat_their_statements_although_the_sign_checks_fail`,
 `statements_survive_the_loss_of_the_log_with_a_wiped_and_a_lying_signer`, `voters_return_and_record_no_statement_on_an_unchecked_commitment`,
-and both reports' cases in `regressions/`.
+`pending_commitment_keeps_the_sign_checks_of_its_format`, and both reports' cases in `regressions/`.
+`uncopied_statements_survive_the_loss_of_the_log_and_of_a_signer` shows the remaining case, and is expected to fail.

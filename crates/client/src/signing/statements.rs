@@ -1,12 +1,9 @@
 //! The devices' statements that newly offered HTLCs have passed the sign checks.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lnquorum_crypto::{CryptoError, DeviceSet, PublicNonce, VoterSet};
-use lnquorum_protocol::{
-    CertifiedState, OfferStatement, Operation, Request, Response, Vote, VoterIndex,
-};
+use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Request, Response, Vote};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
@@ -14,6 +11,7 @@ use crate::links::exchange::Exchange;
 use crate::signing::outputs::CommitmentSubject;
 use crate::signing::session::SessionError;
 use crate::slots::{CheckedOffer, SlotEntry};
+use crate::vote_collector::VoteCollector;
 
 impl Client {
     /// Verifies and keeps the `votes` of `signers` on `statement`, one for each in index order.
@@ -86,18 +84,19 @@ impl Client {
         }
         // The signature is discarded, so any nonce serves.
         let commitment = CommitmentSubject::new(state.clone(), PublicNonce([point; 2]))?;
-        let mut reader = Box::new(StatementReader::start(self, statement));
         let quorum = self.cluster().quorums().update;
-        let votes = match reader.read_votes(|voters| voters.len() >= quorum).await {
+        let read = self.read_statements(statement, |voters| voters.len() >= quorum);
+        let votes = match Box::pin(read).await {
             Some(votes) => votes,
             None => match self.sign_commitment(&commitment, None).await {
                 Ok(_) => return find_votes().ok_or(ClientError::Superseded),
+                // A device that has passed its checks only now has stored its statement too.
                 Err(error) => {
-                    let is_complete = |voters: VoterSet| {
+                    let read = self.read_statements(statement, |voters| {
                         (self.list_voters().difference(voters).iter())
                             .all(|voter| !self.is_responding(voter))
-                    };
-                    reader.read_votes(is_complete).await.ok_or(error)?
+                    });
+                    Box::pin(read).await.ok_or(error)?
                 }
             },
         };
@@ -105,52 +104,35 @@ impl Client {
         self.store_statements(statement, votes.clone());
         Ok(votes)
     }
-}
 
-/// A request to all voters for their stored signatures on one statement.
-struct StatementReader<'a> {
-    client: &'a Client,
-    statement: OfferStatement,
-    exchange: Exchange,
-    responders: VoterSet,
-    /// The valid signatures that devices have returned as their own.
-    own_votes: BTreeMap<VoterIndex, Vote>,
-}
-
-impl<'a> StatementReader<'a> {
-    fn start(client: &'a Client, statement: OfferStatement) -> Self {
+    /// Asks all voters for their stored signatures on `statement`, and returns those of K devices.
+    /// Returns `None` at the request timeout, or once the set of responding voters `is_complete`.
+    async fn read_statements(
+        &self,
+        statement: OfferStatement,
+        is_complete: impl Fn(VoterSet) -> bool,
+    ) -> Option<Vec<Vote>> {
+        let (cluster, deadline) = (self.cluster(), self.compute_deadline());
         let request = Request::GetOfferStatements(statement);
-        Self {
-            client,
-            statement,
-            exchange: Exchange::start(client, client.list_voters(), request),
-            responders: VoterSet::EMPTY,
-            own_votes: BTreeMap::new(),
-        }
-    }
-
-    /// Returns the verified signatures of K devices. Returns `None` at the request timeout, or once
-    /// the set of voters that have responded `is_complete`.
-    async fn read_votes(&mut self, is_complete: impl Fn(VoterSet) -> bool) -> Option<Vec<Vote>> {
-        let (cluster, deadline) = (self.client.cluster(), self.client.compute_deadline());
-        let digest = cluster.hash_statement(&self.statement);
-        while !is_complete(self.responders) {
-            let (voter, response) = self.exchange.receive(deadline).await?;
-            self.responders.insert(voter);
+        let mut exchange = Exchange::start(self, self.list_voters(), request);
+        let mut own_votes =
+            VoteCollector::new(cluster.hash_statement(&statement), self.get_signer_count());
+        let mut responders = VoterSet::EMPTY;
+        while !is_complete(responders) {
+            let (voter, response) = exchange.receive(deadline).await?;
+            responders.insert(voter);
             let Response::OfferStatements(votes) = response else {
                 continue;
             };
-            if self.statement.verify(cluster, &votes).is_ok() {
+            if statement.verify(cluster, &votes).is_ok() {
                 return Some(votes);
             }
             if let [vote] = &votes[..]
-                && cluster.is_device(vote.voter)
-                && cluster.verify_vote(&digest, vote).is_ok()
+                && cluster.is_device(voter)
+                && own_votes.add_vote(cluster, voter, vote)
+                && own_votes.has_quorum()
             {
-                self.own_votes.insert(vote.voter, vote.clone());
-                if self.own_votes.len() == self.client.get_signer_count() {
-                    return Some(self.own_votes.values().cloned().collect());
-                }
+                return Some(own_votes.into_votes());
             }
         }
         None

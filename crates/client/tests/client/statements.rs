@@ -99,6 +99,26 @@ async fn statements_survive_the_loss_of_the_log_with_a_wiped_and_a_lying_signer(
         .await;
 }
 
+/// An open limit: no voter has a copy, a signer is wiped, and a sign check has turned false.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rule: Suspended")]
+async fn uncopied_statements_survive_the_loss_of_the_log_and_of_a_signer() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    for voter in 0..7 {
+        let mut host = cluster.lock_host(voter);
+        (host.signing_count, host.drops_statement_copies) = (0, true);
+    }
+    offer_htlc(&channel).await;
+    channel.client.shut_down().await;
+    let signer = (0..5).find(|&device| cluster.lock_host(device).signing_count > 0);
+    cluster.crash_voter(signer.unwrap(), false);
+    suspend_cluster(&cluster);
+    let client = cluster.start_node(&Arc::default()).await;
+    TestChannel { client, ..channel }
+        .store_secret_and_hold()
+        .await;
+}
+
 /// With its log, the node has the statements that were logged with the step. Without, the voters
 /// that have validated the step vote again.
 #[tokio::test(start_paused = true)]

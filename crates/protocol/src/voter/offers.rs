@@ -5,9 +5,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::records::{RecordKey, Records};
+use super::records::{RecordKey, Records, StoredRecord};
 use super::{Reply, Voter};
-use crate::{OfferStatement, Refusal, Response, Slot, Vote};
+use crate::{CertifiedState, OfferStatement, Refusal, Response, Slot, Vote};
+
+/// The first record format with [`StoredRecord::Offers`].
+const FIRST_OFFER_FORMAT: u8 = 5;
 
 /// What a voter has on one version of the peer's commitment.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -22,12 +25,52 @@ pub(super) enum OfferEvidence {
     OwnCheck,
     /// The verified signatures of K devices on the statement.
     Votes(Vec<Vote>),
+    /// The step was stored in this record format, which kept no evidence.
+    EarlierFormat(u8),
 }
 
 impl Records {
     fn find_offer_evidence(&self, statement: &OfferStatement) -> Option<&OfferEvidence> {
         let mut offers = self.offers.get(&statement.slot)?.iter();
         Some(&offers.find(|offer| offer.statement == *statement)?.evidence)
+    }
+
+    /// Returns the format of [`OfferEvidence::EarlierFormat`], if that is all that `statement` has.
+    pub(super) fn find_earlier_format(&self, statement: &OfferStatement) -> Option<u8> {
+        match self.find_offer_evidence(statement)? {
+            &OfferEvidence::EarlierFormat(format) => Some(format),
+            OfferEvidence::OwnCheck | OfferEvidence::Votes(_) => None,
+        }
+    }
+
+    /// Notes the certified and pending steps of `stored`, if its `format` kept no evidence.
+    pub(super) fn register_earlier_steps(&mut self, stored: &StoredRecord, format: u8) {
+        if format >= FIRST_OFFER_FORMAT {
+            return;
+        }
+        let (certified, votes) = stored.clone().into_slot_parts();
+        let certified =
+            certified.filter(|certified| certified.state.build_offer_statement().is_some());
+        let header = match stored {
+            StoredRecord::Step(step) => Some(step.certificate.header),
+            _ => certified.map(|certified| certified.certificate.header),
+        };
+        let pending = votes.iter().flat_map(|votes| &votes.pending);
+        let headers = pending.map(|signed| signed.step.header).chain(header);
+        (self.earlier_formats).extend(headers.map(|header| (header.state, format)));
+    }
+
+    /// Stores [`OfferEvidence::EarlierFormat`] if [`Self::register_earlier_steps`] has noted the step
+    /// of `certified`. That record outlasts later steps and restarts.
+    pub(super) fn record_earlier_offer(&mut self, certified: &CertifiedState) {
+        if let Some(format) = self
+            .earlier_formats
+            .remove(&certified.certificate.header.state)
+            && let Some(statement) = certified.state.build_offer_statement()
+            && self.find_offer_evidence(&statement).is_none()
+        {
+            self.insert_offer(statement, OfferEvidence::EarlierFormat(format));
+        }
     }
 
     /// Stores `evidence`, unless `statement` has K votes already. A slot has at most two records:
@@ -83,7 +126,9 @@ impl Voter {
                     Response::OfferStatements(vec![vote])
                 })
             }
-            None => Response::OfferStatements(Vec::new()).into(),
+            Some(OfferEvidence::EarlierFormat(_)) | None => {
+                Response::OfferStatements(Vec::new()).into()
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A device's shares for transactions that it has built and checked itself.
 
+use std::borrow::Cow;
+
 use lnquorum_channel::Side;
 use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SignatureTemplate, SigningJob};
 use rayon::prelude::*;
@@ -7,10 +9,11 @@ use rayon::prelude::*;
 use super::offers::OfferEvidence;
 use super::{Context, Reply, Voter};
 use crate::settings_version::{check_funded_terms, check_settings_versions};
+use crate::sign_checks::run_sign_checks_at;
 use crate::spend::Purpose;
 use crate::{
     Charge, InvalidRequest, Missing, OfferStatement, Refusal, Response, SigningPlan, SigningTarget,
-    SlotState, StateSource, run_sign_checks,
+    SlotState, StateSource, ValidationContext,
 };
 
 /// Jobs that are worth a task of their own.
@@ -143,9 +146,26 @@ impl Voter {
         plan: SigningPlan,
         context: &Context,
     ) -> Result<AdmittedSigning, Refusal> {
-        drop(self.lock_for_update()?);
+        let statement = state.build_offer_statement();
+        let records = self.lock_for_update()?;
+        let earlier_format =
+            statement.and_then(|statement| records.find_earlier_format(&statement));
+        drop(records);
         self.with_validation_context(context, |validation_context| {
-            run_sign_checks(state, validation_context, |live| {
+            // Formats 1 to 4 stored no statement, so their pending commitments keep their dust rules:
+            // one limit for each direction, and before format 4 none that depends on the feerate.
+            let mut settings = Cow::Borrowed(validation_context.settings);
+            if earlier_format.is_some() {
+                let limit_sat = &mut settings.to_mut().limits.max_dust_exposure_sat;
+                *limit_sat = limit_sat.saturating_mul(2);
+            }
+            let fee_estimate = (validation_context.ledger.get_fee_estimate())
+                .filter(|_| earlier_format.is_none_or(|format| format == 4));
+            let validation_context = &ValidationContext {
+                settings: &settings,
+                ..*validation_context
+            };
+            run_sign_checks_at(state, validation_context, fee_estimate, |live| {
                 self.check_daily_limit(state.slot, live, validation_context)
             })?;
             check_settings_versions(state, validation_context, |version| {
@@ -153,7 +173,6 @@ impl Voter {
             })
         })?;
         let nonces = self.nonces.lock().take_nonces(&plan.nonce_ids, context)?;
-        let statement = state.build_offer_statement();
         if let Some(statement) = statement {
             (self.records.lock()).insert_offer(statement, OfferEvidence::OwnCheck);
         }

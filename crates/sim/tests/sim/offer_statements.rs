@@ -11,6 +11,7 @@ use lnquorum_protocol::{
     SlotState, Source,
 };
 use lnquorum_testkit::build_test_limits;
+use lnquorum_testkit::ledger::Behavior;
 use lnquorum_testkit::script::{
     ClusterKeys, Coordinator, InProcessCluster, PreparedStep, ScriptedChannel, build_add,
 };
@@ -201,6 +202,32 @@ fn voters_return_and_record_no_statement_on_an_unchecked_commitment() {
             node.call(voter, Request::GetOfferStatements(statement)),
             Some(Response::OfferStatements(Vec::new()))
         );
+    }
+}
+
+/// Format 3 did not bound the forwards that are not worth claiming.
+#[test]
+fn pending_commitment_keeps_the_sign_checks_of_its_format() {
+    for format in 3..=5 {
+        let cluster = start_cluster();
+        let node = &mut cluster.connect_node();
+        let mut channel = offer_forward(&cluster, node);
+        for host in cluster.hosts.iter() {
+            let mut host = host.lock();
+            (host.disk.records.values_mut()).for_each(|value| value[0] = format);
+            host.reboot();
+        }
+        node.relay_reports();
+        (node.submit(2, vec![Operation::RaiseTicketFloor(0)])).unwrap();
+        cluster.hosts.iter().for_each(|host| host.lock().reboot());
+        node.relay_reports();
+        cluster.ledger.set_behavior(Behavior {
+            mining_sat_per_vb: 20_000,
+            ..Behavior::default()
+        });
+        let refused_rule = channel.send_signatures(node).err();
+        let expected = (format > 3).then_some(Some(Rule::DustExposure));
+        assert_eq!(refused_rule.map(|error| error.get_rule()), expected);
     }
 }
 

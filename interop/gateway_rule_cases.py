@@ -70,6 +70,20 @@ def refuse_shutdown_before_replaced_revocation(cluster: Cluster) -> None:
 
 
 @register_gateway_case
+def refuse_irreplaceable_offer(cluster: Cluster) -> None:
+    """With two live probes, a commitment whose only change fails a sign check could not be replaced."""
+    allow_offers(cluster)
+    channel, offer = GatewayChannel(cluster, NODE), build_offer(cluster, 5_000_000, 2)
+    for ticket in (0, 1):
+        probe = build_addition(1, cluster.get_height() + 200, kind="PROBE", ticket=ticket)
+        probe["add"]["payment_hash"] = b"lnquorum probe without preimage."
+        channel.commit_updates(NODE, probe)
+    expect_refused_updates(channel, offer, ticket=2)
+    channel.commit_updates(PEER, {"fail": 0})
+    channel.commit_updates(NODE, offer)
+
+
+@register_gateway_case
 def refuse_forward_from_closing_channel(cluster: Cluster) -> None:
     incoming, outgoing, expiry = GatewayChannel(cluster), GatewayChannel(cluster, NODE), cluster.get_height() + 200
     incoming.commit_updates(PEER, build_addition(5_000_000, expiry + 40))

@@ -33,6 +33,8 @@ pub(crate) struct SlotEntry {
     pub resumed: tokio::sync::SetOnce<()>,
     /// Signalled when the request for one of the slot's points ends.
     pub points_changed: tokio::sync::Notify,
+    /// Signalled when the slot gets a later certified state.
+    state_changed: tokio::sync::Notify,
     pub data: Mutex<SlotData>,
 }
 
@@ -154,6 +156,7 @@ impl SlotTable {
             data.pending_steps.shrink_to_fit();
             data.oversized_steps = Vec::new();
             (data.certified, data.step_count) = (Some(certified), step_count);
+            entry.state_changed.notify_waiters();
         }
         added_count > 0
     }
@@ -178,6 +181,19 @@ impl Client {
     /// Returns the latest known certified state of `slot`.
     pub fn get_state(&self, slot: Slot) -> Option<Arc<SlotState>> {
         Some(self.get_certified(slot)?.state.clone())
+    }
+
+    /// Waits until the client knows a certified state of `slot` after `sequence`, and returns it.
+    /// It sends no request.
+    pub async fn wait_for_state_after(&self, slot: Slot, sequence: u64) -> Arc<SlotState> {
+        let entry = self.shared.slots.get_or_insert_entry(slot);
+        loop {
+            let changed = entry.state_changed.notified();
+            match self.get_state(slot) {
+                Some(state) if state.sequence > sequence => return state,
+                _ => changed.await,
+            }
+        }
     }
 
     /// Returns the latest known certified state of every slot, in slot order.

@@ -147,6 +147,8 @@ pub async fn run_node(
         return Err(NodeError::new("the node cannot continue", error));
     }
     client.shut_down().await;
+    (node.accounting.clone().commit_queue().await)
+        .map_err(|error| NodeError::new("cannot store the history", error))?;
     Ok(NodeExit {
         was_fenced: client.is_fenced(),
     })

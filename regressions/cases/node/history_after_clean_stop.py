@@ -14,8 +14,6 @@ from wire_channel import UPDATE_FULFILL
 from wire_htlcs import send_part
 from wire_setup import get_summary, open_ready_channel
 
-EXPECTED_FAILURE = r"got \[\('channel_open', 0\)\]"
-
 AMOUNT_MSAT = 50_000_000
 
 
@@ -35,9 +33,9 @@ def check_moved_history(cluster, is_control):
         shutil.move(path, cluster.node_directory / "data")
     cluster.start_node()
     balance_msat = get_summary(channel)["local_balance_msat"]
-    if poll_until(lambda: sum(amount_msat for _, amount_msat in list_channel_entries(channel)) == balance_msat, 10):
+    if poll_until(lambda: list_channel_entries(channel) == [("channel_open", 0), ("invoice", balance_msat)], 10):
         return None
-    return f"expected entries that add up to local_balance_msat {balance_msat}, got {list_channel_entries(channel)}"
+    return f"expected one invoice entry of local_balance_msat {balance_msat}, got {list_channel_entries(channel)}"
 
 
 run_scenario(check_moved_history)

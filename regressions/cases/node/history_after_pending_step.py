@@ -15,8 +15,6 @@ from wire_channel import COMMITMENT_SIGNED, REVOKE_AND_ACK, UPDATE_FULFILL
 from wire_htlcs import send_part
 from wire_setup import open_ready_channel
 
-EXPECTED_FAILURE = r"\('channel_close', -100000000\)"
-
 AMOUNT_MSAT = 50_000_000
 
 

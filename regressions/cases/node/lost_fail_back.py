@@ -18,8 +18,6 @@ from wire_channel import COMMITMENT_SIGNED, ERROR, UPDATE_ADD, prefix_u16_length
 from wire_htlcs import get_removal, process_messages, process_until_idle, request_forward
 from wire_setup import get_summary, open_ready_channel
 
-EXPECTED_FAILURE = r"got none at height"
-
 
 def check_fail_back(cluster, is_control):
     fund_wallet(cluster)

@@ -21,8 +21,6 @@ from wire_channel import COMMITMENT_SIGNED
 from wire_htlcs import send_fulfillment
 from wire_setup import get_summary, open_ready_channel
 
-EXPECTED_FAILURE = r"no usable channel after"
-
 START_INTERVAL_S, FAILURE_DELAY_S = (0.1, 0.3) if "--fast-peer" in sys.argv else (0.5, 2)
 
 

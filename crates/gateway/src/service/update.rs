@@ -1,7 +1,7 @@
 //! Turns the parts of an update into as few steps as the cluster allows.
 
 use lnquorum_channel::Side;
-use lnquorum_client::peer_rules::check_new_offers;
+use lnquorum_client::peer_rules::{check_new_offers, check_replaceable};
 use lnquorum_client::{ClientError, CommitmentSignatures, Origin, PendingOutput, RevocationSecret};
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
@@ -220,7 +220,8 @@ impl Service {
     /// Checks the funder's balance and makes the devices' sign checks on `state`, before its
     /// commitment is recorded.
     async fn check_offers(&self, state: &SlotState) -> CallResult<()> {
-        check_new_offers(state.get_channel()?)
+        let channel = state.get_channel()?;
+        (check_new_offers(channel).and_then(|()| check_replaceable(channel)))
             .map_err(|(ticket, violation)| CallError::from(violation).with_ticket(Some(ticket)))?;
         if let Err(violation) = self.client.check_watchtowers() {
             let offered = (state.get_channel()?.htlcs.iter()).find(|live| live.is_newly_offered());

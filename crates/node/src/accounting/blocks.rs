@@ -129,9 +129,9 @@ impl Scanner {
             self.writes.push(encode_entry(&entry));
         }
         for outpoint in spent_outpoints {
-            let closed = self.close_account(outpoint, None, time_s);
-            self.writes
-                .extend(closed.map(|(entry, _)| encode_entry(&entry)));
+            if let Some((entry, funding)) = self.close_account(outpoint, None, time_s) {
+                self.record_close(&funding.state, entry);
+            }
         }
         self.finish_block(height);
         height
@@ -211,7 +211,7 @@ impl Scanner {
                 let is_commitment =
                     transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG;
                 next_owner = slot.filter(|_| is_commitment).map(Owner::Commitment);
-                closed = Some((entry, funding.funder, is_commitment));
+                closed = Some((entry, funding, is_commitment));
             }
             fee_msat = fee_msat
                 .zip(amount_msat)
@@ -249,12 +249,12 @@ impl Scanner {
             (false, false) => EntryKind::Deposit,
         };
         let mut entries = Vec::new();
-        if let Some((entry, funder, is_commitment)) = closed {
+        if let Some((entry, funding, is_commitment)) = &closed {
             fee_msat = match is_commitment {
-                true => fee_msat.filter(|_| funder == Side::Local),
+                true => fee_msat.filter(|_| funding.funder == Side::Local),
                 false => Some(-entry.value.amount_msat - changes_msat.values().sum::<i64>()),
             };
-            entries.push(entry);
+            entries.push(entry.clone());
         }
         entries.extend(changes_msat.into_iter().map(|(account, amount_msat)| {
             Entry::new(
@@ -269,7 +269,16 @@ impl Scanner {
         if let Some(first) = entries.first_mut() {
             first.value.fee_msat = -fee_msat.unwrap_or(0);
         }
+        if let Some((_, funding, _)) = closed {
+            self.record_close(&funding.state, entries.remove(0));
+        }
         self.writes.extend(entries.iter().map(encode_entry));
+    }
+
+    fn record_close(&self, state: &SlotState, entry: Entry) {
+        if let Some(channel) = &state.channel {
+            self.node.accounting.record_close(state, channel, entry);
+        }
     }
 
     /// Returns whether `outpoint` is new.
@@ -310,10 +319,6 @@ impl Scanner {
         let origin = spend.map_or(Origin::Balance, |spend| {
             Origin::Transaction(Consensus(spend.compute_txid()))
         });
-        // A channel that closes before it is ready has no entry yet.
-        self.node
-            .accounting
-            .open_account(state.slot, channel, 0, time_s);
         let amount_msat = -channel.local_balance_msat.cast_signed();
         let entry = Entry::new(
             time_s,
@@ -324,6 +329,7 @@ impl Scanner {
             amount_msat,
         );
         let funding = Funding {
+            state: state.clone(),
             funder: channel.parameters().funder,
             amount_msat: channel.parameters().funding_sat.cast_signed() * 1000,
         };
@@ -332,6 +338,7 @@ impl Scanner {
 }
 
 struct Funding {
+    state: Arc<SlotState>,
     funder: Side,
     amount_msat: i64,
 }

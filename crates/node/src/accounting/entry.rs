@@ -3,6 +3,7 @@
 use bitcoin::Txid;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter::Consensus;
+use lnquorum_channel::{Htlc, Side};
 use lnquorum_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +61,8 @@ pub enum EntryKind {
     Sweep,
     /// An anchor spend or an HTLC transaction with an input of the wallet or the fee reserve.
     FeeBump,
+    /// The net amount of a channel's settlements that have no entry, as after a failover.
+    Correction,
 }
 
 /// The stored form of a [`crate::control::HistoryEntry`].
@@ -85,6 +88,21 @@ pub(crate) enum Origin {
     Balance,
     Htlc { id: u64 },
     Transaction(Consensus<Txid>),
+    Step { sequence: u64 },
+}
+
+/// Identifies an HTLC within its channel.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HtlcKey {
+    pub is_offered: bool,
+    pub id: u64,
+}
+
+pub(crate) fn build_htlc_key(htlc: &Htlc) -> HtlcKey {
+    HtlcKey {
+        is_offered: htlc.offerer == Side::Local,
+        id: htlc.id,
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -96,6 +114,15 @@ pub(crate) struct EntryValue {
 }
 
 impl Entry {
+    /// Returns the HTLC whose settlement this entry is.
+    pub fn get_htlc_key(&self) -> Option<HtlcKey> {
+        let Origin::Htlc { id } = self.key.origin else {
+            return None;
+        };
+        let is_offered = matches!(self.key.kind, EntryKind::ForwardOut | EntryKind::Payment);
+        Some(HtlcKey { is_offered, id })
+    }
+
     /// Returns an entry without a fee.
     pub fn new(
         time_s: u64,

@@ -5,6 +5,7 @@
 //! and the scanner from its stored height.
 
 mod blocks;
+mod channel_account;
 mod entry;
 
 use std::collections::BTreeMap;
@@ -15,14 +16,15 @@ use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_protocol::{Channel, Slot};
+use lnquorum_protocol::Slot;
 use lnquorum_storage::Table;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub(crate) use self::blocks::{is_known_funded, scan_blocks};
+use self::channel_account::ChannelAccount;
 pub use self::entry::{AccountKind, EntryKind};
-pub(crate) use self::entry::{Entry, Origin};
+pub(crate) use self::entry::{Entry, Origin, build_htlc_key};
 use self::entry::{EntryKey, EntryValue};
 use crate::control::{HistoryEntry, HistoryPage, HistoryRequest};
 use crate::payment_store::{PaymentStore, Write};
@@ -35,6 +37,8 @@ const CHANNEL_TABLE: Table = Table(2);
 const OUTPUT_TABLE: Table = Table(3);
 /// The last scanned height.
 const HEIGHT_TABLE: Table = Table(4);
+/// The [`ChannelAccount`] of each channel, by slot.
+const ACCOUNT_TABLE: Table = Table(16);
 
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 const PAGE_ENTRY_COUNT: usize = 4096;
@@ -44,6 +48,8 @@ pub struct Accounting {
     store: Arc<PaymentStore>,
     queue: Mutex<Queue>,
     channel_ids: Mutex<BTreeMap<Slot, ChannelId>>,
+    /// Locked before `channel_ids` and `queue`.
+    accounts: Mutex<BTreeMap<Slot, ChannelAccount>>,
     durable_batch_count: AtomicU64,
     /// Keeps the commits in order.
     commit_lock: tokio::sync::Mutex<()>,
@@ -61,17 +67,13 @@ impl Accounting {
     pub fn load(store: Arc<PaymentStore>) -> io::Result<Self> {
         Ok(Self {
             channel_ids: Mutex::new(read_table(&store, CHANNEL_TABLE)?),
+            accounts: Mutex::new(read_table(&store, ACCOUNT_TABLE)?),
             store,
             queue: Mutex::default(),
             durable_batch_count: AtomicU64::new(0),
             commit_lock: tokio::sync::Mutex::default(),
             wakeup: Notify::new(),
         })
-    }
-
-    /// Queues `entry`, and returns the index of its batch.
-    pub(crate) fn queue_entry(&self, entry: &Entry) -> u64 {
-        self.queue_writes([encode_entry(entry)])
     }
 
     /// Queues `writes` for one atomic commit, and returns the index of that batch.
@@ -88,39 +90,6 @@ impl Accounting {
         batch_index < self.durable_batch_count.load(Ordering::Acquire)
     }
 
-    /// Queues the first entry of `channel`, unless it has one. `settled_msat` is the part of its
-    /// balance whose entries the caller queues next.
-    pub(crate) fn open_account(
-        &self,
-        slot: Slot,
-        channel: &Channel,
-        settled_msat: i64,
-        time_s: u64,
-    ) {
-        let channel_id = ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint);
-        let mut channel_ids = self.channel_ids.lock();
-        if channel_ids.insert(slot, channel_id).is_some() {
-            return;
-        }
-        let kind = match (channel.next_local_htlc_id, channel.next_remote_htlc_id) {
-            (0, 0) => EntryKind::ChannelOpen,
-            _ => EntryKind::OpeningBalance,
-        };
-        let amount_msat = channel.local_balance_msat.cast_signed() - settled_msat;
-        let entry = Entry::new(
-            time_s,
-            kind,
-            AccountKind::Channel,
-            Some(slot),
-            Origin::Balance,
-            amount_msat,
-        );
-        self.queue_writes([
-            encode_write(CHANNEL_TABLE, slot, Some(channel_id)),
-            encode_entry(&entry),
-        ]);
-    }
-
     /// Commits each batch [`COMMIT_DELAY`] after its first write. It returns after an error, for
     /// which the store stops the node.
     pub(crate) async fn run_writer(self: Arc<Self>) -> io::Result<()> {
@@ -132,7 +101,7 @@ impl Accounting {
     }
 
     /// Must not be cancelled, or a later batch could be committed first.
-    async fn commit_queue(self: Arc<Self>) -> io::Result<()> {
+    pub(crate) async fn commit_queue(self: Arc<Self>) -> io::Result<()> {
         let _guard = self.commit_lock.lock().await;
         let (writes, batch_count) = {
             let mut queue = self.queue.lock();
@@ -178,7 +147,7 @@ impl Accounting {
                 payment_hash: value.payment_hash.map(hex::encode),
                 txid: match key.origin {
                     Origin::Transaction(txid) => Some(txid.0),
-                    Origin::Balance | Origin::Htlc { .. } => None,
+                    Origin::Balance | Origin::Htlc { .. } | Origin::Step { .. } => None,
                 },
             });
         }
@@ -230,7 +199,8 @@ mod tests {
         let accounting = Arc::new(Accounting::load(store)?);
         for time_s in (0..10_000).chain(0..500) {
             let (kind, account) = (EntryKind::Deposit, AccountKind::Wallet);
-            accounting.queue_entry(&Entry::new(time_s, kind, account, None, Origin::Balance, 1));
+            let entry = Entry::new(time_s, kind, account, None, Origin::Balance, 1);
+            accounting.queue_writes([encode_entry(&entry)]);
         }
         let (mut times_s, mut cursor) = (Vec::new(), Vec::new());
         for _ in 0..3 {

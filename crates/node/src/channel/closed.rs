@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use lnquorum_channel::wire::Message;
+use lnquorum_client::ClientError;
 use lnquorum_protocol::Operation;
-use tokio::time::timeout;
+use tokio::time::error::Elapsed;
+use tokio::time::{sleep, timeout};
 
-use super::{ChannelTask, Input, Outcome};
+use super::{ChannelTask, Input, LONG_RETRY_DELAY, Outcome};
 use crate::control::ControlError;
 
 /// How long to wait for a step, which a split vote can block for good.
@@ -17,12 +19,9 @@ impl ChannelTask {
     pub(super) async fn run_closed(&mut self) {
         self.session = None;
         drop(self.node.update_gate.enter().await);
-        // The step that was in flight continues in the client, and may still be certified.
-        let mut can_step = matches!(
-            timeout(STEP_TIMEOUT, self.node.client.resume_slot(self.handle.slot)).await,
-            Ok(Ok(_))
-        );
-        if let Some(state) = self.node.client.get_state(self.handle.slot) {
+        let (client, slot) = (self.node.client.clone(), self.handle.slot);
+        let mut can_step = allows_next_step(timeout(STEP_TIMEOUT, client.resume_slot(slot)).await);
+        if let Some(state) = client.get_state(slot) {
             self.set_state(state);
         }
         self.report_stored_outcomes();
@@ -36,10 +35,8 @@ impl ChannelTask {
                     .iter()
                     .map(|queued| Operation::CancelTicket(queued.offer.route.ticket))
                     .collect();
-                can_step = matches!(
-                    timeout(STEP_TIMEOUT, Box::pin(self.submit_step(operations, None))).await,
-                    Ok(Ok(_))
-                );
+                let step = Box::pin(self.submit_step(operations, None));
+                can_step = allows_next_step(timeout(STEP_TIMEOUT, step).await);
             }
             // The voters check this evidence, so it is safe even if a pending step offers the HTLC.
             if let Some(evidence) = self.close_evidence.as_deref() {
@@ -53,18 +50,23 @@ impl ChannelTask {
                 }
             }
             self.drop_all_tickets();
+            let mut ledger_changes = None;
             // A funder that gives up sends `error`, and then there is no output to close.
             if self.is_awaiting_funding() && self.close_evidence.is_none() {
-                let mut ledger_changes = self.node.ledger_changes.subscribe();
+                ledger_changes = Some(self.node.ledger_changes.subscribe());
                 Box::pin(self.broadcast_funding_of_closing_channel()).await;
                 self.check_funding_timeout().await;
-                tokio::select! {
-                    biased;
-                    () = self.handle.wakeup.notified() => {}
-                    Ok(()) = ledger_changes.changed() => {}
+            }
+            tokio::select! {
+                biased;
+                // A step whose future was dropped continues in the client, and can end at any time.
+                state = client.wait_for_state_after(slot, self.state.sequence) => {
+                    self.set_state(state);
+                    self.report_stored_outcomes();
                 }
-            } else {
-                self.handle.wakeup.notified().await;
+                () = self.handle.wakeup.notified() => {}
+                Some(Ok(())) = async { Some(ledger_changes.as_mut()?.changed().await) } => {}
+                () = sleep(LONG_RETRY_DELAY), if can_step && !self.offers.is_empty() => {}
             }
         }
     }
@@ -97,4 +99,9 @@ impl ChannelTask {
             "the channel is closing on the ledger: {reason}"
         ))));
     }
+}
+
+/// Tells whether a step can still be certified after a step or a resumption with `result`.
+fn allows_next_step<T>(result: Result<Result<T, ClientError>, Elapsed>) -> bool {
+    !matches!(result, Ok(Err(error)) if !error.is_retryable() || error == ClientError::Fenced)
 }

@@ -4,14 +4,14 @@
 //! [`Offer`] once its HTLC is irrevocable. The outgoing channel answers with an [`Outcome`], and
 //! keeps the evidence for it until the incoming channel drops the ticket.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
 use lnquorum_channel::{Htlc, Side};
 use lnquorum_client::{ClientError, HtlcRefusal};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Source,
+    Backing, Channel, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Source, Ticket,
 };
 use tokio::time::Instant;
 
@@ -228,9 +228,9 @@ impl ChannelTask {
                 !channel.tickets.is_unused(queued.offer.route.ticket)
             })
             .collect();
-        taken
-            .iter()
-            .for_each(|queued| self.report_known_outcome(&queued.offer));
+        taken.iter().for_each(|queued| {
+            self.report_known_outcome(queued.offer.route.ticket, queued.offer.backing)
+        });
     }
 
     /// Retains the ticket of an incoming HTLC and, once it is irrevocable, passes it on.
@@ -306,7 +306,7 @@ impl ChannelTask {
     pub(super) fn receive_offer(&mut self, offer: Offer) {
         let ticket = offer.route.ticket;
         if !self.get_channel().tickets.is_unused(ticket) {
-            self.report_known_outcome(&offer);
+            self.report_known_outcome(ticket, offer.backing);
         } else if self
             .offers
             .iter()
@@ -320,8 +320,8 @@ impl ChannelTask {
     }
 
     /// Reports what the state has on a used ticket, unless its HTLC is still pending.
-    fn report_known_outcome(&self, offer: &Offer) {
-        let (channel, ticket) = (self.get_channel(), offer.route.ticket);
+    fn report_known_outcome(&self, ticket: Ticket, backing: Backing) {
+        let channel = self.get_channel();
         let outcome = if let Some(live) = channel.find_offered_htlc(ticket) {
             let Some((lnquorum_protocol::Outcome::Fulfilled(preimage), _)) = live.removal else {
                 return;
@@ -335,14 +335,14 @@ impl ChannelTask {
         {
             Outcome::Fulfilled(fulfillment.preimage)
         } else if channel.tickets.released.contains(&ticket)
-            || matches!(offer.backing, Backing::Forward(_))
+            || matches!(backing, Backing::Forward(_))
         {
             Outcome::Released(Evidence::Certified)
         } else {
             Outcome::Forgotten
         };
         self.node
-            .report_outcome(self.handle.slot, ticket, offer.backing, outcome);
+            .report_outcome(self.handle.slot, ticket, backing, outcome);
     }
 
     /// Repeats the stored preimages, which a closed incoming channel does not ask for.
@@ -357,15 +357,20 @@ impl ChannelTask {
         }
     }
 
-    pub(super) fn report_finished_htlcs(&self, finished_htlcs: &[LiveHtlc]) {
-        for live in finished_htlcs.iter().filter(|live| !live.is_fulfilled()) {
-            if let Some((ticket, backing)) = live.get_backing() {
-                self.node.report_outcome(
-                    self.handle.slot,
-                    ticket,
-                    backing,
-                    Outcome::Released(Evidence::Certified),
-                );
+    /// Reports each offered HTLC of `previous` that has left the state, unless its fulfillment was
+    /// known. The two states can be any number of steps apart.
+    pub(super) fn report_finished_htlcs(&self, previous: &Channel) {
+        let live_tickets: HashSet<_> =
+            (iter_offered_htlcs(self.get_channel()).map(|(_, (ticket, _))| ticket)).collect();
+        for (live, (ticket, backing)) in iter_offered_htlcs(previous) {
+            if live_tickets.contains(&ticket) || live.is_fulfilled() {
+                continue;
+            }
+            if live.removal.is_some() || previous.replaced_htlcs.contains(live) {
+                let outcome = Outcome::Released(Evidence::Certified);
+                (self.node).report_outcome(self.handle.slot, ticket, backing, outcome);
+            } else {
+                self.report_known_outcome(ticket, backing);
             }
         }
     }
@@ -461,4 +466,10 @@ impl ChannelTask {
         }));
         operations
     }
+}
+
+/// Lists our HTLCs in any live commitment of `channel`, each with its ticket and backing.
+fn iter_offered_htlcs(channel: &Channel) -> impl Iterator<Item = (&LiveHtlc, (Ticket, Backing))> {
+    (channel.htlcs.iter().chain(&channel.replaced_htlcs))
+        .filter_map(|live| Some((live, live.get_backing()?)))
 }

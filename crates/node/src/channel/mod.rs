@@ -221,6 +221,7 @@ impl ChannelTask {
         self.read_inputs()?;
         let has_advanced = self.advance_reestablish().await?
             || self.advance_opening().await?
+            || self.advance_withheld_commitment().await?
             || self.advance_admitted_updates().await?
             || self.advance_shutdown().await?
             || self.take_ownership().await?;
@@ -321,9 +322,12 @@ impl ChannelTask {
     fn set_state(&mut self, state: Arc<SlotState>) {
         self.handle.shared.lock().state = state.clone();
         self.node.onchain.update_state(state.clone());
-        self.state = state;
+        // An earlier process may have made the step, and this one may lack its note.
+        self.update_settlements();
+        let previous = std::mem::replace(&mut self.state, state);
         self.reconcile_queues();
-        self.queue_settlements();
+        self.queue_settlements(get_channel(&previous));
+        self.report_finished_htlcs(get_channel(&previous));
     }
 
     async fn handle_interruption(&mut self, interruption: Interruption) {

@@ -127,7 +127,7 @@ impl ChannelTask {
         &self,
         claim: &ChannelReestablish,
     ) -> Option<CommitmentSignatures> {
-        self.has_missed_commitment(claim).then_some(())?;
+        (self.has_missed_commitment(claim) && !self.is_unsent_commitment_stale()).then_some(())?;
         let (client, peer_nonce) = (&self.node.client, self.session.as_ref()?.peer_nonce?);
         let signatures = client.sign_remote_commitment(self.handle.slot, peer_nonce);
         // Boxed, so that it does not enlarge the future of every `advance`.
@@ -153,10 +153,12 @@ impl ChannelTask {
         let mut messages = Vec::new();
         if lacks_commitment {
             let signatures = match prefetched_signatures {
-                Some(signatures) => signatures,
+                Some(signatures) => Some(signatures),
                 None => self.obtain_signatures(None).await?,
             };
-            messages = self.build_commitment_messages(signatures);
+            if let Some(signatures) = signatures {
+                messages = self.build_commitment_messages(signatures);
+            }
         }
         if let Some(secret) = missed_secret {
             let index = if self.get_channel().revoked_after_signing {

@@ -52,7 +52,7 @@ impl ChannelTask {
             // In the other phases the peer may have forgotten the channel.
             let is_owed = !session.is_reestablished && channel.phase == Phase::Ready;
             (is_owed.then_some("channel_reestablish")?, None)
-        } else if channel.is_awaiting_revocation() {
+        } else if channel.is_awaiting_revocation() && !session.is_commitment_withheld {
             ("revoke_and_ack", Some(channel.history.count))
         } else if !session.unsigned.updates.is_empty() || channel.is_commitment_due(Side::Local) {
             (

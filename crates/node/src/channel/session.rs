@@ -40,6 +40,8 @@ pub(super) struct Session {
     pub ready_point: Option<Point>,
     /// The nonce for the peer's next commitment.
     pub peer_nonce: Option<PublicNonce>,
+    /// Whether the peer's newest commitment is unsent, because it waits for its replacement.
+    pub is_commitment_withheld: bool,
     /// The peer's `commitment_signed` and `revoke_and_ack` messages, in wire order.
     pub queue: VecDeque<QueuedMessage>,
     /// The peer's updates after its last `commitment_signed`.
@@ -64,6 +66,7 @@ impl Session {
             is_usable: false,
             ready_point: None,
             peer_nonce: None,
+            is_commitment_withheld: false,
             queue: VecDeque::new(),
             unsigned: UpdateBatch::default(),
             timing: PeerTiming::new(

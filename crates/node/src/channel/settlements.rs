@@ -5,11 +5,10 @@
 //! until the history has committed it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::Side;
 use lnquorum_protocol::{Backing, Channel, LiveHtlc, Slot};
 
 use super::{ChannelTask, get_channel};
-use crate::accounting::{AccountKind, Entry, EntryKind, Origin, is_known_funded};
+use crate::accounting::{AccountKind, Entry, EntryKind, Origin, build_htlc_key, is_known_funded};
 
 /// The entry of a fulfilled HTLC.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -51,12 +50,7 @@ impl Settlement {
     }
 
     fn is_for(&self, live: &LiveHtlc) -> bool {
-        let is_offered = matches!(
-            self.entry.key.kind,
-            EntryKind::ForwardOut | EntryKind::Payment
-        );
-        self.entry.key.origin == Origin::Htlc { id: live.htlc.id }
-            && is_offered == (live.htlc.offerer == Side::Local)
+        self.entry.get_htlc_key() == Some(build_htlc_key(&live.htlc))
     }
 
     /// Tells whether the HTLC has changed the balance of `channel`, and its entry is not queued.
@@ -85,23 +79,22 @@ impl ChannelTask {
         settlements.shrink_to_fit();
     }
 
-    /// Queues the entries of the HTLCs that have left the state, after the channel's first entry.
-    pub(super) fn queue_settlements(&mut self) {
-        let (accounting, channel) = (&self.node.accounting, get_channel(&self.state));
-        if !self.has_account && is_known_funded(channel) {
-            self.has_account = true;
-            // After a crash, the first entry must still precede those in the note.
-            let (mut settled_msat, mut time_s) = (0, self.node.client.get_time_s());
-            for settlement in (self.note.settlements.iter()).filter(|item| item.is_due(channel)) {
-                settled_msat += settlement.entry.value.amount_msat;
-                time_s = time_s.min(u64::from_be_bytes(settlement.entry.key.time_s));
-            }
-            accounting.open_account(self.handle.slot, channel, settled_msat, time_s);
+    /// Passes the changes since the state of `previous` to the history.
+    pub(super) fn queue_settlements(&mut self, previous: &Channel) {
+        let channel = get_channel(&self.state);
+        let settlements = self.note.settlements.iter_mut();
+        let due = Vec::from_iter(settlements.filter(|settlement| settlement.is_due(channel)));
+        let is_unchanged =
+            due.is_empty() && channel.local_balance_msat == previous.local_balance_msat;
+        if !is_known_funded(channel) || (self.has_account && is_unchanged) {
+            return;
         }
-        for settlement in &mut self.note.settlements {
-            if settlement.is_due(channel) {
-                settlement.batch_index = Some(accounting.queue_entry(&settlement.entry));
-            }
+        self.has_account = true;
+        let entries = due.iter().map(|settlement| &settlement.entry).collect();
+        let time_s = self.node.client.get_time_s();
+        let batch_index = (self.node.accounting).record_state(&self.state, entries, time_s);
+        for settlement in due {
+            settlement.batch_index = batch_index;
         }
     }
 }

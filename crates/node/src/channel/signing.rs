@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use lnquorum_channel::Side;
+use lnquorum_client::peer_rules::{
+    check_replaceable, is_at_probe_limit, iter_droppable_htlcs, needs_probe,
+};
 use lnquorum_client::{ClientError, CommitmentSignatures, PendingOutput, RevocationSecret};
 use lnquorum_crypto::PublicNonce;
-use lnquorum_protocol::{Backing, LiveHtlc, Operation, Rule, Stage};
+use lnquorum_protocol::{LiveHtlc, Operation, Rule};
 use tokio::time::{Instant, sleep};
 
+use super::queues::QueuedMessage;
 use super::{ChannelTask, Interruption, RETRY_DELAY};
 
 /// How long the devices may take to see a funding output that the node sees at depth.
@@ -32,13 +36,17 @@ impl ChannelTask {
     }
 
     /// Returns the signatures on the peer's newest commitment, which the peer must not have yet.
+    /// Returns `None` if it is withheld: it fails a sign check, and cannot be replaced yet.
     pub(super) async fn obtain_signatures(
         &mut self,
         mut pending: Option<PendingOutput<CommitmentSignatures>>,
-    ) -> Result<CommitmentSignatures, Interruption> {
+    ) -> Result<Option<CommitmentSignatures>, Interruption> {
         let peer_nonce = self.session.as_ref().and_then(|session| session.peer_nonce);
         let peer_nonce = peer_nonce
             .ok_or_else(|| Interruption::Disconnect("the peer has sent no nonce".into()))?;
+        if self.is_unsent_commitment_stale() {
+            pending = self.replace_commitment(None, peer_nonce).await?;
+        }
         let lag_deadline = Instant::now() + LEDGER_LAG_TIMEOUT;
         let mut has_replaced = false;
         loop {
@@ -67,6 +75,12 @@ impl ChannelTask {
                             .payments
                             .record_refusal(self.handle.slot, ticket, &violation);
                     }
+                    if check_replaceable(self.get_channel()).is_err() {
+                        if let Some(session) = &mut self.session {
+                            session.is_commitment_withheld = true;
+                        }
+                        return Ok(None);
+                    }
                     // A second failure drops every new HTLC, which bounds the number of versions.
                     pending = self
                         .replace_commitment(Some(htlc_id).filter(|_| !has_replaced), peer_nonce)
@@ -74,9 +88,47 @@ impl ChannelTask {
                     has_replaced = true;
                 }
                 Err(error) if error.is_retryable() => self.wait_before_retry().await?,
-                result => return Ok(result?),
+                result => return Ok(Some(result?)),
             }
         }
+    }
+
+    /// Tells whether the peer's newest commitment may have been withheld while we acknowledged updates
+    /// of the peer. The peer then expects those in it, and they give a replacement its change.
+    pub(super) fn is_unsent_commitment_stale(&self) -> bool {
+        let channel = self.get_channel();
+        is_at_probe_limit(channel)
+            && channel.is_commitment_due(Side::Remote)
+            && iter_droppable_htlcs(channel).next().is_some()
+    }
+
+    /// Replaces and sends a withheld commitment once an update of the peer, usually the failure of a
+    /// probe, is acknowledged. Returns whether it did.
+    pub(super) async fn advance_withheld_commitment(&mut self) -> Result<bool, Interruption> {
+        let Some(session) =
+            (self.session.as_ref()).filter(|session| session.is_commitment_withheld)
+        else {
+            return Ok(false);
+        };
+        if (session.queue.iter()).any(|message| matches!(message, QueuedMessage::Revocation { .. }))
+        {
+            return Err(Interruption::Violation(
+                "revoke_and_ack: no commitment_signed is outstanding".into(),
+            ));
+        }
+        if !self.is_unsent_commitment_stale() {
+            return Ok(false);
+        }
+        let connection = session.connection.clone();
+        let result = Box::pin(self.obtain_signatures(None)).await;
+        if let Some(signatures) = result.inspect_err(|_| connection.close())? {
+            connection.send_messages(self.build_commitment_messages(signatures));
+            if let Some(session) = &mut self.session {
+                session.is_commitment_withheld = false;
+                session.timing.record_sent_commitment(Instant::now());
+            }
+        }
+        Ok(true)
     }
 
     fn is_backed_by_closing_channel(&self, htlc_id: u64) -> bool {
@@ -94,25 +146,12 @@ impl ChannelTask {
         peer_nonce: PublicNonce,
     ) -> Result<Option<PendingOutput<CommitmentSignatures>>, Interruption> {
         let channel = self.get_channel();
-        let dropped_htlc_ids: Vec<_> = (channel.htlcs.iter())
-            .filter(|live| {
-                live.is_newly_offered() && !matches!(live.get_backing(), Some((_, Backing::Probe)))
-            })
+        let dropped_htlc_ids: Vec<_> = iter_droppable_htlcs(channel)
             .map(|live| live.htlc.id)
             .filter(|&id| htlc_id.is_none_or(|failed_id| id == failed_id))
             .collect();
-        let change_count = (channel.list_updates())
-            .filter(|update| {
-                matches!(
-                    update,
-                    (Side::Local, Stage::Proposed)
-                        | (Side::Remote, Stage::Acknowledged | Stage::Returned)
-                )
-            })
-            .count();
-        // BOLT 2 forbids a commitment without a change.
         let mut probe = None;
-        while change_count == dropped_htlc_ids.len() && probe.is_none() {
+        while needs_probe(channel, dropped_htlc_ids.len()) && probe.is_none() {
             probe = self.build_probe();
             if probe.is_none() {
                 // Its expiry needs a fresh ledger view.

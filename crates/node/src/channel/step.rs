@@ -55,7 +55,7 @@ impl ChannelTask {
         };
         session.queue.drain(..plan.message_count);
         session.peer_nonce = plan.next_peer_nonce.or(session.peer_nonce);
-        let (is_revoking, is_signing) = (step.secret.is_some(), step.signatures.is_some());
+        let (is_revoking, mut is_signing) = (step.secret.is_some(), false);
         let connection = session.connection.clone();
         // Without its outputs the step cannot be followed on this connection, but reestablish recovers it.
         let send_outputs = async {
@@ -66,8 +66,10 @@ impl ChannelTask {
                 let secret = self.obtain_secret(Some(pending)).await?;
                 messages.push(self.build_revocation_message(&secret)?.into());
             }
-            if let Some(pending) = step.signatures {
-                let signatures = self.obtain_signatures(Some(pending)).await?;
+            if let Some(pending) = step.signatures
+                && let Some(signatures) = self.obtain_signatures(Some(pending)).await?
+            {
+                is_signing = true;
                 messages.extend(self.build_commitment_messages(signatures));
             }
             if !messages.is_empty() {
@@ -214,7 +216,6 @@ impl ChannelTask {
             });
         }
         self.set_state(step.state.clone());
-        self.report_finished_htlcs(&step.effects.finished_htlcs);
         Ok(step)
     }
 

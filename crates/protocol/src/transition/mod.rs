@@ -30,6 +30,7 @@ use crate::{
 
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningParameters, get_party_keys};
+pub use self::updates::MAX_PROBE_COUNT;
 pub(crate) use self::updates::check_dust_exposure;
 pub use crate::legacy::rule_set::RuleSet;
 

@@ -17,7 +17,7 @@ const MAX_LISTED_TICKET_COUNT: usize = 4096;
 const MAX_FEE_UPDATE_COUNT: usize = 64;
 
 /// The most probes that one commitment has.
-const MAX_PROBE_COUNT: usize = 2;
+pub const MAX_PROBE_COUNT: usize = 2;
 
 impl Draft<'_> {
     /// Adds the new `updates` of `sender` to the other party's newest commitment.

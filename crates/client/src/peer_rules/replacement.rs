@@ -1,0 +1,41 @@
+//! The replacement of a commitment that fails a sign check. BOLT 2 forbids a commitment without a
+//! change, so a replacement that drops every change needs a probe.
+
+use lnquorum_channel::Side;
+use lnquorum_protocol::{Channel, LiveHtlc, MAX_PROBE_COUNT, Rule, Stage, Ticket, Violation};
+
+/// Lists the HTLCs that a sign check can refuse in the peer's newest commitment.
+pub fn iter_droppable_htlcs(channel: &Channel) -> impl Iterator<Item = &LiveHtlc> {
+    (channel.htlcs.iter()).filter(|live| live.is_newly_offered() && !live.is_probe())
+}
+
+/// Tells whether a replacement that drops `dropped_count` HTLCs has no other change.
+pub fn needs_probe(channel: &Channel, dropped_count: usize) -> bool {
+    let changes = channel.list_updates().filter(|update| {
+        matches!(
+            update,
+            (Side::Local, Stage::Proposed) | (Side::Remote, Stage::Acknowledged | Stage::Returned)
+        )
+    });
+    changes.count() == dropped_count
+}
+
+/// Tells whether the voters refuse another probe on `channel`.
+pub fn is_at_probe_limit(channel: &Channel) -> bool {
+    channel.htlcs.iter().filter(|live| live.is_probe()).count() >= MAX_PROBE_COUNT
+}
+
+/// Requires that all droppable HTLCs can be dropped from the peer's newest commitment now. The error
+/// has the ticket of the first.
+pub fn check_replaceable(channel: &Channel) -> Result<(), (Ticket, Violation)> {
+    let Some((ticket, _)) = iter_droppable_htlcs(channel).find_map(LiveHtlc::get_backing) else {
+        return Ok(());
+    };
+    let dropped_count = iter_droppable_htlcs(channel).count();
+    let result = Rule::ForwardBacking.require(
+        !(is_at_probe_limit(channel) && needs_probe(channel, dropped_count)),
+        format_args!("fewer than {MAX_PROBE_COUNT} live probes, or a change other than new HTLCs"),
+        "neither",
+    );
+    result.map_err(|violation| (ticket, violation))
+}

@@ -1,7 +1,7 @@
 //! Identification of the transaction that spent a funding output, and of its outputs.
 //!
 //! Every point, secret and HTLC is checked against the transaction's scripts, so one honest voter
-//! with the data suffices and no lying voter can mislead.
+//! with each item suffices and no lying voter can mislead.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use lnquorum_channel::{ChannelContext, Htlc, OutputKind, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse, HtlcRecord};
 use lnquorum_protocol::{LocalCommitment, RemoteSecret, VoterIndex};
+use parking_lot::Mutex;
 
 use crate::query::query_any_voter;
 use crate::{Backend, ChannelRecord, OnChainError};
@@ -210,48 +211,49 @@ impl Closing {
             candidates.extend(htlcs.iter().map(convert_record));
             closing.match_outputs(context, &candidates)?;
             // Without a balance of the peer, only an HTLC can prove the secret.
-            closing
-                .scan_htlcs(backend, record, voter, Self::is_point_proven)
-                .await
+            let closing = Mutex::new(closing);
+            Self::fetch_htlcs(&closing, backend, record, Self::is_point_proven).await?;
+            Ok(closing.into_inner())
         })
         .await
     }
 
-    /// Scans the HTLC records backward from a revoked commitment until every output is matched.
+    /// Scans the HTLC records backward from a revoked commitment until `is_done`. The matches of all
+    /// voters add up in `breach`, because each can have gaps, and they stay there after a failure.
     pub async fn fetch_htlcs(
-        &self,
+        breach: &Mutex<Self>,
         backend: &dyn Backend,
         record: &ChannelRecord,
-    ) -> Result<Self, OnChainError> {
+        is_done: fn(&Self) -> bool,
+    ) -> Result<(), OnChainError> {
         let voter_count = backend.get_cluster().voters().len();
         query_any_voter(voter_count, record.state.slot, |voter| {
-            self.clone()
-                .scan_htlcs(backend, record, voter, Self::is_complete)
+            Self::scan_htlcs(breach, backend, record, voter, is_done)
         })
         .await
     }
 
     /// Matches the HTLC records of `voter`, backward from a revoked commitment, until `is_done`.
     async fn scan_htlcs(
-        mut self,
+        breach: &Mutex<Self>,
         backend: &dyn Backend,
         record: &ChannelRecord,
         voter: VoterIndex,
         is_done: fn(&Self) -> bool,
-    ) -> Result<Self, OnChainError> {
-        let ClosingKind::Revoked { number, .. } = self.kind else {
-            return Ok(self);
+    ) -> Result<(), OnChainError> {
+        let ClosingKind::Revoked { number, .. } = breach.lock().kind else {
+            return Ok(());
         };
         let (slot, channel) = (record.state.slot, record.state.get_channel()?);
         let mut end = channel.history.count.min(number + 1);
-        while !is_done(&self) {
+        while !is_done(&breach.lock()) {
             match backend
                 .request_history(voter, HistoryRequest::ReadHtlcs { slot, end })
                 .await?
             {
                 HistoryResponse::Htlcs { start, htlcs } if start < end => {
                     for chunk in htlcs.chunks(MATCH_CHUNK_SIZE) {
-                        self.match_outputs(
+                        breach.lock().match_outputs(
                             &channel.setup.context,
                             &Vec::from_iter(chunk.iter().map(convert_record)),
                         )?;
@@ -266,7 +268,7 @@ impl Closing {
                 }
             }
         }
-        Ok(self)
+        Ok(())
     }
 
     /// Returns this commitment of the peer as `kind`, with the outputs that need no HTLC record.

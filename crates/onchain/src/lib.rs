@@ -9,6 +9,7 @@ mod broadcast;
 mod budget;
 mod budget_file;
 mod change_split;
+mod claimable_file;
 mod client_backend;
 mod closing;
 mod coins;

@@ -49,11 +49,16 @@ impl Claimable {
 
     /// Tells whether a timelock keeps the peer from spending the output in the block after `height`.
     pub fn is_locked_for_peer(&self, height: u32) -> bool {
-        let is_timeout = matches!(
+        let is_offered = matches!(
             self.input.claim,
-            Claim::HtlcTimeout { .. } | Claim::RemoteHtlcTimeout { .. }
+            Claim::HtlcTimeout { .. }
+                | Claim::RemoteHtlcTimeout { .. }
+                | Claim::RevokedHtlc {
+                    offerer: Side::Local,
+                    ..
+                }
         );
-        !is_timeout && self.deadline.is_some_and(|deadline| height < deadline)
+        !is_offered && self.deadline.is_some_and(|deadline| height < deadline)
     }
 }
 
@@ -175,6 +180,13 @@ impl OutputScan<'_> {
                 (OutputKind::Unknown, _) => {
                     if let Some(spend) = self.ledger.get_spend(&outpoint) {
                         outputs.add_possible_preimages(outpoint, &spend.transaction);
+                        self.visit_htlc_spend(
+                            &mut outputs,
+                            &mut second_level,
+                            None,
+                            outpoint,
+                            &spend,
+                        )?;
                     }
                     continue;
                 }
@@ -198,7 +210,13 @@ impl OutputScan<'_> {
                     outputs.unsettled_offers.insert(terms);
                 }
                 if let Some(spend) = spend {
-                    self.visit_htlc_spend(&mut outputs, &mut second_level, htlc, outpoint, &spend)?;
+                    self.visit_htlc_spend(
+                        &mut outputs,
+                        &mut second_level,
+                        Some(htlc),
+                        outpoint,
+                        &spend,
+                    )?;
                 } else if htlc.offerer == Side::Local {
                     outputs
                         .unspent_offered_htlcs
@@ -260,11 +278,12 @@ impl OutputScan<'_> {
     }
 
     /// Extracts the preimage from the spend of an HTLC, and visits its second-level output.
+    /// `htlc` is `None` if no record explains the output: the claim at the second level needs none.
     fn visit_htlc_spend(
         &self,
         outputs: &mut Outputs,
         scan: &mut SecondLevelScan,
-        htlc: &Htlc,
+        htlc: Option<&Htlc>,
         outpoint: OutPoint,
         spend: &ConfirmedSpend,
     ) -> Result<(), OnChainError> {
@@ -276,7 +295,7 @@ impl OutputScan<'_> {
         else {
             return Ok(());
         };
-        if htlc.offerer == Side::Local
+        if let Some(htlc) = htlc.filter(|htlc| htlc.offerer == Side::Local)
             && let Some(preimage) =
                 extract_preimage(&transaction.input[index].witness, &htlc.payment_hash)
         {
@@ -356,6 +375,25 @@ impl OutputScan<'_> {
             .find_map(|htlc| self.preimages.find_preimage(htlc))
     }
 
+    /// Tells whether the state lists an unfulfilled HTLC of ours with the output of `htlc`.
+    fn is_pending_offer(&self, htlc: &Htlc) -> bool {
+        let get_terms = |htlc: &Htlc| {
+            (
+                htlc.offerer,
+                htlc.amount_msat / 1000,
+                htlc.payment_hash,
+                htlc.cltv_expiry,
+            )
+        };
+        htlc.offerer == Side::Local
+            && (self
+                .channel
+                .htlcs
+                .iter()
+                .chain(&self.channel.replaced_htlcs))
+            .any(|live| get_terms(&live.htlc) == get_terms(htlc) && !live.is_fulfilled())
+    }
+
     /// Returns `None` for an incoming HTLC that is not claimed. `htlc_index` counts the
     /// commitment's HTLC outputs.
     fn plan_htlc(&self, htlc: &Htlc, htlc_index: usize) -> Option<Action> {
@@ -365,13 +403,14 @@ impl OutputScan<'_> {
             ..
         } = *htlc;
         let remote_signature = match &self.closing.kind {
-            // The expiry is no deadline: the peer can spend this output only with an HTLC
-            // transaction, whose output a penalty takes within the contest delay.
+            // The peer can spend this output only with an HTLC transaction, whose output a penalty
+            // takes within the contest delay. But a pending offer fails only once it is spent.
             ClosingKind::Revoked { .. } => {
-                return Some(Action::new(
-                    Claim::from_revoked_htlc(htlc),
-                    ClaimClass::Contested,
-                ));
+                return Some(Action {
+                    deadline: (self.is_pending_offer(htlc))
+                        .then(|| compute_timeout_deadline(cltv_expiry, self.limits)),
+                    ..Action::new(Claim::from_revoked_htlc(htlc), ClaimClass::Contested)
+                });
             }
             ClosingKind::Local(local) => Some(local.signatures.htlc_signatures.get(htlc_index)?.0),
             _ => None,

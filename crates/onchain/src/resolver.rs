@@ -12,6 +12,7 @@ use lnquorum_client::SignedClose;
 use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, SearchStage, error_code};
 use lnquorum_protocol::spend::CommitmentKey;
 use lnquorum_protocol::{Backing, Channel, Evidence, Limits, Slot, Ticket};
+use parking_lot::Mutex;
 
 use crate::broadcast::Broadcaster;
 use crate::closing::{Closing, ClosingKind};
@@ -21,7 +22,7 @@ use crate::mempool::{PreimageScan, find_spender, find_transaction};
 use crate::outputs::{ClaimClass, Claimable, OutputScan, Outputs};
 use crate::scheduler::Scheduler;
 use crate::spend_events::{ReportedSpends, ScannedSpend, SpendType};
-use crate::stake::{ClaimableHtlcs, ReserveDemand};
+use crate::stake::ReserveDemand;
 use crate::{
     ChannelRecord, CloseReason, ClosingType, OnChainError, OnChainEvent, ResolutionStatus, Role,
 };
@@ -34,7 +35,6 @@ const FINAL_DEPTH: u32 = 100;
 pub(super) struct PassCache {
     pub status: Option<ResolutionStatus>,
     signed_commitment: Option<SignedClose>,
-    claimable_htlcs: ClaimableHtlcs,
     closing: Option<Closing>,
     preimage_scan: PreimageScan,
     sent_events: HashSet<EventKey>,
@@ -206,7 +206,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn assess_close(
-        &mut self,
+        &self,
         broadcaster: &Broadcaster<'_>,
         spender: Option<Txid>,
     ) -> PendingClose {
@@ -214,13 +214,8 @@ impl<'a> Pass<'a> {
         let deadline = (self.deadline).map(|height| compute_commitment_deadline(height, limits));
         let estimate = broadcaster.estimate_feerate(deadline).await;
         let preimages = self.scheduler.collect_preimages(self.slot);
-        // A recovery often starts late, and the peer may not have timed the HTLC out.
-        let height = match broadcaster.role {
-            Role::Recovery => 0,
-            Role::Node | Role::Watchtower => broadcaster.height,
-        };
-        (self.cache.claimable_htlcs).record_preimages(record, &preimages, height);
-        let stake = self.cache.claimable_htlcs.compute_stake(
+        let claimable = (self.scheduler).update_claimable_htlcs(self.slot, broadcaster.height);
+        let stake = claimable.compute_stake(
             record,
             &preimages,
             &self.scheduler.list_routes_into(self.slot),
@@ -288,7 +283,7 @@ impl<'a> Pass<'a> {
         let is_breach = |closing: &Closing| matches!(closing.kind, ClosingKind::Revoked { .. });
         let was_breach = self.cache.closing.as_ref().is_some_and(is_breach);
         // Whatever is known is claimed even if a later look-up fails.
-        let identification = self.identify_closing(&mut record, spend).await;
+        let mut identification = self.identify_closing(&mut record, spend).await;
         let mut closing =
             self.cache.closing.clone().ok_or_else(|| {
                 OnChainError::Refused("the closing transaction is unreadable".into())
@@ -300,7 +295,9 @@ impl<'a> Pass<'a> {
             .resolve_outputs(&record, &closing, spend.depth, limits, height)
             .await;
         if !closing.is_complete() && is_breach(&closing) {
-            closing = self.complete_breach(&closing, &record).await?;
+            let breach = Mutex::new(closing);
+            identification = (self.complete_breach(&breach, &record).await).and(identification);
+            closing = breach.into_inner();
             record = self.get_record()?;
             self.cache.closing = Some(closing.clone());
             progress = self
@@ -315,23 +312,31 @@ impl<'a> Pass<'a> {
     /// can prolong the first, and only the second needs a close quorum.
     async fn complete_breach(
         &self,
-        breach: &Closing,
+        breach: &Mutex<Closing>,
         record: &ChannelRecord,
-    ) -> Result<Closing, OnChainError> {
+    ) -> Result<(), OnChainError> {
         let backend = self.scheduler.backend.as_ref();
         let identify_local = async {
             (self.scheduler).update_record(backend.read_record(self.slot).await?);
-            Closing::identify_local(&self.get_record()?, &breach.transaction)
+            Closing::identify_local(&self.get_record()?, &breach.lock().transaction)
         };
         let (fetch_htlcs, identify_local) = (
-            pin!(breach.fetch_htlcs(backend, record)),
+            pin!(Closing::fetch_htlcs(
+                breach,
+                backend,
+                record,
+                Closing::is_complete
+            )),
             pin!(identify_local),
         );
-        match select(fetch_htlcs, identify_local).await {
-            Either::Left((Ok(closing), _)) | Either::Right((Ok(Some(closing)), _)) => Ok(closing),
-            Either::Left((Err(error), identify_local)) => identify_local.await?.ok_or(error),
-            Either::Right((_, fetch_htlcs)) => fetch_htlcs.await,
-        }
+        let local = match select(fetch_htlcs, identify_local).await {
+            Either::Left((Ok(()), _)) => return Ok(()),
+            Either::Left((Err(error), identify_local)) => identify_local.await?.ok_or(error)?,
+            Either::Right((Ok(Some(local)), _)) => local,
+            Either::Right((_, fetch_htlcs)) => return fetch_htlcs.await,
+        };
+        *breach.lock() = local;
+        Ok(())
     }
 
     /// Ends the work on a breach that is settled so deeply that the voters delete its history,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
 use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
-use lnquorum_protocol::{Backing, Limits, RemoteSecret, Route, Slot, SlotState};
+use lnquorum_protocol::{Backing, Limits, LiveHtlc, RemoteSecret, Route, Slot, SlotState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -19,9 +19,10 @@ use crate::preimages::{IncomingPreimages, ReportedPreimages};
 use crate::resolver::{Pass, PassCache, Progress};
 use crate::routes::RouteIndex;
 use crate::slot_index::{SlotIndex, compute_min_expiry};
+use crate::stake::ClaimableHtlcs;
 use crate::{
     Backend, ChannelRecord, CloseReason, OnChainConfig, OnChainError, OnChainEvent,
-    ResolutionStatus, Wallet,
+    ResolutionStatus, Role, Wallet,
 };
 
 const MAX_CONCURRENT_PASS_COUNT: usize = 256;
@@ -42,6 +43,8 @@ pub(super) struct Scheduler {
     pub fee_estimator: FeeEstimator,
     pub events: mpsc::Sender<OnChainEvent>,
     pub config: OnChainConfig,
+    /// Has no empty value. It is locked after `table`.
+    pub claimable_htlcs: Mutex<BTreeMap<Slot, ClaimableHtlcs>>,
     table: Mutex<Table>,
     wakeup: Notify,
     pass_finished: Notify,
@@ -128,6 +131,7 @@ impl Scheduler {
             follower,
             events,
             config,
+            claimable_htlcs: Mutex::default(),
             table: Mutex::default(),
             wakeup: Notify::new(),
             pass_finished: Notify::new(),
@@ -318,6 +322,61 @@ impl Scheduler {
     /// Returns the known preimages of the incoming HTLCs of `slot`.
     pub fn collect_preimages(&self, slot: Slot) -> IncomingPreimages {
         self.table.lock().collect_preimages(slot)
+    }
+
+    /// Records and returns the incoming HTLCs of `slot` that count toward its stake at `height`.
+    pub fn update_claimable_htlcs(&self, slot: Slot, height: u32) -> ClaimableHtlcs {
+        // The peer may not have timed an HTLC out, so only a process that distrusts the node
+        // rejects a late preimage.
+        let height = match self.config.role {
+            Role::Node | Role::Recovery => 0,
+            Role::Watchtower => height,
+        };
+        let table = self.table.lock();
+        let mut by_slot = self.claimable_htlcs.lock();
+        let mut claimable = by_slot.remove(&slot).unwrap_or_default();
+        if let Some(Entry { record, .. }) = table.entries.get(&slot) {
+            let is_paid = |live: &LiveHtlc| self.is_forward_paid(&table, slot, live);
+            claimable.record_preimages(record, &table.collect_preimages(slot), height, is_paid);
+        }
+        if !claimable.htlcs.is_empty() {
+            by_slot.insert(slot, claimable.clone());
+        }
+        claimable
+    }
+
+    /// Runs [`Self::update_claimable_htlcs`] on all channels, so that an outage before a close
+    /// makes no known preimage late.
+    pub fn record_claimable_htlcs(&self) {
+        if let Some(height) = self.follower.get_height() {
+            for state in self.list_states() {
+                self.update_claimable_htlcs(state.slot, height);
+            }
+        }
+    }
+
+    /// Tells whether the forward of `incoming`, an HTLC of `slot`, is fulfilled in a channel that the
+    /// ledger shows as open. In any other channel a fulfillment may have cost us nothing.
+    fn is_forward_paid(&self, table: &Table, slot: Slot, incoming: &LiveHtlc) -> bool {
+        let outgoing = (incoming.get_route()).and_then(|route| {
+            table
+                .entries
+                .get(&route.slot)?
+                .record
+                .state
+                .channel
+                .as_ref()
+        });
+        outgoing.is_some_and(|channel| {
+            let mut sources = channel.tickets.fulfilled.iter().map(|item| item.source);
+            sources.any(|source| (source.slot, source.htlc_id) == (slot, incoming.htlc.id))
+                && (self
+                    .follower
+                    .get_unspent_output(&channel.parameters().funding_outpoint))
+                .is_some_and(|unspent| {
+                    unspent.output == channel.setup.context.build_funding_output()
+                })
+        })
     }
 
     pub fn count_channels(&self) -> usize {

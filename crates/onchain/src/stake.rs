@@ -1,10 +1,10 @@
 //! What a close rescues, and what the fee reserve backs.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lnquorum_channel::Side;
-use lnquorum_protocol::{Backing, Limits, Route, SlotState};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lnquorum_channel::{Htlc, Side};
+use lnquorum_protocol::{Backing, Limits, LiveHtlc, Route, SlotState};
 
 use crate::ChannelRecord;
 use crate::preimages::IncomingPreimages;
@@ -26,25 +26,28 @@ pub(super) struct Stake {
 
 /// The incoming HTLCs of one channel whose preimage was known in time for a claim. A hostile node
 /// can hand in any preimage once its peer can time the HTLC out.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ClaimableHtlcs {
-    htlc_ids: BTreeSet<u64>,
+    pub htlcs: Vec<Htlc>,
 }
 
 impl ClaimableHtlcs {
-    /// Adds the HTLCs of `record` that can still be claimed after `height` with `preimages`.
+    /// Adds the HTLCs of `record` that can still be claimed after `height` with `preimages`, and at
+    /// any height those whose forward `is_paid`. Drops the HTLCs that have left `record`.
     pub fn record_preimages(
         &mut self,
         record: &ChannelRecord,
         preimages: &IncomingPreimages,
         height: u32,
+        is_paid: impl Fn(&LiveHtlc) -> bool,
     ) {
-        let claimable = (record.list_live_htlcs().map(|live| &live.htlc)).filter(|htlc| {
-            htlc.offerer == Side::Remote
-                && preimages.find_preimage(htlc).is_some()
-                && height + MIN_CLAIM_BLOCKS <= htlc.cltv_expiry
+        let claimable = record.list_live_htlcs().filter(|live| {
+            self.htlcs.contains(&live.htlc)
+                || live.htlc.offerer == Side::Remote
+                    && preimages.find_preimage(&live.htlc).is_some()
+                    && (height + MIN_CLAIM_BLOCKS <= live.htlc.cltv_expiry || is_paid(live))
         });
-        self.htlc_ids.extend(claimable.map(|htlc| htlc.id));
+        self.htlcs = claimable.map(|live| live.htlc).collect();
     }
 
     /// Returns the stake of the channel of `record`. `routes` lead into it, and the record may lack
@@ -66,7 +69,7 @@ impl ClaimableHtlcs {
                 Side::Local if !is_worth_claiming(&live.htlc.amount_msat) => {
                     balance_msat = balance_msat.saturating_sub(live.htlc.amount_msat);
                 }
-                Side::Remote if self.htlc_ids.contains(&live.htlc.id) => {
+                Side::Remote if self.htlcs.contains(&live.htlc) => {
                     let amount_msat = Some(get_protected_msat(live, preimages));
                     incoming_msat += amount_msat.filter(is_worth_claiming).unwrap_or(0);
                 }

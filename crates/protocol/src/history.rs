@@ -219,8 +219,8 @@ pub enum HistoryRequest {
         /// The requested commitment numbers.
         range: HistoryRange,
     },
-    /// Reads the HTLC records of the entries below `end`, newest first. The response is `Htlcs`
-    /// or `Missing`.
+    /// Reads the HTLC records of the entries below `end`, newest first, and skips those that the
+    /// voter lacks. The response is `Htlcs`, or `Missing` if it has none of these entries.
     ReadHtlcs {
         /// The channel's key slot.
         slot: u32,

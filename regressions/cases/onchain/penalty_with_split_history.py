@@ -10,9 +10,18 @@ import time
 
 from deployment import VOTERS, Peers, run_check, wait_until
 
-EXPECTED_FAILURE = r"got: .*\b69\d{4} sat"
-
 SAVE_COMMITMENT, SAVED_CHOICE = bytes([6, 3]), 4
+
+
+def wait_until_idle(cluster, peers, channel, htlc_count):
+    """Waits until the peer and the node's certified states have `htlc_count` HTLCs, and no update is in flight."""
+
+    def is_idle():
+        snapshot = peers.get_snapshot(channel)
+        counts = {summary["pending_htlc_count"] for summary in cluster.list_channels()} | {snapshot["htlc_count"]}
+        return snapshot["is_idle"] and counts == {htlc_count}
+
+    assert wait_until(is_idle, 30, 0.01)
 
 
 def check_penalty(cluster, is_control):
@@ -25,7 +34,7 @@ def check_penalty(cluster, is_control):
     payment_id = peers.hold_forward(incoming, outgoing, 300_000)
     for _ in range(3):
         assert peers.run_forward(incoming, outgoing, 5_000) == "fulfilled"
-    time.sleep(0.5)
+    wait_until_idle(cluster, peers, incoming, 1)
     peers.send_action(incoming, SAVE_COMMITMENT)
     cluster.start_participants(["device0", "device1"])
     assert wait_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 20, 0.01)
@@ -33,26 +42,34 @@ def check_penalty(cluster, is_control):
     cluster.stop_processes(["device2"], signal.SIGKILL)
     peers.resolve_htlc(outgoing, payment_id)
     assert peers.wait_for_outcome(payment_id) == "fulfilled"
-    time.sleep(0.15)
+    wait_until_idle(cluster, peers, incoming, 0)
     cluster.stop_processes(["node"] + VOTERS, signal.SIGKILL)
 
     cluster.start_participants(VOTERS[:3])
     peers.broadcast_commitment(incoming, SAVED_CHOICE)
-    time.sleep(1)
+    assert wait_until(lambda: cluster.call_ledger("getmempoolinfo")["size"])
     cluster.mine_blocks(1)
     cluster.freeze_devices([0, 1, 2])
     cluster.run_command("status --dir operator")
     initial_sat = cluster.get_balance(cluster.wallet)
     cluster.start_process("wait", "recover wait --dir rescue")
-    cluster.mine_blocks(30, 0.5)
-    cluster.mine_blocks(125, 0.02)
-    peers.claim_htlcs(incoming)
-    cluster.mine_blocks(20, 0.5)
+
+    def is_punished():
+        if cluster.call_ledger("getmempoolinfo")["size"]:
+            cluster.mine_blocks(1)
+        return cluster.get_balance(cluster.wallet) - initial_sat > 990_000
+
+    def count_missing_secrets():
+        return sum(voter["history"]["missing_count"] for voter in cluster.get_status("operator")["voters"][:3])
+
+    wait_until(is_punished, 60)
+    is_copied = bool(wait_until(lambda: count_missing_secrets() == 0))
     cluster.print_log("wait", 6)
     cluster.run_command("status --dir operator")
     print("the peer's transactions:", peers.notes)
     claimed_sat = cluster.get_balance(cluster.wallet) - initial_sat
-    return claimed_sat > 990_000, "penalties of about 1000000 sat", f"{claimed_sat} sat"
+    expected = "penalties of about 1000000 sat, and no gap left"
+    return claimed_sat > 990_000 and is_copied, expected, f"{claimed_sat} sat, gaps copied {is_copied}"
 
 
 run_check(check_penalty, watchtowers=["watchtower"])

@@ -8,8 +8,6 @@ from onchain_harness import NODE, WATCHTOWER_NAMES, open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, request_forward, send_fulfillment
 
-EXPECTED_FAILURE = r"got: claimed False"
-
 
 def check_claim(cluster, is_control):
     cluster.start_node()

@@ -8,8 +8,6 @@ from onchain_harness import open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import get_removal, process_messages, process_until_idle, request_forward
 
-EXPECTED_FAILURE = r"got: removal None"
-
 
 def handle_call(call, forward_call):
     reply = forward_call(call)

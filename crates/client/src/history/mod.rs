@@ -29,7 +29,8 @@ impl Client {
             sleep(GAP_POLL_INTERVAL).await;
             let copy = HistoryCopy::new(self, voter);
             let mut first_slot = 0;
-            while self.lock_link(voter).is_started()
+            // A frozen device may never get the reports that end its start.
+            while self.lock_link(voter).is_signing()
                 && let Some(HistoryResponse::Gaps {
                     gaps,
                     next_slot,

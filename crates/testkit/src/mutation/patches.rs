@@ -255,9 +255,9 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
     // Every HTLC counts toward an anchor's stake, also one that returns to the peer.
     (
         "crates/onchain/src/stake.rs",
-        "Side::Remote if self.htlc_ids.contains(&live.htlc.id) => {",
-        r#"Side::Remote if !self.htlc_ids.contains(&live.htlc.id) && lnquorum_protocol::is_mutated("anchor_stake_of_all_htlcs") => balance_msat += live.htlc.amount_msat,
-                Side::Remote if self.htlc_ids.contains(&live.htlc.id) => {"#,
+        "Side::Remote if self.htlcs.contains(&live.htlc) => {",
+        r#"Side::Remote if !self.htlcs.contains(&live.htlc) && lnquorum_protocol::is_mutated("anchor_stake_of_all_htlcs") => balance_msat += live.htlc.amount_msat,
+                Side::Remote if self.htlcs.contains(&live.htlc) => {"#,
     ),
     // Of our commitments, only the newest gets an anchor spend.
     (

@@ -5,7 +5,7 @@ use lnquorum_protocol::history::{
     StoredPrefixes,
 };
 use lnquorum_protocol::{Attested, InvalidRequest, Refusal, Response, Slot, Vote};
-use lnquorum_storage::{HistorySummary, SECRETS_PER_PAGE, StorageError};
+use lnquorum_storage::{HistorySummary, SECRETS_PER_PAGE, StorageError, Store};
 
 use crate::service::Service;
 
@@ -21,7 +21,13 @@ pub(crate) fn serve_history(
             .map_or(HistoryResponse::Missing, HistoryResponse::Chunk),
         HistoryRequest::ReadHtlcs { slot, end } => match store.read_htlcs(slot, end)? {
             Some((start, htlcs)) => HistoryResponse::Htlcs { start, htlcs },
-            None => HistoryResponse::Missing,
+            None => match find_stored_end(store, slot, end) {
+                Some(start) => HistoryResponse::Htlcs {
+                    start,
+                    htlcs: Vec::new(),
+                },
+                None => HistoryResponse::Missing,
+            },
         },
         HistoryRequest::ListGaps { first_slot } => {
             let (gaps, next_slot) = store.list_gaps(first_slot);
@@ -59,6 +65,21 @@ pub(crate) fn serve_history(
         HistoryRequest::Prune(ref statements) => return prune_histories(service, statements),
     };
     Ok(Response::History(response))
+}
+
+/// Returns where the entries before the missing entry `end - 1` end, unless there are none.
+fn find_stored_end(store: &Store, slot: Slot, end: u64) -> Option<u64> {
+    let history =
+        (store.list_history_page(slot, 1).pop()).filter(|history| history.slot == slot)?;
+    let stored_end = if history.entry_count < end {
+        history.entry_count
+    } else {
+        let mut gaps = store.list_gaps(slot).0.into_iter();
+        let gap =
+            gaps.find(|gap| gap.slot == slot && gap.range.start < end && end <= gap.range.end)?;
+        gap.range.start
+    };
+    (stored_end > history.pruned_end).then_some(stored_end)
 }
 
 fn check_batch_size(chunk_count: usize, item_count: usize) -> Result<(), Refusal> {
@@ -121,4 +142,40 @@ fn list_prunable_ends(service: &Service) -> Vec<(Slot, u64)> {
     };
     let histories = service.store.list_histories().into_iter();
     histories.filter_map(find_prunable_end).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use lnquorum_protocol::history::{HistoryChunk, HistoryEntry, HistoryHead};
+    use lnquorum_storage::HashedChunk;
+
+    use super::*;
+
+    #[test]
+    fn htlc_scan_resumes_below_a_gap_or_a_missing_tail() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path().join("store")).unwrap();
+        let mut previous = HistoryHead::default();
+        for number in 0..8 {
+            let entries = vec![HistoryEntry {
+                secret: [number; 32],
+                htlcs: Vec::new(),
+            }];
+            let chunk = HistoryChunk { previous, entries };
+            previous = chunk.compute_end_head();
+            if matches!(number, 2..4 | 6..8) {
+                store.preload_history(2, &HashedChunk::new(chunk)).unwrap();
+            }
+        }
+        for (slot, end, expected_end) in [
+            (2, 12, Some(8)),
+            (2, 6, Some(4)),
+            (2, 5, Some(4)),
+            (2, 2, None),
+            (1, 12, None),
+        ] {
+            assert_eq!(store.read_htlcs(slot, end).unwrap(), None);
+            assert_eq!(find_stored_end(&store, slot, end), expected_end);
+        }
+    }
 }

@@ -72,7 +72,8 @@ impl Damage {
             CONFIG_FILE => matches!(self, Self::FlippedBit(_) | Self::Truncated | Self::Old),
             // A watchtower logs these cases and continues; `budget_file.rs` tests that error.
             "fee-budget.db" => matches!(self, Self::Empty | Self::Missing | Self::Old),
-            "fee-budget.db-wal" => true,
+            "claimable-htlcs.db" => matches!(self, Self::Empty | Self::Missing | Self::Old),
+            "fee-budget.db-wal" | "claimable-htlcs.db-wal" => true,
             _ => false,
         }
     }

@@ -52,7 +52,12 @@ pub fn select_reader(cluster_root: &Path, directory: &Path, file: &Path) -> File
             Box::new(move |copy| repeat_key_generation(copy, &root))
         }
         name if name.starts_with("data/ledger-index.db") => Box::new(read_ledger_index),
-        name if name.starts_with("data/fee-budget.") => Box::new(read_fee_budget),
+        name if name.starts_with("data/fee-budget.") => {
+            Box::new(|copy| read_snapshot_file(copy, "fee-budget.db"))
+        }
+        name if name.starts_with("data/claimable-htlcs.db") => {
+            Box::new(|copy| read_snapshot_file(copy, "claimable-htlcs.db"))
+        }
         name if name.starts_with(CREDENTIALS_DIRECTORY) => Box::new(call_gateway),
         name => panic!("no reader is listed for the stored file {name}"),
     };
@@ -175,7 +180,7 @@ fn read_payments(directory: &Path) -> Result<String> {
     Ok(format!("{:?}", store.take_snapshot()?))
 }
 
-fn read_fee_budget(directory: &Path) -> Result<String> {
+fn read_snapshot_file(directory: &Path, file_name: &str) -> Result<String> {
     struct Encoding(Vec<u8>);
     impl borsh::BorshDeserialize for Encoding {
         fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
@@ -183,7 +188,7 @@ fn read_fee_budget(directory: &Path) -> Result<String> {
             reader.read_to_end(&mut bytes).map(|_| Self(bytes))
         }
     }
-    let path = directory.join(DATA_DIRECTORY).join("fee-budget.db");
+    let path = directory.join(DATA_DIRECTORY).join(file_name);
     let encoding: Option<Encoding> = lnquorum_storage::read_snapshot(&path, 1)?;
     Ok(format!("{:?}", encoding.map(|encoding| encoding.0)))
 }

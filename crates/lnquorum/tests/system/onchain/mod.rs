@@ -11,6 +11,7 @@ pub mod ledger_account;
 mod ledger_faults;
 pub mod misfunding;
 mod old_breaches;
+mod partial_history;
 mod pinning;
 pub mod preimages;
 pub mod scenario;

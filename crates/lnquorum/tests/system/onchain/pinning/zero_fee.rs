@@ -5,13 +5,13 @@ use bitcoin::{OutPoint, Transaction};
 use lnquorum_channel::CommitmentFormat;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::{MempoolPolicy, TransactionReport};
-use lnquorum_testkit::peers::{CommitmentChoice, Misbehavior, OutputSpend};
+use lnquorum_testkit::peers::{ChannelEvent, Command, CommitmentChoice, Misbehavior, OutputSpend};
 use lnquorum_testkit::shared_anchor::{
     CHANGE_SAT, MAX_PADDING_COUNT, build_anchor_spend, build_keyless_output,
 };
 
 use super::testbed::*;
-use crate::node::fixture::PUSH_SAT;
+use crate::node::fixture::{PUSH_SAT, wait_for_all_voters};
 
 async fn start_testbed(wallet_output_count: usize) -> Testbed {
     Testbed::start_with_format(CommitmentFormat::ZeroFee, wallet_output_count, 2).await
@@ -147,4 +147,41 @@ async fn the_node_confirms_its_commitment_without_a_watchtower_and_two_devices()
         .confirm_claim(&[find_output(&commitment, 0)], height + 2)
         .await;
     testbed.check_final_balance(2 * PUSH_SAT, 8_000).await;
+}
+
+/// Our balance on the incoming channel is 0, so the HTLC is its whole stake.
+#[tokio::test(flavor = "multi_thread")]
+async fn node_counts_the_stake_of_a_paid_forward_after_an_outage() {
+    let mut testbed = start_testbed(1).await;
+    let fixture = &mut testbed.fixture;
+    let request_id = fixture.allocate_id();
+    let command = Command::OpenChannel {
+        peer_index: 0,
+        request_id,
+        funding_sat: 1_000_000,
+        push_msat: 0,
+    };
+    fixture.send_command(command).await;
+    let select = |id, event: &ChannelEvent| match *event {
+        ChannelEvent::Funded {
+            request_id: Some(funded_id),
+            funding_outpoint: funding,
+        } if funded_id == request_id => Some(TestChannel { id, funding }),
+        _ => None,
+    };
+    let incoming = fixture.wait_for_event("funding_signed", select).await;
+    fixture.confirm_channel(incoming.id).await;
+    fixture.incoming = incoming.id;
+    wait_for_all_voters(&fixture.control, &fixture.ledger).await;
+    let forward = testbed.start_forward().await;
+    testbed
+        .misbehave(incoming, Misbehavior::WithholdRevocation)
+        .await;
+    testbed.fulfill_forwards(&[forward]).await;
+    for process in [Process::Watchtower, Process::Node] {
+        testbed.fixture.cluster.kill(process);
+    }
+    testbed.mine_to_height(forward.incoming_expiry - 1).await;
+    testbed.fixture.start_node().await;
+    testbed.wait_for_spend(incoming.funding).await;
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{Cluster, Epoch, InvalidRequest, Slot};
 use lnquorum_setup::CoordinatorDirectory;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -60,18 +60,19 @@ impl Client {
     ///
     /// The caller must hold no result of [`Self::prepare_revocation`], whose point is of the old keys.
     pub async fn suspend_steps(&self, replaced: VoterSet, duration: Duration) -> Result<Epoch> {
-        let gate = &self.shared.steps.gate;
+        let (gate, started_at) = (&self.shared.steps.gate, Instant::now());
         let finish_steps = async {
             for tracker in [&gate.other_steps, &gate.table_steps] {
                 tracker.close();
                 tracker.wait().await;
             }
-            let voters = self.list_voters().difference(replaced);
-            self.wait_until_drained(voters, Duration::MAX).await
         };
         timeout(duration, finish_steps).await.map_err(|_| {
             ClientError::Unavailable(format!("the drain did not finish within {duration:?}"))
-        })??;
+        })?;
+        let voters = self.list_voters().difference(replaced);
+        let remaining = duration.saturating_sub(started_at.elapsed());
+        self.wait_until_drained(voters, remaining).await?;
         Ok(self.get_proposal_epoch()?.epoch)
     }
 

@@ -96,6 +96,7 @@ pub fn run_with_roster_switches<F: Future<Output = bool> + Send>(
             }
             std::thread::sleep(ROTATION_POLL_INTERVAL);
         }
+        lnquorum_voter::StoppedVoter::resume_installation(directory)?;
         keys = reload_keys()?;
     }
 }

@@ -73,7 +73,7 @@ pub(crate) async fn lease_slot(
     }
     let pool = &node.reservations;
     let unused = pool.unused_slots.lock().pop();
-    let state = match unused {
+    let state = match unused.filter(|state| !node.client.cluster().is_retired_slot(state.slot)) {
         Some(state) => state,
         None if is_rate_limited && !pool.take_token(Instant::now()) => {
             return Err(ControlError::Unavailable(format!(

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,10 +13,17 @@ use lnquorum_crypto::{
     CarriedSecrets, CarryTarget, Digest, PointId, PublicIdentity, SecretId, SlotKeys, VoterSet,
 };
 
-use crate::{Cluster, CommitmentPoint, Epoch, Manifest, Sharing, Slot, SlotState, VoterIndex};
+use crate::{
+    Cluster, CommitmentPoint, Epoch, Limits, Manifest, PAYMENT_SLOT, Phase, Sharing, Slot,
+    SlotState, VoterIndex,
+};
+
+/// Replaces the number of earlier rosters if the retired slots precede them. A [`Lineage`] without
+/// such slots so keeps the encoding that its manifest signs.
+const RETIRED_SLOTS_TAG: [u8; 4] = *b"retd";
 
 /// What a manifest inherits from those before it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lineage {
     /// The id under the first manifest.
     pub cluster_id: Digest,
@@ -23,6 +31,17 @@ pub struct Lineage {
     pub earlier_voters: Vec<Vec<PublicIdentity>>,
     /// The secrets that existed at the last rotation.
     pub carried: Arc<CarriedSecrets>,
+    /// The slots that take no further step, because an earlier roster may have certified one in their opening.
+    pub retired_slots: BTreeSet<Slot>,
+}
+
+/// What the seals pass to the next roster.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CarryPlan {
+    /// The secrets to carry.
+    pub targets: Vec<CarryTarget>,
+    /// See [`Lineage::retired_slots`].
+    pub retired_slots: BTreeSet<Slot>,
 }
 
 /// One voter's last statement under the old roster.
@@ -47,8 +66,20 @@ pub struct SlotSeal {
     pub is_in_ballot: bool,
     /// The lowest unrevoked commitment that it never revokes.
     pub sign_watermark: Option<u64>,
-    /// Whether its ledger shows the channel as closed, with nothing left to punish.
-    pub is_resolved: bool,
+    /// Whether its votes can be exempt from the check.
+    pub stage: SlotStage,
+}
+
+/// How far the channel of a slot has progressed, according to one voter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SlotStage {
+    /// The channel may have updates, or the slot has a table.
+    #[default]
+    Active,
+    /// The voter's ledger shows the channel as closed, with nothing left to punish.
+    Resolved,
+    /// The channel is not ready, and no funds depend on the voter's pending steps.
+    Unopened,
 }
 
 /// Why the records of the voters allow no rotation now.
@@ -77,6 +108,34 @@ pub enum SealError {
     PartialClose(Slot, VoterSet),
 }
 
+impl BorshSerialize for Lineage {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.cluster_id.serialize(writer)?;
+        if !self.retired_slots.is_empty() {
+            (RETIRED_SLOTS_TAG, &self.retired_slots).serialize(writer)?;
+        }
+        (&self.earlier_voters, &self.carried).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Lineage {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (cluster_id, mut count_bytes) = <(Digest, [u8; 4])>::deserialize_reader(reader)?;
+        let mut retired_slots = BTreeSet::new();
+        if count_bytes == RETIRED_SLOTS_TAG {
+            (retired_slots, count_bytes) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        let (earlier_voters, carried) =
+            BorshDeserialize::deserialize_reader(&mut count_bytes.as_slice().chain(reader))?;
+        Ok(Self {
+            cluster_id,
+            earlier_voters,
+            carried,
+            retired_slots,
+        })
+    }
+}
+
 impl Manifest {
     /// Returns the secrets that the last rotation has carried, if there was one.
     pub fn get_carried_secrets(&self) -> Option<&Arc<CarriedSecrets>> {
@@ -85,6 +144,13 @@ impl Manifest {
 }
 
 impl SlotState {
+    /// Tells whether the slot is only reserved for a channel, or has one that is not ready.
+    pub fn is_unopened(&self, limits: &Limits) -> bool {
+        ![PAYMENT_SLOT, limits.allowance_slot].contains(&self.slot)
+            && self.payments.allowances.is_none()
+            && (self.channel.as_ref()).is_none_or(|channel| channel.phase == Phase::Opening)
+    }
+
     /// Lists the secrets that devices need for this state.
     pub fn list_carry_targets(&self) -> Vec<CarryTarget> {
         let points = self.points.iter().map(|point| CarryTarget {
@@ -143,18 +209,35 @@ impl Cluster {
     }
 
     /// Tells whether an earlier roster has revoked commitment `number` of `slot`. A state's last
-    /// point is the one after its lowest unrevoked commitment.
+    /// point is the one after its lowest unrevoked commitment. A resolved channel has no carried
+    /// point, so each of its commitments counts as revoked.
     pub(crate) fn is_revoked_before_rotation(&self, slot: Slot, number: u64) -> bool {
         (self.manifest().get_carried_secrets())
             .and_then(|carried| carried.find_last_number(slot))
             .is_some_and(|last_number| number < last_number.saturating_sub(1))
+            || self.is_resolved_before_rotation(slot)
     }
 
-    /// Checks the `seals` of all voters that continue, and returns the secrets to carry.
-    pub fn check_seals(
-        &self,
-        seals: &[(VoterIndex, &Seal)],
-    ) -> Result<Vec<CarryTarget>, SealError> {
+    /// Tells whether `slot` had a certified state at the last rotation.
+    pub(crate) fn is_carried_slot(&self, slot: Slot) -> bool {
+        (self.manifest().get_carried_secrets())
+            .is_some_and(|carried| carried.0.contains_key(&SecretId::Slot(slot, 0)))
+    }
+
+    fn is_resolved_before_rotation(&self, slot: Slot) -> bool {
+        self.is_carried_slot(slot)
+            && (self.manifest().get_carried_secrets())
+                .is_some_and(|carried| carried.find_last_number(slot).is_none())
+    }
+
+    /// Tells whether `slot` is one of [`Lineage::retired_slots`].
+    pub fn is_retired_slot(&self, slot: Slot) -> bool {
+        (self.manifest().lineage.as_ref())
+            .is_some_and(|lineage| lineage.retired_slots.contains(&slot))
+    }
+
+    /// Checks the `seals` of all voters that continue, and returns what the next roster takes over.
+    pub fn check_seals(&self, seals: &[(VoterIndex, &Seal)]) -> Result<CarryPlan, SealError> {
         let signer_count = usize::from(self.threshold().k());
         // A replaced voter states nothing, and K-1 others can omit a vote.
         let unstated_count = self.voters().len().saturating_sub(seals.len()) + signer_count - 1;
@@ -164,13 +247,16 @@ impl Cluster {
             step_vote_count: subtract_unstated(self.quorums().update),
             close_vote_count: subtract_unstated(self.quorums().close),
         };
-        let mut targets = limits.check_seals(seals)?;
-        targets.push(CarryTarget {
+        let (mut plan, lineage) = (CarryPlan::default(), &self.manifest().lineage);
+        (plan.retired_slots).extend(lineage.iter().flat_map(|lineage| &lineage.retired_slots));
+        let is_resolved = |slot| self.is_resolved_before_rotation(slot);
+        limits.check_seals(seals, is_resolved, &mut plan)?;
+        plan.targets.push(CarryTarget {
             id: SecretId::Wallet,
             point: self.manifest().wallet_key.public_key(),
             terms: None,
         });
-        Ok(targets)
+        Ok(plan)
     }
 }
 
@@ -182,49 +268,82 @@ struct VoteLimits {
 }
 
 impl VoteLimits {
-    fn check_seals(&self, seals: &[(VoterIndex, &Seal)]) -> Result<Vec<CarryTarget>, SealError> {
+    /// Adds each slot of `seals` to `plan`. `was_resolved` tells whether an earlier rotation found a slot resolved.
+    fn check_seals(
+        &self,
+        seals: &[(VoterIndex, &Seal)],
+        was_resolved: impl Fn(Slot) -> bool,
+        plan: &mut CarryPlan,
+    ) -> Result<(), SealError> {
         if let Some((first, second)) = find_difference(seals, |seal| &seal.settings_digest) {
             return Err(SealError::DifferentSettings(first, second));
         }
-        let (mut targets, absent) = (Vec::new(), SlotSeal::default());
+        let absent = SlotSeal::default();
         for &slot in BTreeSet::from_iter(seals.iter().flat_map(|(_, seal)| seal.slots.keys())) {
-            let slot_seals = Vec::from_iter(
+            let seals = &Vec::from_iter(
                 (seals.iter())
                     .map(|(voter, seal)| (*voter, seal.slots.get(&slot).unwrap_or(&absent))),
             );
-            self.check_slot(slot, &slot_seals)?;
-            targets.extend((slot_seals[0].1.state.iter()).flat_map(|(_, targets)| targets.clone()));
+            if let Some((first, second)) = find_difference(seals, |seal| &seal.state) {
+                return Err(SealError::DifferentStates(first, second, slot));
+            }
+            // The next roster accepts no earlier certificate on a slot that is not carried.
+            let Some((_, targets)) = &seals[0].1.state else {
+                continue;
+            };
+            let resolving = list_voters(seals, |seal| seal.stage == SlotStage::Resolved);
+            if was_resolved(slot) || resolving.len() >= self.signer_count {
+                // Claims need only the keys, and nobody has the secret of a wrong point.
+                let is_key = |target: &&CarryTarget| matches!(target.id, SecretId::Slot(..));
+                plan.targets.extend(targets.iter().filter(is_key).cloned());
+                continue;
+            }
+            if let Err(error) = self.check_slot(slot, seals) {
+                if !plan.retired_slots.contains(&slot) && !self.can_retire_slot(seals) {
+                    return Err(error);
+                }
+                plan.retired_slots.insert(slot);
+            }
+            plan.targets.extend_from_slice(targets);
         }
-        Ok(targets)
+        Ok(())
+    }
+
+    /// A retired slot revokes nothing, and gets no step that could conflict with a hidden certificate.
+    /// It takes K seals with a vote, so that byzantine voters alone cannot end an opening.
+    fn can_retire_slot(&self, seals: &[(VoterIndex, &SlotSeal)]) -> bool {
+        let voters = list_voters(seals, |seal| seal.has_pending_step || seal.is_in_ballot);
+        voters.len() >= self.signer_count
+            && (seals.iter()).all(|(_, seal)| seal.stage == SlotStage::Unopened)
     }
 
     fn check_slot(&self, slot: Slot, seals: &[(VoterIndex, &SlotSeal)]) -> Result<(), SealError> {
-        if let Some((first, second)) = find_difference(seals, |seal| &seal.state) {
-            return Err(SealError::DifferentStates(first, second, slot));
-        }
-        let list_voters = |predicate: &dyn Fn(&SlotSeal) -> bool| -> VoterSet {
-            let matching = seals.iter().filter(|(_, seal)| predicate(seal));
-            matching.map(|(voter, _)| *voter).collect()
-        };
-        if list_voters(&|seal| seal.is_resolved).len() >= self.signer_count {
-            return Ok(());
-        }
-        let voters = list_voters(&|seal| seal.is_in_ballot);
+        let voters = list_voters(seals, |seal| seal.is_in_ballot);
         if voters.len() >= self.step_vote_count {
             return Err(SealError::Ballot(slot, voters));
         }
-        let voters = list_voters(&|seal| seal.has_pending_step);
+        let voters = list_voters(seals, |seal| seal.has_pending_step);
         if voters.len() >= self.step_vote_count {
             return Err(SealError::PendingStep(slot, voters));
         }
         for number in seals.iter().filter_map(|(_, seal)| seal.sign_watermark) {
-            let voters = list_voters(&|seal| seal.sign_watermark.is_some_and(|own| own <= number));
+            let voters = list_voters(seals, |seal| {
+                seal.sign_watermark.is_some_and(|own| own <= number)
+            });
             if (self.close_vote_count..seals.len()).contains(&voters.len()) {
                 return Err(SealError::PartialClose(slot, voters));
             }
         }
         Ok(())
     }
+}
+
+fn list_voters(
+    seals: &[(VoterIndex, &SlotSeal)],
+    predicate: impl Fn(&SlotSeal) -> bool,
+) -> VoterSet {
+    let matching = seals.iter().filter(|(_, seal)| predicate(seal));
+    matching.map(|(voter, _)| *voter).collect()
 }
 
 /// Returns two voters whose `items` differ in `get_field`.
@@ -252,11 +371,14 @@ mod tests {
     fn check_changed(change: impl Fn(VoterIndex, &mut SlotSeal)) -> Result<(), SealError> {
         let seals = Vec::from_iter((0..6).map(|voter| {
             let mut seal = Seal::default();
-            change(voter, seal.slots.entry(9).or_default());
+            let slot_seal = seal.slots.entry(9).or_default();
+            slot_seal.state = Some(Default::default());
+            change(voter, slot_seal);
             seal.slots.retain(|_, slot| *slot != SlotSeal::default());
             seal
         }));
-        (LIMITS.check_seals(&Vec::from_iter((0..).zip(&seals)))).map(drop)
+        let seals = Vec::from_iter((0..).zip(&seals));
+        LIMITS.check_seals(&seals, |_| false, &mut CarryPlan::default())
     }
 
     #[test]
@@ -303,9 +425,39 @@ mod tests {
     fn channel_counts_as_resolved_only_with_k_seals() {
         for count in [2, 3] {
             let result = check_changed(|voter, seal| {
-                (seal.is_in_ballot, seal.is_resolved) = (true, voter < count)
+                seal.is_in_ballot = true;
+                if voter < count {
+                    seal.stage = SlotStage::Resolved;
+                }
             });
             assert_eq!(result.is_ok(), count == 3);
         }
+    }
+
+    #[test]
+    fn slot_is_retired_only_with_k_votes_and_no_active_seal() {
+        for (vote_count, unopened_count, is_accepted) in
+            [(3, 6, true), (2, 6, false), (6, 5, false)]
+        {
+            let result = check_changed(|voter, seal| {
+                seal.has_pending_step = voter < vote_count;
+                if voter < unopened_count {
+                    seal.stage = SlotStage::Unopened;
+                }
+            });
+            assert_eq!(result.is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn lineage_without_retired_slots_keeps_its_encoding() {
+        let earlier_voters = vec![Vec::<PublicIdentity>::new()];
+        let bytes =
+            borsh::to_vec(&([7_u8; 32], earlier_voters, CarriedSecrets::default())).unwrap();
+        let mut lineage: Lineage = borsh::from_slice(&bytes).unwrap();
+        assert_eq!(borsh::to_vec(&lineage).unwrap(), bytes);
+        lineage.retired_slots.insert(9);
+        let bytes = borsh::to_vec(&lineage).unwrap();
+        assert_eq!(borsh::from_slice::<Lineage>(&bytes).unwrap(), lineage);
     }
 }

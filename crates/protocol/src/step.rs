@@ -102,13 +102,17 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Checks that an update quorum voted for the header.
+    /// Checks that an update quorum voted for the header. That of an earlier roster counts only on a
+    /// slot whose keys the last rotation has carried.
     pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
-        cluster.verify_quorum_of_any_roster(
-            &cluster.hash_statement(&self.header),
-            &self.votes,
+        let (digest, quorum) = (
+            cluster.hash_statement(&self.header),
             cluster.quorums().update,
-        )
+        );
+        match cluster.is_carried_slot(self.header.slot) {
+            true => cluster.verify_quorum_of_any_roster(&digest, &self.votes, quorum),
+            false => cluster.verify_quorum(&digest, &self.votes, quorum),
+        }
     }
 }
 

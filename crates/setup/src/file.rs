@@ -1,5 +1,6 @@
 //! Reading and writing the small files of a participant's directory.
 
+use std::ffi::OsString;
 use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -30,6 +31,9 @@ pub(crate) trait Record: BorshSerialize + BorshDeserialize {
     }
 
     fn write(&self, path: &Path) -> Result<(), SetupError> {
+        if Self::MODE == PRIVATE_MODE {
+            crate::erasure::erase_temporary_files::<Self>(path)?;
+        }
         let mut bytes = Self::format_header().into_bytes();
         self.serialize(&mut bytes)
             .map_err(SetupError::from_io(path))?;
@@ -120,9 +124,11 @@ fn read_bounded_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, SetupError>
 /// Replaces `path` atomically and durably, so that a crash leaves the old or the new content.
 pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), SetupError> {
     let write = || {
-        let parent = path.parent().filter(|parent| *parent != Path::new(""));
-        let parent = parent.unwrap_or(Path::new("."));
+        let (parent, prefix) = (get_parent_directory(path), format_temporary_prefix(path));
         let mut builder = tempfile::Builder::new();
+        if mode == PRIVATE_MODE {
+            builder.prefix(&prefix);
+        }
         let mut file = builder
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(parent)?;
@@ -132,6 +138,19 @@ pub(crate) fn write_file(path: &Path, bytes: &[u8], mode: u32) -> Result<(), Set
         File::open(parent)?.sync_all()
     };
     write().map_err(SetupError::from_io(path))
+}
+
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+    let parent = path.parent().filter(|parent| *parent != Path::new(""));
+    parent.unwrap_or(Path::new("."))
+}
+
+/// Returns the prefix of the temporary names of the private file at `path`. They are not hidden, so
+/// that an operator who destroys a backup also sees its copy.
+pub(crate) fn format_temporary_prefix(path: &Path) -> OsString {
+    let mut prefix = path.file_name().unwrap_or_default().to_owned();
+    prefix.push(".partial-");
+    prefix
 }
 
 /// Refuses a file that the group or other users can access.

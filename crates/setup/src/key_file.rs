@@ -36,13 +36,18 @@ pub(crate) enum StoredKeys {
 }
 
 /// Encrypts the key file of `directory` with the passphrase that `read_passphrase` returns.
-/// The old passphrase is read first.
+/// The old passphrase is read first. It is refused during a rotation.
 pub fn change_passphrase(
     directory: &Path,
     read_passphrase: impl FnOnce() -> Result<Passphrase, SetupError>,
 ) -> Result<(), SetupError> {
     let mut keys = KeyFile::load(directory)?;
     keys.passphrase = Some(read_passphrase()?);
+    if crate::rotation::is_rotating(directory) {
+        let reason = "a rotation is in progress, and its next keys have the current passphrase; \
+            change it after `rotation switch` or `rotation abort`";
+        return Err(SetupError::from_invalid_file(directory, reason));
+    }
     keys.save()
 }
 

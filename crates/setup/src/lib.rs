@@ -20,6 +20,7 @@ mod ceremony;
 mod config;
 mod console;
 mod directory;
+mod erasure;
 mod error;
 mod file;
 mod key_file;

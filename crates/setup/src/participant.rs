@@ -127,6 +127,10 @@ pub fn initialize_participant(
     };
     let public_path = exchange_directory.join(Participant::format_file_name(name));
     participant.write(&public_path)?;
+    if !name.is_voter() && participant.address.is_some() {
+        // A rotation publishes this address for a replacement that dials out.
+        participant.write(&directory.join(Participant::format_file_name(name)))?;
+    }
     // Written last, so that an interrupted run can be repeated.
     KeyFile::new(key_path, name, identity, passphrase).save()?;
     Ok((participant, public_path))

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{StoredRecord, Voter};
 use lnquorum_setup::rotation::{
-    DRAIN_FILE, Handover, PauseRequest, abort_rotation, find_decided_manifest, install_rotation,
+    DRAIN_FILE, Handover, PauseRequest, abort_rotation, confirm_installation,
+    find_decided_manifest, install_rotation,
 };
 use lnquorum_setup::{
     DATA_DIRECTORY, KEY_FILE, KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError,
@@ -40,9 +41,14 @@ pub struct StoppedVoter {
 }
 
 impl StoppedVoter {
-    /// Requires that `directory` has a key file.
+    /// Requires that `directory` has a key file, or the store of a replacement that has aborted.
     pub fn open(directory: &Path, exchange_directory: &Path) -> Result<Self, VoterError> {
-        if !directory.join(KEY_FILE).exists() {
+        if !directory.join(KEY_FILE).exists()
+            && !directory
+                .join(DATA_DIRECTORY)
+                .join(STORE_DIRECTORY)
+                .exists()
+        {
             let (path, reason) = (directory.into(), format!("no {KEY_FILE} here"));
             return Err(SetupError::InvalidFile { path, reason }.into());
         }
@@ -59,6 +65,9 @@ impl StoppedVoter {
     /// Takes every step that the files in the exchange directory allow. Once it is complete, the
     /// voter has its new keys, and [`Self::finish_erasure`] follows. `carriers` is as in [`Handover::open`].
     pub fn switch_keys(&mut self, carriers: Option<DeviceSet>) -> Result<Progress, VoterError> {
+        if let Some(manifest) = confirm_installation(&self.directory, &self.exchange_directory)? {
+            return Ok(Progress::Complete(Box::new(manifest)));
+        }
         let progress = match find_decided_manifest(&self.directory)? {
             Some(manifest) => Progress::Complete(Box::new(manifest)),
             None => self.advance_handover(carriers)?,
@@ -70,9 +79,24 @@ impl StoppedVoter {
         Ok(progress)
     }
 
+    /// Installs the rotation that a killed [`Self::switch_keys`] has left decided in `directory`, if any.
+    /// The voter's next start does the erasure.
+    pub fn resume_installation(directory: &Path) -> Result<(), VoterError> {
+        if let Some(manifest) = find_decided_manifest(directory)? {
+            // A decided rotation reads no exchange directory.
+            let mut voter = Self::open(directory, directory)?;
+            voter.prepare_records(&manifest)?;
+            install_rotation(directory, &manifest)?;
+        }
+        Ok(())
+    }
+
     /// Ends the pause, and returns once the store has no term of the old keys. A running voter erases
     /// them while it votes. After a crash, its next start does.
     pub fn finish_erasure(mut self) -> Result<(), VoterError> {
+        if !is_erasure_requested(&self.directory)? {
+            return Ok(());
+        }
         if self.was_running {
             self.store = None;
             let deadline = Instant::now() + RESTART_TIMEOUT;

@@ -1,4 +1,4 @@
-"""`setup init` cannot be repeated after an interruption, and the directory that it leaves starts as a lost voter.
+"""`setup init` must be repeatable after an interruption, and then leave a voter with a store.
 
 The command is interrupted while the relay is down. With --strace it is instead killed when it creates `data`.
 With --control it is not interrupted, or with --strace it is killed before the key file is written.
@@ -15,8 +15,6 @@ from rotation_harness import (
     run_scenario,
     wait_until,
 )
-
-EXPECTED_FAILURE = r"the key file exists"
 
 
 def check_repetition(cluster, is_control):

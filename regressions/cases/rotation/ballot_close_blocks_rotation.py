@@ -5,8 +5,6 @@ import time
 
 from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"cannot proceed with the rotation"
-
 CONFIRMATION_COUNT = 1200
 
 
@@ -42,9 +40,12 @@ def check_rotation_after_ballot(cluster, is_control):
     require_true(cluster.wait_until_ready(), "the node did not restart")
     cluster.mine_blocks(20, 2)
     cluster.mine_blocks(CONFIRMATION_COUNT, 25)
-    time.sleep(6)
-    channel = next(item for item in cluster.call_node("list_channels")["Ok"] if item["channel_id"] == closed.hex())
-    require_true(channel["phase"] == "closed", f"expected the phase closed, got {channel['phase']}")
+    cluster.wait_until_resolved(cluster.voters[:3])
+
+    def list_phases():
+        return {channel["channel_id"]: channel["phase"] for channel in cluster.call_node("list_channels")["Ok"]}
+
+    require_true(wait_until(lambda: list_phases()[closed.hex()] == "closed", 60), "the channel did not close")
 
     rotation = Rotation(cluster, ["device4"])
     rotation.generate_keys()

@@ -5,8 +5,6 @@ import time
 
 from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"have an unfinished step on slot"
-
 CONFIRMATION_COUNT = 600
 
 
@@ -28,7 +26,7 @@ def check_replacement_of_lost_device(cluster, is_control):
     cluster.check_command(f"channel close --dir node --force {closed.hex()}")
     cluster.mine_blocks(CONFIRMATION_COUNT, 25)
     require_true(peers.is_funding_spent(closed), "the close did not confirm")
-    time.sleep(6)
+    cluster.wait_until_resolved(cluster.voters[:4])
 
     rotation = Rotation(cluster, ["device4"])
     rotation.generate_keys()

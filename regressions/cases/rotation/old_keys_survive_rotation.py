@@ -6,8 +6,6 @@ from contextlib import suppress
 
 from rotation_harness import Rotation, print_log, run_scenario
 
-EXPECTED_FAILURE = r"got: \['device0/\.tmp"
-
 KEY_FILE_HEADER, MAX_ATTEMPT_COUNT = b"lnquorum keys 1\n", 60
 CHANGE_COMMAND = "setup passphrase --dir device0 --new-passphrase-file passphrase"
 
@@ -47,6 +45,9 @@ def check_erasure(cluster, is_control):
     if not is_control and not any(kill_during_write(cluster) for _ in range(MAX_ATTEMPT_COUNT)):
         print_log(f"none of {MAX_ATTEMPT_COUNT} kills left a file; on tmpfs, the write can be too fast to interrupt")
     cluster.check_command(CHANGE_COMMAND)
+    # A copy as a killed command of format 4 left it.
+    if not is_control:
+        shutil.copy(cluster.root / "device0/keys.bin", cluster.root / "device0/.tmpAb12Cd")
     cluster.start_all()
     Rotation(cluster).run_all_steps()
     cluster.stop_process("device0")

@@ -4,8 +4,6 @@ import signal
 
 from rotation_harness import Peers, Rotation, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"got: exit status 1 .*is not ready"
-
 
 def check_repeated_drain(cluster, is_control):
     cluster.set_up()

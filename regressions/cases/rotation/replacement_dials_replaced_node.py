@@ -1,8 +1,6 @@
-"""A replacement that dials out must reach the current node, or be told to, after the node's key was replaced."""
+"""A replacement that dials out must reach the current node after the node's key was replaced."""
 
 from rotation_harness import Rotation, require_true, run_scenario, wait_until
-
-EXPECTED_FAILURE = r"dials_old_node=True"
 
 
 def replace_node(cluster):
@@ -33,15 +31,14 @@ def check_replacement(cluster, is_control):
     require_true(
         cluster.wait_until_ready() and wait_until(is_healthy), "not all voters are healthy before the rotation"
     )
-    rotation = Rotation(cluster, ["device4"]).run_all_steps()
+    Rotation(cluster, ["device4"]).run_all_steps()
 
-    has_advice = any("dial" in cluster.read_log(f"{rotation.name}-{step}-device4") for step in ("keygen", "switch"))
     is_connected, status = bool(wait_until(is_healthy, 30, 1)), cluster.get_status()
     dials_old_node = not is_control and cluster.addresses["node"] in (cluster.root / "device4/config.toml").read_text()
     actual = (
         f"device4 is {status['voters'][4]['state']}, free_slot_count={status['free_slot_count']}, {dials_old_node=}"
     )
-    return is_connected or has_advice, "device4 connects to the node, or its commands mention `dial`", actual
+    return is_connected, "device4 connects to the node", actual
 
 
 run_scenario(check_replacement)

@@ -4,8 +4,6 @@ import time
 
 from rotation_harness import Peers, Rotation, print_log, require_true, run_scenario, wait_until
 
-EXPECTED_FAILURE = r"has sent a wrong share"
-
 CARRIER_SETS = ["0,1,2", "0,1,3", "0,2,3", "1,2,3"]
 
 

@@ -9,6 +9,7 @@ mod channel;
 mod closing;
 mod cluster;
 mod deferred_check;
+mod drain;
 mod failover;
 mod faults;
 mod fencing;

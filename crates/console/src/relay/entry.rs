@@ -38,7 +38,7 @@ impl FileName {
                 [
                     author,
                     "identity" | "contribution" | "commitment" | "signature" | "abort"
-                    | "abort-request",
+                    | "abort-request" | "address",
                 ] => is_name(author),
                 [
                     author,

@@ -5,8 +5,12 @@ use std::time::{Duration, Instant};
 
 use lnquorum_console::relay::MAX_ROTATION_BYTES;
 use lnquorum_crypto::DeviceSet;
-use lnquorum_setup::rotation::{NextKeyCeremony, create_next_identity, create_next_roster};
-use lnquorum_setup::{Fingerprint, KeyFile, MANIFEST_FILE, Name, Progress};
+use lnquorum_setup::rotation::{
+    NextKeyCeremony, create_next_identity, create_next_roster, publish_address,
+};
+use lnquorum_setup::{
+    CONFIG_FILE, Fingerprint, KeyFile, MANIFEST_FILE, Name, Progress, VoterConfig, read_toml,
+};
 use lnquorum_voter::StoppedVoter;
 
 use super::relay::RelayOption;
@@ -122,6 +126,13 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
                 voter.finish_erasure()?;
                 println!("The rotation is complete on this voter, and its old keys are erased.");
                 print_manifest(&manifest)?;
+                let config = read_toml::<VoterConfig>(&rounds.directories.dir.join(CONFIG_FILE));
+                if let Some(config) = config.ok().filter(|config| config.listen.is_none()) {
+                    println!(
+                        "It dials {:?}. Edit `dial` if a coordinator is missing or replaced.",
+                        config.dial
+                    );
+                }
                 println!("Make a new backup now, and DESTROY every earlier backup of this voter.");
             }
         }
@@ -132,6 +143,7 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
             let Directories { dir, exchange, .. } = &rounds.directories;
             // Before the wait, because a passphrase prompt after it would lengthen the pause.
             let keys = KeyFile::load(dir)?;
+            publish_address(dir, keys.name, exchange)?;
             let path = exchange.join(MANIFEST_FILE);
             let list_missing = || Vec::from_iter((!path.exists()).then(|| MANIFEST_FILE.into()));
             if rounds.run_until_blocked(|| Ok((list_missing(), false)))? {

@@ -295,6 +295,25 @@ impl InitArgs {
         Ok(path)
     }
 
+    /// Returns the path of the identity file, if an earlier run created keys that are in no roster yet.
+    /// That run may have been killed before it created the store, or while it waited for the relay.
+    fn resume_participant(&self) -> anyhow::Result<Option<PathBuf>> {
+        let path = self.exchange.join(Participant::format_file_name(self.name));
+        if !path.exists() || !self.dir.join(KEY_FILE).exists() {
+            return Ok(None);
+        }
+        let keys = KeyFile::load(&self.dir)?;
+        if keys.name != self.name || keys.fingerprint.is_some() {
+            return Ok(None);
+        }
+        Participant::publish(&keys, self.address.clone(), &self.exchange)?;
+        println!(
+            "Resuming with the keys and config.toml in {}.",
+            self.dir.display()
+        );
+        Ok(Some(path))
+    }
+
     pub fn create_store(&self) -> anyhow::Result<()> {
         if self.name.is_voter() {
             lnquorum_voter::create_store(&self.dir.join(lnquorum_setup::DATA_DIRECTORY))?;
@@ -304,7 +323,10 @@ impl InitArgs {
 }
 
 fn initialize_participant(args: InitArgs) -> anyhow::Result<()> {
-    let path = args.create_participant()?;
+    let path = match args.resume_participant()? {
+        Some(path) => path,
+        None => args.create_participant()?,
+    };
     args.create_store()?;
     if !args.relay.is_set() {
         println!(

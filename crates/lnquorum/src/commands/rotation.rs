@@ -1,5 +1,6 @@
 //! `lnquorum rotation`: the steps of a voter's host, and the node's.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,10 +11,13 @@ use lnquorum_crypto::VoterSet;
 use lnquorum_device::commands::rotation::{self, Directories, Rounds};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::{Cluster, Epoch};
-use lnquorum_setup::rotation::{DrainRequest, publish_drain};
-use lnquorum_setup::{CoordinatorDirectory, Fingerprint, Name, RosterFile, SetupError};
+use lnquorum_setup::rotation::{DrainRequest, publish_address, publish_drain};
+use lnquorum_setup::{
+    CoordinatorDirectory, Fingerprint, MANIFEST_FILE, Name, RosterFile, SetupError,
+};
 
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The steps of a rotation.
 #[derive(clap::Subcommand)]
@@ -72,25 +76,43 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
             SetupError::FingerprintMismatch { expected, actual }
         );
     }
+    publish_address(dir, name, exchange)?;
+    // The voters can switch with the `node.drain` of an earlier run, and then refuse the old manifest.
+    let manifest_path = exchange.join(MANIFEST_FILE);
+    let is_decided = || args.wait && manifest_path.exists();
     // A running node that fails to drain itself stops, and this command then drains its log.
     let submit_request = || DrainRequest::submit(dir, replaced, timeout / 2);
-    let pause = args.wait.then(submit_request).transpose()?;
-    let node_epoch = match &pause {
-        Some((request, _)) => wait_for_node(request, dir, &directory, timeout).await?,
+    let pause = (args.wait && !is_decided())
+        .then(submit_request)
+        .transpose()?;
+    let mut epoch = match &pause {
+        Some((request, _)) => {
+            let answer = wait_for_node(request, dir, &directory, timeout);
+            run_until_decided(answer, is_decided).await?.flatten()
+        }
         None => None,
     };
-    let epoch = match node_epoch {
-        Some(epoch) => epoch,
-        None => {
-            let client = open_client(&directory, if args.wait { timeout } else { Duration::ZERO });
-            client.await?.drain(replaced, timeout).await?
+    if epoch.is_none() && !is_decided() {
+        let lock_timeout = if args.wait { timeout } else { Duration::ZERO };
+        let (client, ledger) = open_client(&directory, lock_timeout).await?;
+        let drain = async {
+            tokio::select! {
+                result = client.drain(replaced, timeout) => Ok(result?),
+                never = watch_fundings(&client, &ledger) => match never {},
+            }
+        };
+        epoch = run_until_decided(drain, is_decided).await?;
+        if epoch.is_none() {
+            client.shut_down().await;
         }
-    };
-    let path = publish_drain(exchange, epoch)?;
-    println!(
-        "Wrote {}, which `rotation switch` needs on every voter.",
-        path.display()
-    );
+    }
+    if let Some(epoch) = epoch {
+        let path = publish_drain(exchange, epoch)?;
+        println!(
+            "Wrote {}, which `rotation switch` needs on every voter.",
+            path.display()
+        );
+    }
     let Some(fingerprint) = args.fingerprint else {
         return Ok(());
     };
@@ -102,6 +124,36 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         rounds,
         fingerprint,
     })
+}
+
+/// Returns the result of `task`, or `None` if `is_decided` becomes true first.
+async fn run_until_decided<T>(
+    task: impl Future<Output = anyhow::Result<T>>,
+    is_decided: impl Fn() -> bool,
+) -> anyhow::Result<Option<T>> {
+    let decision = async {
+        while !is_decided() {
+            tokio::time::sleep(LOCK_RETRY_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        result = task => result.map(Some),
+        () = decision => Ok(None),
+    }
+}
+
+/// Makes `ledger` show whether each channel with an unfinished step is closed.
+async fn watch_fundings(client: &Client, ledger: &Follower) -> Infallible {
+    loop {
+        for slot in client.list_unfinished_slots() {
+            if let Some(state) = client.get_state(slot)
+                && let Some(channel) = &state.channel
+            {
+                ledger.watch_outpoint(channel.parameters().funding_outpoint);
+            }
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
 }
 
 /// Returns the epoch of a node that has drained itself, or `None` once no process has the log open.
@@ -129,7 +181,7 @@ async fn wait_for_node(
 async fn open_client(
     directory: &CoordinatorDirectory,
     timeout: Duration,
-) -> anyhow::Result<Client> {
+) -> anyhow::Result<(Client, Arc<Follower>)> {
     let (cluster, started_at) = (Cluster::new(directory.manifest.clone())?, Instant::now());
     let rpc = RpcClient::new(&directory.config.ledger)?;
     let ledger = Arc::new(Follower::start(
@@ -141,7 +193,11 @@ async fn open_client(
             Err(ClientError::Log(_)) if started_at.elapsed() < timeout => {
                 tokio::time::sleep(LOCK_RETRY_INTERVAL).await
             }
-            result => return result.context("expected the directory of a stopped node or gateway"),
+            result => {
+                let client =
+                    result.context("expected the directory of a stopped node or gateway")?;
+                return Ok((client, ledger));
+            }
         }
     }
 }

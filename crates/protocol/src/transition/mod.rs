@@ -113,6 +113,11 @@ impl Transition {
             operations.len(),
             1..=MAX_OPERATION_COUNT,
         )?;
+        Rule::KeySlot.require(
+            !cluster.is_retired_slot(slot),
+            "a slot that no rotation has retired",
+            format_args!("slot {slot}"),
+        )?;
         let (mut state, effects) = match (parent, operations) {
             (None, [Operation::Reserve(reservation)]) => {
                 opening::reserve_slot(cluster, &settings.limits, slot, reservation)?

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::Voter;
 use super::records::{RecordKey, Records, StoredRecord, encode_key};
 use super::slot_record::ArchivedState;
-use crate::{CertifiedState, Missing, Refusal, Slot};
+use crate::{CertifiedState, LocalCommitment, Missing, Refusal, Slot};
 
 /// Reads back the values that a driver has stored from [`super::Writes::records`].
 pub trait RecordReader: Send + Sync {
@@ -45,6 +45,34 @@ impl Voter {
                 records.dirty_keys.insert(RecordKey::Certified(slot));
             }
         }
+    }
+
+    /// Examines `slot_count` slots from `first_slot` on. Returns those that are not marked as resolved,
+    /// and the next slot, if there is one.
+    pub fn list_unresolved_slots(
+        &self,
+        first_slot: Slot,
+        slot_count: usize,
+    ) -> (Vec<Slot>, Option<Slot>) {
+        let records = self.records.lock();
+        let mut slots = records.slots.range(first_slot..).map(|(slot, _)| *slot);
+        let unresolved = (slots.by_ref().take(slot_count))
+            .filter(|slot| !records.is_archived(*slot) && !records.archivable_slots.contains(slot));
+        (unresolved.collect(), slots.next())
+    }
+
+    /// Lists the commitments of `slot` in this voter's ballot locks and close certificates. The
+    /// certified state may lack them.
+    pub fn list_closing_commitments(&self, slot: Slot) -> Vec<LocalCommitment> {
+        let records = self.records.lock();
+        let Some(votes) = records.slots.get(&slot).map(|record| &record.votes) else {
+            return Vec::new();
+        };
+        let locks = (votes.get_ballots().into_iter()).flat_map(|ballots| &ballots.locks);
+        (locks.map(|lock| &lock.version.commitment))
+            .chain((votes.close_certificates.iter()).map(|certificate| &certificate.commitment))
+            .cloned()
+            .collect()
     }
 
     /// Returns the number of slots whose state is on disk only.

@@ -5,7 +5,8 @@ use lnquorum_crypto::hash_tagged;
 use super::Voter;
 use super::administration::Role;
 use super::records::RecordKey;
-use crate::{Refusal, Request, Seal, SealError, Slot, SlotSeal};
+use super::slot_record::VoterSlot;
+use crate::{Operation, Refusal, Request, Seal, SealError, Slot, SlotSeal, SlotStage};
 
 impl Voter {
     /// Summarizes the records of a voter that serves no request and has archived no state.
@@ -17,9 +18,13 @@ impl Voter {
         if records.administration.freeze.is_some() {
             return Err(SealError::Frozen);
         }
+        let settings = records.administration.get_current_settings();
         let slots = records.slots.iter().map(|(&slot, record)| {
             let (certified, votes) = (record.certified.as_ref(), &record.votes);
             let revoked_count = certified.map_or(0, |certified| certified.state.revoked_count);
+            let is_unopened = certified
+                .is_some_and(|certified| certified.state.is_unopened(&settings.limits))
+                && self.can_drop_opening_steps(record);
             let seal = SlotSeal {
                 state: certified.map(|certified| {
                     let targets = certified.state.list_carry_targets();
@@ -28,11 +33,13 @@ impl Voter {
                 has_pending_step: false,
                 is_in_ballot: votes.get_ballots().is_some(),
                 sign_watermark: votes.sign_watermark.map(|number| number.max(revoked_count)),
-                is_resolved: false,
+                stage: match is_unopened {
+                    true => SlotStage::Unopened,
+                    false => SlotStage::Active,
+                },
             };
             (slot, seal)
         });
-        let settings = records.administration.get_current_settings();
         let mut seal = Seal {
             epoch: records.epoch.as_ref().map(|signed| signed.epoch),
             settings_digest: hash_tagged("lnquorum/sealed-settings/v1", &*settings),
@@ -43,9 +50,34 @@ impl Voter {
             slot_seal.has_pending_step = self.has_certifiable_step(slot);
         }
         for slot in resolved_slots {
-            seal.slots.entry(*slot).or_default().is_resolved = true;
+            seal.slots.entry(*slot).or_default().stage = SlotStage::Resolved;
         }
         Ok(seal)
+    }
+
+    /// Tells whether no funds would depend on a hidden certificate of a step in `record`.
+    ///
+    /// K devices with a hidden commitment 0 can sign its funding. Only without witnesses do they include an
+    /// honest one that continues, because there a replaced voter counts as compromised.
+    fn can_drop_opening_steps(&self, record: &VoterSlot) -> bool {
+        let has_witnesses = self.cluster.voters().len() > self.cluster.threshold().n().into();
+        let holds_commitment = (record.certified.as_ref())
+            .is_some_and(|certified| certified.state.get_next_local_number() > 0);
+        let steps = (record.votes.pending.iter().map(|signed| &signed.step))
+            .chain(record.get_proposal().map(|proposal| &proposal.step));
+        (holds_commitment || !has_witnesses)
+            && steps.flat_map(|step| &step.operations).all(|operation| {
+                matches!(
+                    operation,
+                    Operation::Open(_)
+                        | Operation::SignRemote { number: 0, .. }
+                        | Operation::HoldLocal { number: 0, .. }
+                        | Operation::Ready { .. }
+                        | Operation::RaiseTicketFloor(_)
+                        | Operation::BeginShutdown
+                        | Operation::AttachChecks(_)
+                )
+            })
     }
 
     /// Tells whether `slot` has a pending step or a proposal that may have a certificate. A step with

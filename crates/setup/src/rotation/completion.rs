@@ -1,7 +1,6 @@
 //! The two ends of a rotation: the voter erases its old keys, or its new ones.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
 use std::path::Path;
 
 use lnquorum_crypto::hash_tagged;
@@ -10,10 +9,12 @@ use super::plan::Plan;
 use super::votes::{Abort, AbortRequest, Vote, Votes};
 use super::{
     ABORT_FILE, ABORT_REQUEST_FILE, COMMIT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path,
-    is_present,
+    is_present, is_rotating,
 };
+use crate::erasure::{erase_temporary_files, overwrite_file};
 use crate::file::Record;
-use crate::{KEY_FILE, MANIFEST_FILE, ManifestFile, SetupError};
+use crate::key_file::StoredKeys;
+use crate::{KEY_FILE, MANIFEST_FILE, ManifestFile, RosterFile, SetupError};
 
 /// The name of the rotation's subdirectory while it is being deleted.
 const DISCARDED_DIRECTORY: &str = "rotation.discarded";
@@ -22,6 +23,26 @@ const DISCARDED_DIRECTORY: &str = "rotation.discarded";
 pub fn find_decided_manifest(directory: &Path) -> Result<Option<ManifestFile>, SetupError> {
     let path = get_rotation_path(directory, MANIFEST_FILE);
     (is_present(&path)?.then(|| ManifestFile::load(&path))).transpose()
+}
+
+/// Returns the manifest of `directory` if [`install_rotation`] has installed it from the rotation in
+/// `exchange_directory`. It then erases what a crash at the end of that call has left.
+pub fn confirm_installation(
+    directory: &Path,
+    exchange_directory: &Path,
+) -> Result<Option<ManifestFile>, SetupError> {
+    let path = directory.join(MANIFEST_FILE);
+    if is_rotating(directory) || !is_present(&path)? {
+        return Ok(None);
+    }
+    let manifest = ManifestFile::load(&path)?;
+    if manifest.rotation.is_none()
+        || !RosterFile::load(exchange_directory).is_ok_and(|roster| roster == manifest.roster)
+    {
+        return Ok(None);
+    }
+    remove_rotation_directory(directory)?;
+    Ok(Some(manifest))
 }
 
 /// Installs the decided `manifest` and the new keys in `directory`, and erases the old keys. The
@@ -47,7 +68,10 @@ pub fn abort_rotation(
     directory: &Path,
     exchange_directory: &Path,
 ) -> Result<Vec<String>, SetupError> {
-    if let Some(plan) = Plan::find(directory)? {
+    // A replacement without a key file has crashed after the rename below.
+    if let Some(plan) = Plan::find(directory)?
+        && (!plan.is_replacement() || is_present(&directory.join(KEY_FILE))?)
+    {
         let missing_files = exchange_aborts(&plan, directory, exchange_directory)?;
         if !missing_files.is_empty() && is_present(&get_rotation_path(directory, SEAL_FILE))? {
             return Ok(missing_files);
@@ -136,6 +160,7 @@ fn remove_rotation_directory(directory: &Path) -> Result<(), SetupError> {
         directory.join(ROTATION_DIRECTORY),
         directory.join(DISCARDED_DIRECTORY),
     );
+    erase_temporary_files::<StoredKeys>(&directory.join(KEY_FILE))?;
     erase_directory(&discarded)?;
     if is_present(&path)? {
         fs::rename(&path, &discarded).map_err(SetupError::from_io(&path))?;
@@ -149,23 +174,8 @@ fn erase_directory(path: &Path) -> Result<(), SetupError> {
         return Ok(());
     }
     overwrite_file(&path.join(KEY_FILE))?;
+    erase_temporary_files::<StoredKeys>(&path.join(KEY_FILE))?;
     fs::remove_dir_all(path).map_err(SetupError::from_io(path))
-}
-
-/// Overwrites the file at `path` with zeros, if it exists.
-fn overwrite_file(path: &Path) -> Result<(), SetupError> {
-    if !is_present(path)? {
-        return Ok(());
-    }
-    let overwrite = || {
-        // The operator may have made the key file read-only.
-        let mode = std::os::unix::fs::PermissionsExt::from_mode(crate::file::PRIVATE_MODE);
-        fs::set_permissions(path, mode)?;
-        let mut file = File::options().write(true).open(path)?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_all()
-    };
-    overwrite().map_err(SetupError::from_io(path))
 }
 
 pub(super) fn sync_directory(path: &Path) -> Result<(), SetupError> {

@@ -15,11 +15,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{
     CarriedSecret, CarriedSecrets, Carrier, CarryTarget, CorrectionShare, CryptoError, DeviceSet,
-    Digest, MaskKey, Point, Signature, VoterSet, hash_tagged,
+    Digest, MaskKey, Point, SecretId, Signature, VoterSet, hash_tagged,
 };
-use lnquorum_protocol::{Cluster, Epoch, Lineage, Seal, VoterIndex};
+use lnquorum_protocol::{CarryPlan, Cluster, Epoch, Lineage, Seal, SealError, VoterIndex};
 use rayon::prelude::*;
 
+use super::addresses::add_published_addresses;
 use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::plan::Plan;
 use super::votes::{Commit, Vote, Votes, hash_commit};
@@ -31,7 +32,10 @@ use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError, VoterDir
 
 /// The file of [`publish_drain`], in the exchange directory.
 pub const DRAIN_FILE: &str = "node.drain";
-const DRAIN_ADVICE: &str = "repeat `rotation drain` and `rotation switch`";
+const DRAIN_ADVICE: &str = "stop the commands, delete node.drain on every host and the relay, \
+    and repeat `rotation switch` and `rotation drain`";
+const ABORT_ADVICE: &str = "stop the commands, and run `rotation abort` on every voter";
+const CLOSE_ADVICE: &str = "force close that channel, and rotate once it is resolved";
 
 /// One voter's part in the rounds. It can be interrupted and resumed at any point.
 pub struct Handover {
@@ -50,7 +54,7 @@ pub struct Handover {
 struct Attempt {
     epoch: Epoch,
     seals_digest: Digest,
-    targets: Vec<CarryTarget>,
+    carry_plan: CarryPlan,
     /// What this voter has signed, and its digest.
     manifest: Option<(ManifestFile, Digest)>,
 }
@@ -85,6 +89,19 @@ pub fn publish_drain(exchange_directory: &Path, epoch: Epoch) -> Result<PathBuf,
 fn load_active_plan(directory: &Path) -> Result<Plan, SetupError> {
     let reason = "none is in progress on this voter; `rotation keygen` comes first";
     Plan::find(directory)?.ok_or_else(|| SetupError::Rotation(reason.into()))
+}
+
+fn convert_seal_error(error: SealError) -> SetupError {
+    SetupError::Rotation(match error {
+        SealError::Ballot(..) => format!("{error}; {ABORT_ADVICE}; then {CLOSE_ADVICE}"),
+        SealError::PendingStep(..) => {
+            format!("{error}; {DRAIN_ADVICE}; if the step remains, abort, {CLOSE_ADVICE}")
+        }
+        SealError::PartialClose(..) => {
+            format!("{error}; force close it again; then {DRAIN_ADVICE}")
+        }
+        _ => format!("{error}; {DRAIN_ADVICE}"),
+    })
 }
 
 impl Handover {
@@ -135,7 +152,11 @@ impl Handover {
             let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
             self.own_seal = match is_present(&seal_path)? {
                 true => Record::read(&seal_path)?,
-                false => Some(self.sign_seal(old_keys, build_seal(old_keys)?)),
+                false => {
+                    let mut seal = build_seal(old_keys)?;
+                    seal.epoch = self.find_signed_epoch()?.or(seal.epoch);
+                    Some(self.sign_seal(old_keys, seal))
+                }
             };
         }
         let published = (self.plan).find_published_manifest(&self.exchange_directory)?;
@@ -146,8 +167,26 @@ impl Handover {
             }
             Err(Interruption::Error(error)) => return Err(error.into()),
         };
+        if self.plan.is_replacement() {
+            add_published_addresses(&self.directory, &self.exchange_directory)?;
+        }
         manifest.save(&get_rotation_path(&self.directory, MANIFEST_FILE))?;
         Ok(Progress::Complete(Box::new(manifest)))
+    }
+
+    /// Returns the epoch of the drain, if this voter has published a seal for it and any voter has signed
+    /// the manifest. That voter refuses a later drain, so only this attempt can complete. It may do so
+    /// despite a later claim of the node, if [`Self::verify_seals`] finds no other change of the records.
+    fn find_signed_epoch(&self) -> Result<Option<Epoch>, SetupError> {
+        let has_file = |file_name: &str| self.exchange_directory.join(file_name).exists();
+        if !has_file(DRAIN_FILE) {
+            return Ok(None);
+        }
+        let epoch = Epoch::read(&self.exchange_directory.join(DRAIN_FILE))?;
+        let is_signed = has_file(&self.format_file_name::<OldSeal>(epoch, self.plan.voter))
+            && (self.plan.list_voters().iter())
+                .any(|voter| has_file(&self.format_file_name::<Signature>(epoch, voter)));
+        Ok(is_signed.then_some(epoch))
     }
 
     fn sign_seal(&self, old_keys: &VoterDirectory, seal: Seal) -> OldSeal {
@@ -180,13 +219,12 @@ impl Handover {
         let cluster = Cluster::new(self.plan.parent.manifest.to_manifest()?)
             .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
         let stated = Vec::from_iter(seals.iter().map(|(voter, old)| (*voter, &old.seal)));
-        let targets = (cluster.check_seals(&stated))
-            .map_err(|error| SetupError::Rotation(format!("{error}; {DRAIN_ADVICE}")))?;
-        self.publish_shares(epoch, &seals, &targets)?;
+        let carry_plan = cluster.check_seals(&stated).map_err(convert_seal_error)?;
+        self.publish_shares(epoch, &seals, &carry_plan.targets)?;
         Ok(Attempt {
             epoch,
             seals_digest,
-            targets,
+            carry_plan,
             manifest: None,
         })
     }
@@ -210,8 +248,8 @@ impl Handover {
     }
 
     fn sign_manifest(&self, attempt: &Attempt) -> Result<(ManifestFile, Digest), Interruption> {
-        let carried = self.combine_shares(attempt.epoch, &attempt.targets)?;
-        let manifest = self.build_manifest(attempt.seals_digest, carried)?;
+        let carried = self.combine_shares(attempt.epoch, &attempt.carry_plan.targets)?;
+        let manifest = self.build_manifest(attempt, carried)?;
         let seal_path = get_rotation_path(&self.directory, SEAL_FILE);
         if !is_present(&seal_path)? {
             self.own_seal.write(&seal_path)?;
@@ -278,11 +316,12 @@ impl Handover {
             let digest = self.hash_seal(&old.seal, &old.mask_key);
             let reason = if !author.identity.verify(&digest, &old.signature) {
                 format!(
-                    "the seal of {} lacks the signature of its old key",
+                    "the seal of {} lacks the signature of its old key, or its `rotation keygen` had another --replace",
                     author.name
                 )
             } else if *voter == self.plan.voter && own_seal != Some(old) {
-                format!("this voter's records have changed since its seal; {DRAIN_ADVICE}")
+                let advice = (self.find_signed_epoch()?).map_or(DRAIN_ADVICE, |_| ABORT_ADVICE);
+                format!("this voter's records have changed since its seal; {advice}")
             } else {
                 return Ok((*voter, digest));
             };
@@ -347,8 +386,15 @@ impl Handover {
                 Ok(secret) => Ok((target.id, secret)),
                 Err(CryptoError::InvalidCorrection) => Err(SetupError::Rotation(format!(
                     "one of the devices {:?} has sent a wrong share of {:?}; \
-                     repeat `rotation switch` on every voter with other --carriers",
-                    self.carriers, target.id
+                     repeat `rotation switch` on every voter with other --carriers{}",
+                    self.carriers,
+                    target.id,
+                    match target.id {
+                        SecretId::Commitment(slot, _) => format!(
+                            "; if all carriers fail, slot {slot} has a wrong point: abort, {CLOSE_ADVICE}"
+                        ),
+                        _ => String::new(),
+                    }
                 ))),
                 Err(error) => Err(SetupError::Rotation(format!("{:?}: {error}", target.id))),
             }
@@ -358,7 +404,7 @@ impl Handover {
 
     fn build_manifest(
         &self,
-        seals_digest: Digest,
+        attempt: &Attempt,
         carried: CarriedSecrets,
     ) -> Result<ManifestFile, SetupError> {
         let parent = &self.plan.parent;
@@ -367,12 +413,13 @@ impl Handover {
             wallet_key: wallet_key.ok_or(CryptoError::InvalidCorrection)?,
             rotation: Some(Rotation {
                 earlier_fingerprints: parent.fingerprints.clone(),
-                seals_digest,
+                seals_digest: attempt.seals_digest,
                 commits: Votes::new(),
                 lineage: Arc::new(Lineage {
                     cluster_id: parent.cluster_id,
                     earlier_voters: parent.voters.clone(),
                     carried: Arc::new(carried),
+                    retired_slots: attempt.carry_plan.retired_slots.clone(),
                 }),
             }),
             ..self.plan.manifest.clone()

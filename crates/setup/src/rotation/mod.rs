@@ -11,6 +11,7 @@
 //!
 //! Until the last step, a voter keeps its progress in the subdirectory `rotation`.
 
+mod addresses;
 mod completion;
 mod drain_request;
 pub(crate) mod format;
@@ -21,7 +22,10 @@ pub(crate) mod votes;
 
 use std::path::{Path, PathBuf};
 
-pub use completion::{abort_rotation, find_decided_manifest, install_rotation};
+pub use addresses::publish_address;
+pub use completion::{
+    abort_rotation, confirm_installation, find_decided_manifest, install_rotation,
+};
 pub use drain_request::DrainRequest;
 pub use handover::{DRAIN_FILE, Handover, publish_drain};
 pub use pause::PauseRequest;

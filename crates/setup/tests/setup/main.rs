@@ -303,3 +303,31 @@ fn backup_restores_the_keys_and_overwrites_nothing() {
         (original.group_keys, original.config)
     );
 }
+
+#[test]
+fn repeated_write_erases_only_the_temporary_copies_of_its_secret_file() {
+    let hosts = Hosts::set_up();
+    let (directory, backup_path) = (hosts.get_path("device0"), hosts.get_path("device0.backup"));
+    create_backup(&directory, &backup_path).unwrap();
+    let copies = [
+        "device0.backup.partial-Ab12Cd",
+        "device0/keys.bin.partial-Ab12Cd",
+        "device0/.tmpAb12Cd",
+    ]
+    .map(|name| hosts.get_path(name));
+    fs::rename(&backup_path, &copies[0]).unwrap();
+    for path in &copies[1..] {
+        fs::copy(directory.join(KEY_FILE), path).unwrap();
+    }
+    let unrelated_path = hosts.get_path("device0/.tmpEf34Gh");
+    fs::write(&unrelated_path, "the file of another program").unwrap();
+
+    fs::write(hosts.get_path("passphrase"), "words").unwrap();
+    change_passphrase(&directory, || {
+        Passphrase::read_file(&hosts.get_path("passphrase"))
+    })
+    .unwrap();
+    create_backup(&hosts.get_path("device1"), &backup_path).unwrap();
+    assert_eq!(copies.map(|path| path.exists()), [false; 3]);
+    assert!(unrelated_path.exists());
+}

@@ -3,8 +3,8 @@
 
 use std::rc::Rc;
 
-use lnquorum_crypto::{CarryTarget, VoterSet};
-use lnquorum_protocol::Epoch;
+use lnquorum_crypto::VoterSet;
+use lnquorum_protocol::{CarryPlan, Epoch};
 
 use super::System;
 use crate::simulation::Simulation;
@@ -23,9 +23,9 @@ impl System {
         match epoch.map(|epoch| simulation.check_seals(epoch, replaced)) {
             None => simulation.count_event("rotations/whose drain failed"),
             Some(None) => simulation.count_event("rotations/that the seals refused"),
-            Some(Some(targets)) => {
+            Some(Some(carry_plan)) => {
                 simulation.count_event("rotations/completed");
-                simulation.install_next_roster(&targets, replaced)?;
+                simulation.install_next_roster(&carry_plan, replaced)?;
                 nodes.restart_watchtower().await?;
             }
         }
@@ -38,7 +38,7 @@ impl System {
 
 impl Simulation {
     /// Seals what each continuing voter has on its disk. Returns the secrets to carry, if the seals agree.
-    fn check_seals(self: &Rc<Self>, epoch: Epoch, replaced: VoterSet) -> Option<Vec<CarryTarget>> {
+    fn check_seals(self: &Rc<Self>, epoch: Epoch, replaced: VoterSet) -> Option<CarryPlan> {
         let mut seals = Vec::new();
         for voter in (self.plan.list_voters()).filter(|voter| !replaced.contains(*voter)) {
             self.crash_voter(voter);
@@ -52,11 +52,11 @@ impl Simulation {
 
     fn install_next_roster(
         self: &Rc<Self>,
-        targets: &[CarryTarget],
+        carry_plan: &CarryPlan,
         replaced: VoterSet,
     ) -> Result<(), Violation> {
         let keys = (self.get_roster_keys()).rotate_keys(
-            targets,
+            carry_plan,
             replaced,
             self.draw_range(0..u64::MAX),
         )?;

@@ -379,6 +379,12 @@ impl Coordinator {
 
     /// Reserves `slot`. All N devices must be targets or colluders.
     pub fn reserve_slot(&mut self, slot: Slot) -> Result<Arc<SlotState>, ScriptError> {
+        let reservation = self.build_reservation(slot)?;
+        self.submit(slot, vec![reservation])
+    }
+
+    /// Builds `Reserve` for `slot`.
+    pub fn build_reservation(&mut self, slot: Slot) -> Result<Operation, ScriptError> {
         let mut share_points = Vec::new();
         for device in 0..self.cluster.threshold().n() {
             let colluder = self.find_colluder(device);
@@ -402,7 +408,7 @@ impl Coordinator {
             nonce_salt: rand::RngExt::random(&mut self.rng),
             points: [self.build_point(slot, 0)?, self.build_point(slot, 1)?],
         };
-        self.submit(slot, vec![Operation::Reserve(Box::new(reservation))])
+        Ok(Operation::Reserve(Box::new(reservation)))
     }
 
     /// Builds `RevokeLocal` for our oldest unrevoked commitment.

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use lnquorum_crypto::{CarriedSecret, CarriedSecrets, Carrier, CarryTarget, MaskKey, VoterSet};
-use lnquorum_protocol::{Cluster, Lineage, Manifest};
+use lnquorum_protocol::{CarryPlan, Cluster, Lineage, Manifest};
 
 use super::{ClusterKeys, ScriptError};
 
 impl ClusterKeys {
-    /// Generates the next roster's keys from `seed`, and carries `targets` to them with the first K
+    /// Generates the next roster's keys from `seed`, and carries `plan` to them with the first K
     /// devices that are not `replaced`.
     pub fn rotate_keys(
         &self,
-        targets: &[CarryTarget],
+        plan: &CarryPlan,
         replaced: VoterSet,
         seed: u64,
     ) -> Result<Self, ScriptError> {
@@ -23,7 +23,7 @@ impl ClusterKeys {
             self.identities.len() as u8 - threshold.n(),
         );
         let mut next = Self::generate(shape, old.settings.limits.clone(), seed)?;
-        let carried = Arc::new(self.carry_secrets(&next, targets, replaced)?);
+        let carried = Arc::new(self.carry_secrets(&next, &plan.targets, replaced)?);
         (next.group_keys.iter_mut()).for_each(|keys| keys.set_carried_secrets(carried.clone()));
         let earlier_voters = old
             .lineage
@@ -31,7 +31,7 @@ impl ClusterKeys {
             .flat_map(|lineage| &lineage.earlier_voters);
         let manifest = Manifest {
             wallet_key: (carried.find_wallet_key(&old.wallet_key))
-                .ok_or_else(|| ScriptError::from_reason("`targets` lacks the wallet key"))?,
+                .ok_or_else(|| ScriptError::from_reason("`plan` lacks the wallet key"))?,
             settings: old.settings.clone(),
             lineage: Some(Arc::new(Lineage {
                 cluster_id: *self.cluster.id(),
@@ -40,6 +40,7 @@ impl ClusterKeys {
                     .cloned()
                     .collect(),
                 carried,
+                retired_slots: plan.retired_slots.clone(),
             })),
             ..next.cluster.manifest().clone()
         };

@@ -46,11 +46,10 @@ pub(crate) fn run_history_maintenance(
         let status = service.voter.get_status(&service.ledger);
         // A starting voter's states may be old, and a revoked commitment would look current.
         if status.reporters.is_none() && status.ledger_height.is_some() {
-            let histories = (service.store)
-                .list_history_page(next_checked_slot, CHECKED_SLOTS_PER_INTERVAL + 1);
-            let end = histories.len().min(CHECKED_SLOTS_PER_INTERVAL);
-            delete_resolved_histories(service, &histories[..end])?;
-            next_checked_slot = histories.get(end).map_or(0, |history| history.slot);
+            let (slots, next_slot) = (service.voter)
+                .list_unresolved_slots(next_checked_slot, CHECKED_SLOTS_PER_INTERVAL);
+            delete_resolved_histories(service, &slots)?;
+            next_checked_slot = next_slot.unwrap_or(0);
         }
         for _ in 0..SCRUBBED_CHUNKS_PER_INTERVAL {
             scrubber.verify_next_chunk(&service.store)?;
@@ -59,16 +58,15 @@ pub(crate) fn run_history_maintenance(
     Ok(())
 }
 
-fn delete_resolved_histories(
-    service: &Service,
-    histories: &[HistorySummary],
-) -> Result<(), StorageError> {
+/// The deletion records that a channel is resolved, so it also applies to one without a history.
+fn delete_resolved_histories(service: &Service, slots: &[Slot]) -> Result<(), StorageError> {
     let confirmation_depth = service.voter.get_settings().limits.confirmation_depth;
     let (mut batch, mut resolved_slots) = (Batch::default(), Vec::new());
-    for &HistorySummary { slot, .. } in histories {
+    for &slot in slots {
         let is_resolved = service.voter.get_certified(slot).is_some_and(|certified| {
             resolution::is_resolved(
                 &certified.state,
+                &service.voter.list_closing_commitments(slot),
                 &service.ledger,
                 confirmation_depth,
                 service.voter.cluster().wallet_script(),

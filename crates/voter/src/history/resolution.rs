@@ -4,15 +4,17 @@ use bitcoin::{OutPoint, Script, Transaction};
 use lnquorum_channel::{OutputKind, Side};
 use lnquorum_ledger::FinalView;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Channel, SlotState};
+use lnquorum_protocol::{Channel, LocalCommitment, SlotState};
 
 /// BOLT 5's depth for an irrevocable resolution. A deletion cannot be undone after a
 /// reorganization, so it does not rely on the manifest's smaller `confirmation_depth`.
 pub const IRREVOCABLE_DEPTH: u32 = 100;
 
 /// Tells whether the funding output is spent at depth, and nothing is left to punish.
+/// `closing_commitments` are versions of our commitment that `state` may lack.
 pub(super) fn is_resolved(
     state: &SlotState,
+    closing_commitments: &[LocalCommitment],
     ledger: &dyn LedgerView,
     confirmation_depth: u32,
     wallet_script: &Script,
@@ -31,9 +33,9 @@ pub(super) fn is_resolved(
     let context = &channel.setup.context;
     let is_ours = |number| {
         let local = state.get_local_commitment(number);
-        local
-            .and_then(|local| context.build_commitment(&local.content).ok())
-            .is_some_and(|commitment| commitment.txid == closing.compute_txid())
+        (local.iter().chain(closing_commitments))
+            .filter_map(|local| context.build_commitment(&local.content).ok())
+            .any(|commitment| commitment.txid == closing.compute_txid())
     };
     match context.extract_commitment_number(&closing) {
         None => true,

@@ -3,8 +3,9 @@
 use std::fs;
 
 use lnquorum_protocol::{Refusal, Request, Response};
+use lnquorum_setup::rotation::PauseRequest;
 use lnquorum_setup::{ManifestFile, VoterDirectory};
-use lnquorum_storage::{Batch, Store, Table};
+use lnquorum_storage::{Batch, Store, Table, is_locked};
 use lnquorum_testkit::cluster::{LocalRotation, Process, copy_directory};
 use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Misbehavior};
 
@@ -148,6 +149,11 @@ async fn withheld_signature_cannot_split_the_devices_between_the_rosters() {
         others.retain(|name| rotation.run_step("abort", name).contains("Waiting for"));
     }
     assert_eq!(others, []);
+    assert!(
+        rotation
+            .run_step("abort", "device4")
+            .contains("no rotation")
+    );
     let old_devices = (0..4).filter(|device| read_keys(*device) == old_keys[*device]);
     assert_eq!(Vec::from_iter(old_devices), [0, 1, 2, 3]);
 
@@ -300,6 +306,42 @@ async fn switch_resumes_after_a_crash_at_each_write_of_the_installation() {
     rotation.join_coordinators().unwrap();
     restart_cluster(&mut fixture).await;
     fixture.check_forwarding().await;
+}
+
+#[tokio::test]
+async fn paused_voter_finishes_the_installation_of_a_killed_switch() {
+    let mut fixture = start_fixture().await;
+    let rotation = LocalRotation::generate_keys(&mut fixture.cluster, &[]).unwrap();
+    rotation.drain_and_stop(&mut fixture.cluster);
+    commit_on_devices_0_and_1(&rotation);
+    for name in rotation.voter_names[1..].repeat(2) {
+        rotation.run_step("switch", name);
+    }
+    let directory = fixture.cluster.get_directory(Process::Voter(0));
+    fixture.cluster.start(Process::Voter(0)).unwrap();
+    (fixture.cluster.wait_until_listening(Process::Voter(0))).unwrap();
+
+    // The writes of a `switch` that is killed after it has recorded the decision.
+    let pause = PauseRequest::acquire(&directory).unwrap();
+    crate::command::wait_until("the pause", || !is_locked(&directory.join("data/store")));
+    let manifest_path = rotation.exchange_directory.join("manifest.bin");
+    fs::copy(manifest_path, directory.join("rotation/manifest.bin")).unwrap();
+    drop(pause);
+    (fixture.cluster.wait_until_listening(Process::Voter(0))).unwrap();
+
+    // The update quorum needs device 0.
+    rotation.join_coordinators().unwrap();
+    for process in (1..5).map(Process::Voter).chain([Process::Watchtower]) {
+        fixture.cluster.start(process).unwrap();
+    }
+    fixture.start_node().await;
+    fixture.wait_for_peer_count(2).await;
+    fixture.check_forwarding().await;
+    assert!(
+        rotation
+            .run_step("switch", "device0")
+            .contains(COMPLETE_TEXT)
+    );
 }
 
 #[tokio::test]

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use lnquorum_protocol::{CloseAuthority, CloseCertificate, Request, Response};
+use lnquorum_protocol::{
+    CarryPlan, CloseAuthority, CloseCertificate, Operation, Request, Response, Rule, SealError,
+};
 use lnquorum_testkit::script::{
-    ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptedChannel, build_add,
+    ChannelOptions, ClusterKeys, Coordinator, Counterparty, InProcessCluster, ScriptedChannel,
+    build_add,
 };
 
 const SLOT: u32 = 1;
@@ -19,16 +22,19 @@ fn open_channel(cluster: &InProcessCluster, node: &mut Coordinator) -> ScriptedC
     ScriptedChannel::open(node, SLOT, ChannelOptions::default(), fund).unwrap()
 }
 
-/// Replaces device 0, and returns the old keys. The voters then need reports.
-fn replace_first_device(cluster: &mut InProcessCluster) -> ClusterKeys {
+/// Checks the seals of all voters but device 0.
+fn check_seals(cluster: &InProcessCluster) -> Result<CarryPlan, SealError> {
     let seals = Vec::from_iter(
         (cluster.hosts[1..].iter()).map(|host| host.lock().core.build_seal(&[]).unwrap()),
     );
-    let targets = (cluster.keys.cluster)
-        .check_seals(&Vec::from_iter((1..).zip(&seals)))
-        .unwrap();
+    (cluster.keys.cluster).check_seals(&Vec::from_iter((1..).zip(&seals)))
+}
+
+/// Replaces device 0, and returns the old keys. The voters then need reports.
+fn replace_first_device(cluster: &mut InProcessCluster) -> ClusterKeys {
+    let carry_plan = check_seals(cluster).unwrap();
     let keys = (cluster.keys)
-        .rotate_keys(&targets, [0].into_iter().collect(), 2)
+        .rotate_keys(&carry_plan, [0].into_iter().collect(), 2)
         .unwrap();
     for (voter, host) in cluster.hosts.iter().enumerate() {
         host.lock().install_keys(&keys, voter == 0);
@@ -115,4 +121,124 @@ fn replacement_signs_no_commitment_that_the_old_roster_revoked() {
             "{response:?}"
         );
     }
+}
+
+/// Certifies `Reserve` and `Open` on `slot`.
+fn start_opening(cluster: &InProcessCluster, node: &mut Coordinator, slot: u32) -> ScriptedChannel {
+    let (peer, state) = (Counterparty::new(0), node.reserve_slot(slot).unwrap());
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let opening = peer
+        .build_opening(&state, ChannelOptions::default(), fund)
+        .unwrap();
+    node.submit(slot, vec![Operation::Open(Box::new(opening))])
+        .unwrap();
+    ScriptedChannel { slot, peer }
+}
+
+#[test]
+fn slot_with_an_unfinished_opening_step_is_retired_and_can_still_close() {
+    for witness_count in [0, 2] {
+        let mut cluster = start_cluster(witness_count);
+        let node = &mut cluster.connect_node();
+        let mut channel = start_opening(&cluster, node, SLOT);
+        channel.hold_local(node, Vec::new()).unwrap();
+        channel.sign_remote(node, Vec::new()).unwrap();
+        let [hidden, conflicting] = [1, 2].map(|number| {
+            let remote_point = channel.peer.derive_point(number);
+            node.prepare_step(SLOT, vec![Operation::Ready { remote_point }])
+        });
+        assert_eq!(node.collect_votes(&hidden).refusals, []);
+        // The second rotation inherits the retired slot.
+        for seed in [2, 3] {
+            let keys = (cluster.keys)
+                .rotate_keys(&check_seals(&cluster).unwrap(), Default::default(), seed)
+                .unwrap();
+            for mut host in cluster.hosts.iter().map(|host| host.lock()) {
+                host.install_keys(&keys, false);
+                host.reboot();
+            }
+            (node.cluster, cluster.keys) = (keys.cluster.clone(), keys);
+            node.relay_reports();
+            let ballot = node.collect_votes(&conflicting);
+            assert!(ballot.votes.is_empty());
+            let error = node.certify_step(&conflicting, &ballot).unwrap_err();
+            assert_eq!(error.get_rule(), Some(Rule::KeySlot));
+        }
+        node.force_close(SLOT).unwrap();
+    }
+}
+
+#[test]
+fn unfinished_opening_step_on_which_funds_can_depend_blocks_the_rotation() {
+    // With witnesses, the replaced device and two others may have signed the funding of a hidden commitment 0.
+    let cluster = start_cluster(2);
+    let node = &mut cluster.connect_node();
+    let mut channel = start_opening(&cluster, node, SLOT);
+    let hold = channel.build_hold(node, Vec::new()).unwrap();
+    node.collect_votes(&node.prepare_step(SLOT, vec![hold]));
+    assert!(matches!(
+        check_seals(&cluster),
+        Err(SealError::PendingStep(SLOT, _))
+    ));
+
+    // A step that continues past `Ready` is not part of the opening.
+    let cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    let mut channel = start_opening(&cluster, node, SLOT);
+    channel.hold_local(node, Vec::new()).unwrap();
+    channel.sign_remote(node, Vec::new()).unwrap();
+    let remote_point = channel.peer.derive_point(1);
+    let operations = vec![Operation::Ready { remote_point }, Operation::Shutdown];
+    node.collect_votes(&node.prepare_step(SLOT, operations));
+    assert!(matches!(
+        check_seals(&cluster),
+        Err(SealError::PendingStep(SLOT, _))
+    ));
+}
+
+#[test]
+fn hidden_reservation_neither_blocks_a_rotation_nor_counts_after_it() {
+    let mut cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    let reservation = node.build_reservation(SLOT).unwrap();
+    let step = node.prepare_step(SLOT, vec![reservation]);
+    let ballot = node.collect_votes(&step);
+    let hidden = node.certify_step(&step, &ballot).unwrap();
+    replace_first_device(&mut cluster);
+
+    let node = &mut cluster.connect_node();
+    node.relay_reports();
+    let response = node.call(1, Request::Adopt(hidden));
+    assert!(
+        matches!(response, Some(Response::Refused(_))),
+        "{response:?}"
+    );
+    open_channel(&cluster, node);
+    node.force_close(SLOT).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "PendingStep")]
+fn opening_step_on_fewer_than_k_voters_does_not_block_a_rotation() {
+    let cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    let mut channel = start_opening(&cluster, node, SLOT);
+    let hold = channel.build_hold(node, Vec::new()).unwrap();
+    node.targets = vec![1, 2];
+    node.collect_votes(&node.prepare_step(SLOT, vec![hold]));
+    check_seals(&cluster).unwrap();
+}
+
+/// Only a hostile node makes a channel ready before its funding.
+#[test]
+#[should_panic(expected = "PendingStep")]
+fn step_on_a_ready_channel_without_funding_does_not_block_a_rotation() {
+    let cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    let skip_funding = |_| bitcoin::OutPoint::null();
+    let mut channel =
+        ScriptedChannel::open(node, SLOT, ChannelOptions::default(), skip_funding).unwrap();
+    let hold = channel.build_hold(node, vec![build_add(0, 1_000_000, 400, ())]);
+    node.collect_votes(&node.prepare_step(SLOT, vec![hold.unwrap()]));
+    check_seals(&cluster).unwrap();
 }

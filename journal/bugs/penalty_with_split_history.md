@@ -28,3 +28,6 @@ None in updates. A penalty that no history completes reads all stored entries at
 ## Tests
 
 `regressions/cases/onchain/penalty_with_split_history.py`, `onchain::partial_history`, and `htlc_scan_resumes_below_a_gap_or_a_missing_tail`.
+
+The case races with the copy of the first gap, so on a busy machine the earlier binary lost the HTLC in only 2 of 3 runs. It also requires that no gap is left, which
+failed in every run without the fix. `partial_history` has no race.

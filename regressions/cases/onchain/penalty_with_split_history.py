@@ -13,13 +13,12 @@ from deployment import VOTERS, Peers, run_check, wait_until
 SAVE_COMMITMENT, SAVED_CHOICE = bytes([6, 3]), 4
 
 
-def wait_until_idle(cluster, peers, channel, htlc_count):
-    """Waits until the peer and the node's certified states have `htlc_count` HTLCs, and no update is in flight."""
+def wait_until_idle(peers, channel, htlc_count):
+    """Waits until the peer has `htlc_count` HTLCs and no update in flight. A command would outlast the gap."""
 
     def is_idle():
         snapshot = peers.get_snapshot(channel)
-        counts = {summary["pending_htlc_count"] for summary in cluster.list_channels()} | {snapshot["htlc_count"]}
-        return snapshot["is_idle"] and counts == {htlc_count}
+        return snapshot["is_idle"] and snapshot["htlc_count"] == htlc_count
 
     assert wait_until(is_idle, 30, 0.01)
 
@@ -34,7 +33,7 @@ def check_penalty(cluster, is_control):
     payment_id = peers.hold_forward(incoming, outgoing, 300_000)
     for _ in range(3):
         assert peers.run_forward(incoming, outgoing, 5_000) == "fulfilled"
-    wait_until_idle(cluster, peers, incoming, 1)
+    wait_until_idle(peers, incoming, 1)
     peers.send_action(incoming, SAVE_COMMITMENT)
     cluster.start_participants(["device0", "device1"])
     assert wait_until(lambda: cluster.get_status("operator")["update_margin"] >= 2, 20, 0.01)
@@ -42,7 +41,7 @@ def check_penalty(cluster, is_control):
     cluster.stop_processes(["device2"], signal.SIGKILL)
     peers.resolve_htlc(outgoing, payment_id)
     assert peers.wait_for_outcome(payment_id) == "fulfilled"
-    wait_until_idle(cluster, peers, incoming, 0)
+    wait_until_idle(peers, incoming, 0)
     cluster.stop_processes(["node"] + VOTERS, signal.SIGKILL)
 
     cluster.start_participants(VOTERS[:3])

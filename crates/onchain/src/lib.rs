@@ -141,7 +141,8 @@ pub enum OnChainEvent {
         /// The evidence for `UnrouteHtlc` of a forward that the transaction does not have.
         evidence: Evidence,
     },
-    /// The peer of a closed channel has revealed the preimage of an offered HTLC.
+    /// The peer of a closed channel has revealed the preimage of an offered HTLC, or of a forward
+    /// that is routed to the channel.
     HtlcFulfilled {
         /// The outgoing channel.
         slot: Slot,

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, Txid};
 use futures::future::{Either, join_all, select};
 use lnquorum_channel::borsh_adapter::Consensus;
-use lnquorum_channel::{OutputKind, Side};
+use lnquorum_channel::{OutputKind, Side, compute_payment_hash};
 use lnquorum_client::SignedClose;
 use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView, SearchStage, error_code};
 use lnquorum_protocol::spend::CommitmentKey;
-use lnquorum_protocol::{Backing, Channel, Evidence, Limits, Slot, Ticket};
+use lnquorum_protocol::{Backing, Channel, Evidence, Limits, Slot, Source, Ticket};
 use parking_lot::Mutex;
 
 use crate::broadcast::Broadcaster;
@@ -46,6 +46,7 @@ enum EventKey {
     Closing,
     Confirmed,
     HtlcFulfilled(Ticket),
+    RouteFulfilled(Source),
     HtlcFailed(Ticket),
     Resolved,
 }
@@ -606,6 +607,7 @@ impl<'a> Pass<'a> {
         if !outputs.revealed_preimages.is_empty() {
             (self.scheduler).distribute_preimages(&outputs.revealed_preimages);
         }
+        self.report_unoffered_routes(record, outputs).await;
         for offered in Vec::from_iter(record.list_offered_htlcs()) {
             let (ticket, backing, payment_hash) =
                 (offered.ticket, offered.backing, &offered.payment_hash);
@@ -640,6 +642,32 @@ impl<'a> Pass<'a> {
                     },
                 )
                 .await;
+            }
+        }
+    }
+
+    /// Reports a route whose forward is not offered as fulfilled, if the close reveals the preimage for
+    /// another HTLC. The voters match releases by payment hash, so the route can never be removed.
+    async fn report_unoffered_routes(&mut self, record: &ChannelRecord, outputs: &Outputs) {
+        let mut preimages = outputs.revealed_preimages.clone();
+        let decided = (record.ballot_versions.iter()).flat_map(|version| &version.preimages);
+        preimages.extend(decided.map(|preimage| (compute_payment_hash(preimage), *preimage)));
+        if preimages.is_empty() {
+            return;
+        }
+        for (source, ticket, payment_hash) in self.scheduler.list_route_sources(self.slot) {
+            let (slot, backing) = (self.slot, Backing::Forward(source));
+            let is_offered =
+                (record.list_offered_htlcs()).any(|offered| offered.backing == backing);
+            if let Some(&preimage) = preimages.get(&payment_hash).filter(|_| !is_offered) {
+                let event = OnChainEvent::HtlcFulfilled {
+                    slot,
+                    ticket,
+                    backing,
+                    preimage,
+                };
+                self.send_event(EventKey::RouteFulfilled(source), event)
+                    .await;
             }
         }
     }

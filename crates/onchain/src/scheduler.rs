@@ -7,7 +7,9 @@ use std::time::Duration;
 use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
 use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
-use lnquorum_protocol::{Backing, Limits, LiveHtlc, RemoteSecret, Route, Slot, SlotState};
+use lnquorum_protocol::{
+    Backing, Limits, LiveHtlc, RemoteSecret, Route, Slot, SlotState, Source, Ticket,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -317,6 +319,22 @@ impl Scheduler {
             })
         };
         Vec::from_iter(table.routes.list_unused_routes(record).filter(is_unlisted))
+    }
+
+    /// Lists the source, the ticket and the payment hash of each certified route into `slot`.
+    pub fn list_route_sources(&self, slot: Slot) -> Vec<(Source, Ticket, [u8; 32])> {
+        let mut sources = Vec::new();
+        for (&source_slot, entry) in &self.table.lock().entries {
+            let routes = (entry.record.state.list_routes()).filter(|(_, route)| route.slot == slot);
+            sources.extend(routes.map(|(live, route)| {
+                let source = Source {
+                    slot: source_slot,
+                    htlc_id: live.htlc.id,
+                };
+                (source, route.ticket, live.htlc.payment_hash)
+            }));
+        }
+        sources
     }
 
     /// Returns the known preimages of the incoming HTLCs of `slot`.

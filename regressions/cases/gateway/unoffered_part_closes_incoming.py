@@ -27,8 +27,6 @@ from taproot import (
     tweak_key,
 )
 
-EXPECTED_FAILURE = r"got: is_force_closing=True"
-
 AMOUNT_MSAT = 20_000_000
 
 

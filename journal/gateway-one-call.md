@@ -30,7 +30,7 @@ revocation and the peer's commute.
   evidence, and the call's own replay was refused. The note now lists replayed parts too.
 - **Left.** A call whose step was certified just before the gateway lost its disk is refused as a whole,
   because the revocation has erased the hold's updates. The caller resumes from `GetChannel`, and that
-  retransmission is a replay.
+  retransmission is a replay. [Fixed later](bugs/update_replay_after_failover.md).
 
 ## Numbers
 

@@ -56,6 +56,8 @@ pub(crate) struct SlotData {
     /// The certificate under which this client signed our commitment.
     pub close_certificate: Option<Arc<CloseCertificate>>,
     pub is_checkpoint_scheduled: bool,
+    /// Whether this process has certified a step that it planned itself.
+    pub has_own_step: bool,
 }
 
 /// A statement with the verified signatures of K devices, in index order.

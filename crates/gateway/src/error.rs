@@ -23,7 +23,7 @@ pub enum GatewayError {
     /// The ledger's configuration is invalid.
     #[error(transparent)]
     Ledger(#[from] RpcError),
-    /// The coordinator cannot start.
+    /// The coordinator cannot start or continue.
     #[error(transparent)]
     Client(#[from] ClientError),
     /// The exporter cannot start.

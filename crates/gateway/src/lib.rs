@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lnquorum_client::Client;
+use lnquorum_client::{Client, ClientError};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::Cluster;
 use lnquorum_protocol::spend::Account;
@@ -42,7 +42,9 @@ pub async fn start_service(
     client: Client,
     follower: Follower,
 ) -> (impl proto::signer_server::Signer, impl Send + Sync) {
-    Service::start(client, follower).await
+    let (service, events) = Service::new(client, follower);
+    let resolver = service.start(events).await;
+    (service, resolver)
 }
 
 /// A coordinator with the credentials to serve it.
@@ -76,25 +78,33 @@ impl Gateway {
         })
     }
 
-    /// Serves calls on `listener` until `shutdown` completes.
+    /// Serves calls on `listener` until `shutdown` completes, or a write of the log fails.
     pub async fn serve(
         self,
         listener: TcpListener,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), GatewayError> {
+        let (service, events) = Service::new(self.client.clone(), self.follower);
+        let service = Arc::new(service);
+        self.client.spawn_ownership_steps();
+        let run_resolver = async {
+            let _resolver = service.start(events).await;
+            std::future::pending().await
+        };
         let serve = async {
-            let (service, _resolver) = Service::start(self.client.clone(), self.follower).await;
             let incoming = listener::accept_callers(listener, self.acceptor);
             let mut server = Server::builder()
                 .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
                 .max_concurrent_streams(MAX_CONCURRENT_CALL_COUNT);
             Ok(server
-                .add_service(SignerServer::new(service))
+                .add_service(SignerServer::from_arc(service.clone()))
                 .serve_with_incoming(incoming)
                 .await?)
         };
         let result = tokio::select! {
             result = serve => result,
+            result = run_resolver => result,
+            error = self.client.wait_for_log_failure() => Err(ClientError::Log(error).into()),
             () = shutdown => Ok(()),
         };
         self.client.shut_down().await;

@@ -154,6 +154,19 @@ impl Follower {
             .await
     }
 
+    /// Watches `outpoints`, and waits until the view includes their history and the server's current
+    /// tip. The search for another outpoint does not prolong this.
+    pub async fn wait_for_outpoints(&self, outpoints: &[OutPoint]) {
+        (outpoints.iter()).for_each(|outpoint| self.watch_outpoint(*outpoint));
+        let shared = &self.shared;
+        shared.wait_until_current().await;
+        let is_known = |state: &State| {
+            let is_searched = |outpoint| state.searches.contains_key(outpoint);
+            shared.is_fresh(state) && !outpoints.iter().any(is_searched)
+        };
+        shared.wait_for(|state| is_known(state).then_some(())).await
+    }
+
     /// Returns what the view still lacks.
     pub fn get_progress(&self) -> SyncProgress {
         SyncProgress::measure(&self.shared)

@@ -308,7 +308,9 @@ async fn start_gateway(cluster: &LocalCluster) -> Result<SignerClient<Channel>> 
     tokio::spawn(gateway.serve(listener, std::future::pending()));
     let tls_config = build_client_tls_config(&node_path.join(CREDENTIALS_DIRECTORY))?;
     let mut signer = SignerClient::new(endpoint.tls_config(tls_config)?.connect().await?);
-    while !(signer.get_info(proto::GetInfoRequest {}).await?.get_ref()).is_available {
+    while !(signer.get_info(proto::GetInfoRequest {}).await)
+        .is_ok_and(|info| info.get_ref().is_available)
+    {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     Ok(signer)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bitcoin::constants::ChainHash;
-use lnquorum_client::{Client, HtlcRefusal, LogError};
+use lnquorum_client::{Client, HtlcRefusal};
 use lnquorum_ledger::Follower;
 use lnquorum_onchain::OnChain;
 use lnquorum_protocol::ledger::LedgerView;
@@ -49,8 +49,6 @@ pub(crate) struct Node {
     pub target_feerate_per_kw: AtomicU32,
     pub step_load: Arc<StepLoad>,
     pub update_gate: UpdateGate,
-    /// Set when the log has failed, which stops the node.
-    pub log_failure: watch::Sender<Option<LogError>>,
     /// Slots whose routes are not registered since the start. Until it is 0, no ticket is forgotten.
     pub unrebuilt_slot_count: AtomicUsize,
     /// Slots without a channel at the start, which a pending step may still open.

@@ -87,7 +87,6 @@ impl NodeHandle {
             events: broadcast::Sender::new(EVENT_QUEUE_CAPACITY),
             ledger_changes: watch::Sender::new(()),
             target_feerate_per_kw: AtomicU32::new(0),
-            log_failure: watch::Sender::new(None),
             unrebuilt_slot_count: AtomicUsize::new(1),
             unresumed_slot_count: AtomicUsize::new(0),
         });

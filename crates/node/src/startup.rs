@@ -132,19 +132,17 @@ pub async fn run_node(
         handle.wait_until_rebuilt().await;
         scan_blocks(node.clone()).await
     };
-    let mut log_failure = node.log_failure.subscribe();
     tokio::select! {
         () = serve => {}
         () = rotation.serve_requests(&handle, path, &directory) => {}
         Err(error) = scan => return Err(NodeError::new("cannot read the history", error)),
-        _ = log_failure.changed() => {}
+        error = client.wait_for_log_failure() => {
+            return Err(NodeError::new("the node cannot continue", error));
+        }
         error = payment_store.wait_for_failure() => {
             return Err(NodeError::new("cannot store an invoice or a payment", error));
         }
         _ = shutdown => {}
-    }
-    if let Some(error) = node.log_failure.send_replace(None) {
-        return Err(NodeError::new("the node cannot continue", error));
     }
     client.shut_down().await;
     (node.accounting.clone().commit_queue().await)

@@ -8,8 +8,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition
 
-EXPECTED_FAILURE = r"RequestAllowance\(failed HTLC\)': 'OK'"
-
 
 def check_fenced_gateway():
     with run_gateway_cluster() as cluster:

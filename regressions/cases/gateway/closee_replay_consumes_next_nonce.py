@@ -8,8 +8,6 @@ from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import PEER_SCRIPT
 from taproot import Nonce
 
-EXPECTED_FAILURE = r"got: another signature: True, next proposal: INVALID_ARGUMENT"
-
 
 def check_replay():
     with run_gateway_cluster() as cluster:

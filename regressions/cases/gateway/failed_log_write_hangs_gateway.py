@@ -9,8 +9,6 @@ import time
 from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 
-EXPECTED_FAILURE = r"got: UNAVAILABLE \(the step log failed\)"
-
 
 def check_gateway():
     with run_gateway_cluster() as cluster:

@@ -9,8 +9,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition, build_fulfillment
 
-EXPECTED_FAILURE = r"got: UNAVAILABLE .*needs a later view of the ledger"
-
 
 def check_evidence():
     with run_gateway_cluster() as cluster:

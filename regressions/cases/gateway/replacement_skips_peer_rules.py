@@ -7,8 +7,6 @@ from gateway_channel import GatewayChannel, build_offer
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import NODE
 
-EXPECTED_FAILURE = r"got: OK"
-
 
 def check_offer():
     with run_gateway_cluster() as cluster:

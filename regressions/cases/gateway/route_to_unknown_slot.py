@@ -9,8 +9,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import PEER, build_addition
 
-EXPECTED_FAILURE = r"'route_htlc': 'OK'.*'fail': 'FAILED_PRECONDITION'"
-
 
 def check_route():
     with run_gateway_cluster() as cluster:

@@ -12,8 +12,6 @@ from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition
 from taproot import encode_output, hash_bytes
 
-EXPECTED_FAILURE = r"'ListOutputs': 'UNAVAILABLE"
-
 ADDRESS = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 
 

@@ -8,8 +8,6 @@ import time
 
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 
-EXPECTED_FAILURE = r"got: DEADLINE_EXCEEDED"
-
 
 def check_latency():
     with run_gateway_cluster() as cluster:

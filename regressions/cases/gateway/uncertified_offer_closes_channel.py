@@ -7,8 +7,6 @@ from gateway_channel import GatewayChannel, build_offer
 from gateway_harness import IS_CONTROL, leave_uncertified_offer, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition
 
-EXPECTED_FAILURE = r"got: is_force_closing=True"
-
 
 def check_channel():
     with run_gateway_cluster() as cluster:

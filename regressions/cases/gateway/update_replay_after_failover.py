@@ -9,8 +9,6 @@ from gateway_channel import GatewayChannel, build_offer
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import build_addition
 
-EXPECTED_FAILURE = r"got: FAILED_PRECONDITION .*rule commitment_order"
-
 
 def check_replay():
     with run_gateway_cluster() as cluster:

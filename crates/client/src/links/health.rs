@@ -102,7 +102,7 @@ impl LinkState {
 }
 
 impl Client {
-    /// Tells whether the client has recovered and an update quorum responds.
+    /// Tells whether the client has recovered, its log works and an update quorum responds.
     pub fn is_available(&self) -> bool {
         *self.shared.availability.borrow()
     }
@@ -197,6 +197,7 @@ impl Client {
             return Ok(());
         }
         self.check_unfenced()?;
+        self.check_log()?;
         if !self.has_quorum_reports() {
             return Err(ClientError::from_unavailable(
                 "the client is waiting for the voters' reports",
@@ -212,6 +213,7 @@ impl Client {
         self.shared.availability.send_if_modified(|current| {
             let is_available = self.has_quorum_reports()
                 && !self.is_fenced()
+                && self.check_log().is_ok()
                 && self.count_ready_voters() >= self.cluster().quorums().update;
             std::mem::replace(current, is_available) != is_available
         });

@@ -15,7 +15,7 @@ use lnquorum_protocol::{
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -110,6 +110,8 @@ pub(crate) struct LogQueue {
     /// Records to bring up to date, each with its due time. At most three a slot.
     deferred: Mutex<VecDeque<(Instant, RecordKind, Slot)>>,
     pub(super) annotations: Mutex<BTreeMap<Slot, Vec<u8>>>,
+    /// The error of the first failed commit.
+    failure: SetOnce<LogError>,
 }
 
 impl LogQueue {
@@ -120,6 +122,7 @@ impl LogQueue {
                 commands,
                 deferred: Mutex::default(),
                 annotations: Mutex::default(),
+                failure: SetOnce::new(),
             },
             receiver,
         )
@@ -156,6 +159,24 @@ fn find_needed_offer(data: &SlotData) -> Option<CheckedOffer> {
 }
 
 impl Client {
+    /// Waits until a write of the log has failed. The client is then unavailable for good, and the
+    /// process must exit. It never returns once the client is fenced, because a restarted process
+    /// would fence the successor.
+    pub async fn wait_for_log_failure(&self) -> LogError {
+        if let Some(log) = &self.shared.log
+            && let error = log.failure.wait().await
+            && !self.is_fenced()
+        {
+            return error.clone();
+        }
+        std::future::pending().await
+    }
+
+    pub(crate) fn check_log(&self) -> Result<(), LogError> {
+        let failure = self.shared.log.as_ref().and_then(|log| log.failure.get());
+        failure.cloned().map_or(Ok(()), Err)
+    }
+
     pub(crate) async fn load_log(&self, log: &dyn StepLog) -> Result<()> {
         let mut chunks = log.load();
         while let Some(values) = chunks.try_next().await? {
@@ -304,10 +325,12 @@ impl Client {
             has_backlog = deferred.len() >= MAX_DEFERRED_COUNT;
             writes.extend(deferred);
             if result.is_ok() && !writes.is_empty() {
-                result = log
-                    .commit(writes)
-                    .await
-                    .inspect_err(|error| tracing::error!("{error}"));
+                result = log.commit(writes).await;
+                if let (Err(error), Some(queue)) = (&result, &self.shared.log) {
+                    tracing::error!("{error}");
+                    queue.failure.set(error.clone()).ok();
+                    self.update_availability();
+                }
             }
             let identity = &self.shared.options.identity;
             let key = identity.public_identity();

@@ -166,6 +166,7 @@ impl StepDriver {
             }
             result => result?,
         };
+        entry.data.lock().has_own_step = true;
         let effects = transition.effects;
 
         let secret = effects.revoked_number.map(|_| {

@@ -9,6 +9,7 @@ mod decision;
 pub(crate) mod driver;
 #[cfg(test)]
 pub(crate) mod fixture;
+mod ownership;
 mod precheck;
 mod promise_tally;
 pub(crate) mod proposer;

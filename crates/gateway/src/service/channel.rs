@@ -6,7 +6,7 @@ use bitcoin::{OutPoint, consensus};
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Action, ClientError};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{HtlcPreimage, Rule};
+use lnquorum_protocol::{HtlcPreimage, Rule, Slot};
 
 use super::Service;
 use super::slot::require_channel;
@@ -84,9 +84,31 @@ impl Service {
         }
     }
 
-    /// Returns whether the view has caught up with the ledger within [`LEDGER_TIMEOUT`].
+    /// Returns whether the view includes the ledger's tip and the wallet within [`LEDGER_TIMEOUT`].
     pub(super) async fn wait_for_ledger(&self) -> bool {
-        let synchronization = self.follower.wait_until_synced();
+        let synchronization = tokio::time::timeout(LEDGER_TIMEOUT, async {
+            self.follower.wait_until_current().await;
+            (self
+                .follower
+                .wait_for_progress(|progress| progress.is_wallet_known))
+            .await
+        });
+        matches!(synchronization.await, Ok(Ok(())))
+    }
+
+    /// [`Self::wait_for_outpoints`] for the funding outputs of `slots`.
+    pub(super) async fn wait_for_channels(&self, slots: &[Slot]) -> bool {
+        let find_outpoint = |&slot: &Slot| {
+            let state = self.client.get_state(slot)?;
+            Some(state.channel.as_ref()?.parameters().funding_outpoint)
+        };
+        let outpoints = Vec::from_iter(slots.iter().filter_map(find_outpoint));
+        self.wait_for_outpoints(&outpoints).await
+    }
+
+    /// Returns whether the view includes the ledger's tip and `outpoints` within [`LEDGER_TIMEOUT`].
+    async fn wait_for_outpoints(&self, outpoints: &[OutPoint]) -> bool {
+        let synchronization = self.follower.wait_for_outpoints(outpoints);
         (tokio::time::timeout(LEDGER_TIMEOUT, synchronization).await).is_ok()
     }
 
@@ -99,6 +121,6 @@ impl Service {
                 && (follower.get_unspent_output(&outpoint).is_some()
                     || follower.get_spend(&outpoint).is_some())
         };
-        is_known() || self.wait_for_ledger().await || is_known()
+        is_known() || self.wait_for_outpoints(&[outpoint]).await || is_known()
     }
 }

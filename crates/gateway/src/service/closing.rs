@@ -12,14 +12,12 @@ use crate::error::{CallError, CallResult};
 use crate::parse::parse_nonce;
 use crate::proto::{self, sign_mutual_close_request::Outputs};
 
-/// A channel's closee nonce, which signs one transaction.
+/// A channel's closee nonces, each of which signs one transaction.
 #[derive(Default)]
-pub(super) enum Closee {
-    #[default]
-    Absent,
-    Unused(ClosingNonce),
-    /// What the nonce has signed, for a replay.
-    Used(Box<Closing>, proto::ClosingSignature),
+pub(super) struct Closee {
+    unused_nonce: Option<ClosingNonce>,
+    /// What the last used nonce has signed, for a replay.
+    last_signature: Option<(Box<Closing>, proto::ClosingSignature)>,
 }
 
 impl Service {
@@ -36,7 +34,7 @@ impl Service {
         let created = self.client.create_closing_nonce(request.slot).await;
         let created = slot.check_result(created, Origin::Request)?;
         let nonce = created.nonce.to_bytes().into();
-        slot.memory.closee = Closee::Unused(created);
+        slot.memory.closee.unused_nonce = Some(created);
         Ok(proto::ClosingNonce { nonce })
     }
 
@@ -73,13 +71,13 @@ impl Service {
                 peer_nonce,
             },
         );
-        if let Closee::Used(signed, signature) = &slot.memory.closee
+        if let Some((signed, signature)) = &slot.memory.closee.last_signature
             && **signed == closing
         {
             return Ok(signature.clone());
         }
         self.client.check_closing(&closing)?;
-        if !request.is_closer && !matches!(slot.memory.closee, Closee::Unused(_)) {
+        if !request.is_closer && slot.memory.closee.unused_nonce.is_none() {
             return Err(CallError::from_argument(
                 "the channel has no unused closee nonce; call CreateClosingNonce first",
             ));
@@ -88,11 +86,8 @@ impl Service {
             slot.submit_step(vec![Operation::Shutdown], None, Origin::OwnUpdate)
                 .await?;
         }
-        let mut nonce = None;
-        if !request.is_closer
-            && let Closee::Unused(unused) = std::mem::take(&mut slot.memory.closee)
-        {
-            nonce = Some(unused);
+        let nonce = (slot.memory.closee.unused_nonce).take_if(|_| !request.is_closer);
+        if nonce.is_some() {
             slot.mark_changed();
         }
         // The nonce signs once, so a repeated call needs the signature even if this one is cancelled.
@@ -107,7 +102,7 @@ impl Service {
             if closer == Side::Remote
                 && let Ok(signature) = &result
             {
-                memory.closee = Closee::Used(Box::new(closing), signature.clone());
+                memory.closee.last_signature = Some((Box::new(closing), signature.clone()));
             }
             (memory, result)
         });

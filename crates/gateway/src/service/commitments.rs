@@ -11,7 +11,10 @@ use lnquorum_protocol::{
 };
 
 use super::Service;
-use super::replay::{Call, CallKind, has_local_updates, has_remote_updates, sort_updates};
+use super::replay::{
+    Call, CallKind, has_local_updates, has_remote_updates, has_replacement,
+    matches_held_commitment, sort_updates,
+};
 use super::slot::LockedSlot;
 use super::update::{PlannedStep, UpdateParts};
 use crate::error::{CallError, CallResult};
@@ -98,8 +101,13 @@ impl HolderCommitment {
         let call = Call::new(CallKind::for_validation(number), &(number, &sorted_updates));
         step.calls.push(call);
         if let Some(held) = slot.state.get_local_commitment(number) {
+            let is_unrecorded =
+                number > 0 && number == slot.state.revoked_count && !slot.has_call_kind(call);
             Rule::CommitmentOrder.require(
-                slot.has_call(call) || has_remote_updates(&slot.state, number, &sorted_updates),
+                slot.has_call(call)
+                    || has_remote_updates(&slot.state, number, &sorted_updates)
+                    || (is_unrecorded
+                        && matches_held_commitment(channel, &held.content, &sorted_updates)),
                 format_args!("the updates of the held commitment {number}"),
                 "other updates",
             )?;
@@ -149,6 +157,7 @@ impl Service {
         };
         let mut slot = self.lock_slot(request.slot).await?;
         let signatures = self.apply_parts(&mut slot, parts).await?.signatures;
+        slot.confirm_state().await?;
         Ok(signatures.expect("peer_commitment is set"))
     }
 
@@ -185,6 +194,7 @@ impl Service {
         };
         let mut slot = self.lock_slot(request.slot).await?;
         let revocation = self.apply_parts(&mut slot, parts).await?.revocation;
+        slot.confirm_state().await?;
         Ok(revocation.expect("revoked_number is set"))
     }
 
@@ -226,9 +236,15 @@ impl Service {
             &(number, &sorted_updates, &dropped_tickets),
         );
         step.calls.push(call);
+        let is_in_state = || match dropped_tickets.is_empty() {
+            true => has_local_updates(channel, &sorted_updates),
+            false => {
+                !slot.has_call_kind(call)
+                    && has_replacement(channel, &dropped_tickets, &sorted_updates)
+            }
+        };
         if channel.next_remote_number.checked_sub(1) == Some(number)
-            && (slot.has_call(call)
-                || (dropped_tickets.is_empty() && has_local_updates(channel, &sorted_updates)))
+            && (slot.has_call(call) || is_in_state())
         {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! The calls. Each locks its slot, finishes the slot's pending steps, makes its checks, and submits
+//! The calls. Each locks its slot, takes the slot's ownership, makes its checks, and submits
 //! a step only if it is no replay.
 
 mod cancellation;
@@ -6,6 +6,7 @@ mod channel;
 mod closing;
 mod commitments;
 mod events;
+mod evidence;
 mod limits;
 mod opening;
 mod peer_rules;
@@ -18,12 +19,15 @@ mod wallet;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use lnquorum_client::Client;
+use lnquorum_client::{Client, ClientError};
 use lnquorum_ledger::Follower;
-use lnquorum_onchain::{OnChain, OnChainConfig};
+use lnquorum_onchain::{OnChain, OnChainConfig, OnChainEvent};
 use lnquorum_protocol::Slot;
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Request, Response, Status};
 
@@ -34,11 +38,16 @@ use self::slot::SlotMemory;
 use crate::error::{CallError, CallResult};
 use crate::proto::{self, signer_server::Signer};
 
+/// How long a call waits for [`Service::start`].
+const START_TIMEOUT: Duration = Duration::from_millis(750);
+
 pub(crate) struct Service {
     client: Client,
     follower: Follower,
     onchain: OnChain,
     event_log: EventLog,
+    /// Cancelled once the client has recovered, and the resolver has its states.
+    started: CancellationToken,
     /// One lock for each slot.
     slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<SlotMemory>>>>,
     /// The slots without a channel, by the `request_id` that reserved them.
@@ -46,9 +55,8 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    /// Also returns the task that owns the resolver, which stops when the handle is dropped.
-    pub async fn start(client: Client, follower: Follower) -> (Self, AbortOnDropHandle<()>) {
-        client.wait_until_recovered().await;
+    /// Also returns the argument of [`Self::start`]. Until that returns, calls get `UNAVAILABLE`.
+    pub fn new(client: Client, follower: Follower) -> (Self, mpsc::Receiver<OnChainEvent>) {
         let config = OnChainConfig {
             reports_spends: true,
             ..OnChainConfig::for_node()
@@ -59,11 +67,19 @@ impl Service {
             client,
             follower,
             onchain,
+            started: CancellationToken::new(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };
-        let task = service.supervise_resolver(events);
-        (service, task)
+        (service, events)
+    }
+
+    /// Returns the task that owns the resolver, which stops when the handle is dropped.
+    pub async fn start(&self, events: mpsc::Receiver<OnChainEvent>) -> AbortOnDropHandle<()> {
+        self.client.wait_until_recovered().await;
+        let task = self.supervise_resolver(events);
+        self.started.cancel();
+        task
     }
 
     /// Every call can be repeated, so it ends with `UNAVAILABLE` instead of waiting out a partition.
@@ -71,16 +87,27 @@ impl Service {
         &self,
         call: impl Future<Output = CallResult<T>>,
     ) -> Result<Response<T>, Status> {
+        self.wait_until_started().await?;
         let call = async { Ok(self.run_call(call).await) };
         let result = self.client.run_while_reachable(call).await;
         build_response(result.unwrap_or_else(|error| Err(error.into())))
     }
 
+    async fn wait_until_started(&self) -> Result<(), Status> {
+        (tokio::time::timeout(START_TIMEOUT, self.started.cancelled()).await).map_err(|_| {
+            Status::unavailable("the gateway is waiting for the reports of a close quorum")
+        })
+    }
+
     /// A replaced gateway judges from a stale state, so it must not refuse for good.
     async fn run_call<T>(&self, call: impl Future<Output = CallResult<T>>) -> CallResult<T> {
-        let result = call.await;
+        let result = tokio::select! {
+            biased;
+            () = self.client.wait_until_fenced() => Err(ClientError::Fenced.into()),
+            result = call => result,
+        };
         if let Err(CallError(status)) = &result
-            && matches!(status.code(), Code::FailedPrecondition | Code::Aborted)
+            && status.code() != Code::Unavailable
         {
             self.client.confirm_epoch().await?;
         }
@@ -136,6 +163,7 @@ macro_rules! implement_signer {
 
             // With a stored close certificate it needs only K devices, so it is never cut short.
             async fn force_close(&self, request: Request<proto::ChannelRequest>) -> Result<Response<proto::SignedTransaction>, Status> {
+                self.wait_until_started().await?;
                 build_response(self.run_call(Service::force_close(self, request.into_inner())).await)
             }
         }

@@ -151,7 +151,8 @@ impl Service {
         &self,
         request: proto::SignFundingRequest,
     ) -> CallResult<proto::FundingTransaction> {
-        let _slot = self.lock_slot(request.slot).await?;
+        let slot = self.lock_slot(request.slot).await?;
+        slot.get_channel()?;
         let spend = SpendRequest {
             purpose: Purpose::Funding(vec![request.slot]),
             wallet_inputs: parse_wallet_inputs(&request.inputs)?,

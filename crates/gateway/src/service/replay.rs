@@ -1,16 +1,18 @@
 //! Tells a replay from a call with other arguments.
 //!
 //! A step's note has the digest of the last call of each kind. With an empty or old log there is
-//! none, and a call is a replay only while the certified state still shows all its arguments.
+//! none, and a call is a replay only while the certified state still shows the effect of all its
+//! arguments.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_channel::Side;
+use lnquorum_channel::{CommitmentContent, Side};
 use lnquorum_client::Note;
 use lnquorum_crypto::{Digest, Point, hash_tagged};
 use lnquorum_protocol::{
-    Channel, LiveHtlc, LocalUpdate, Opening, Outcome, RemoteUpdate, SlotState, Stage, Update,
+    Channel, LiveHtlc, LocalUpdate, Opening, Outcome, RemoteUpdate, SlotState, Stage, Ticket,
+    Update,
 };
 
 /// The first byte of the gateway's notes. Those of the reference node start with a lower one.
@@ -67,6 +69,10 @@ impl CallLog {
         self.0.get(&call.kind) == Some(&call.digest)
     }
 
+    pub fn contains_kind(&self, call: Call) -> bool {
+        self.0.contains_key(&call.kind)
+    }
+
     pub fn insert(&mut self, call: Call) {
         self.0.insert(call.kind, call.digest);
     }
@@ -109,6 +115,60 @@ pub(super) fn has_remote_updates(
         }
         _ => false,
     }
+}
+
+/// Tells whether `updates` can have produced our held commitment with `content`. Once the previous
+/// commitment is revoked, `channel` no longer shows which of its updates were new.
+pub(super) fn matches_held_commitment(
+    channel: &Channel,
+    content: &CommitmentContent,
+    updates: &[RemoteUpdate],
+) -> bool {
+    let mut incoming =
+        Vec::from_iter((content.htlcs.iter()).filter(|htlc| htlc.offerer == Side::Remote));
+    incoming.sort_by_key(|htlc| htlc.id);
+    let is_removed = |htlc_id, outcome| {
+        htlc_id < channel.next_local_htlc_id
+            && channel.find_htlc(Side::Local, htlc_id).is_none_or(|live| {
+                !content.htlcs.contains(&live.htlc)
+                    && live
+                        .removal
+                        .is_some_and(|(recorded, _)| recorded == outcome)
+            })
+    };
+    updates.iter().rev().all(|update| match *update {
+        Update::Add {
+            amount_msat,
+            payment_hash,
+            cltv_expiry,
+            ..
+        } => incoming.pop().is_some_and(|htlc| {
+            (htlc.amount_msat, htlc.payment_hash, htlc.cltv_expiry)
+                == (amount_msat, payment_hash, cltv_expiry)
+        }),
+        Update::Fulfill { htlc_id, preimage } => is_removed(htlc_id, Outcome::Fulfilled(preimage)),
+        Update::Fail { htlc_id } => is_removed(htlc_id, Outcome::Failed),
+        Update::Fee { feerate_per_kw } => feerate_per_kw == content.feerate_per_kw,
+    })
+}
+
+/// Tells whether the state shows that the peer's newest commitment has `updates`, and replaces a
+/// version with `dropped_tickets`.
+pub(super) fn has_replacement(
+    channel: &Channel,
+    dropped_tickets: &[Ticket],
+    updates: &[LocalUpdate],
+) -> bool {
+    let is_dropped = |&ticket: &Ticket| {
+        channel.replaced_htlcs.iter().any(|live| {
+            live.get_backing().is_some_and(|(used, _)| used == ticket)
+                && live.first_remote_number == channel.next_remote_number.checked_sub(1)
+        })
+    };
+    let recorded = list_local_updates(channel);
+    channel.is_awaiting_revocation()
+        && dropped_tickets.iter().all(is_dropped)
+        && updates.iter().all(|update| recorded.contains(update))
 }
 
 /// Tells whether the state shows that `opening` opened `channel`. Until the peer's first

@@ -63,7 +63,7 @@ impl Service {
                     .get_settings()
                     .limits
                     .check_small_forward(&route)?;
-                self.wait_for_ledger().await;
+                self.wait_for_channels(&[]).await;
                 if let Some(height) = self.follower.get_height() {
                     Rule::FailBack.require_at_least(
                         "height of a write-off",
@@ -163,7 +163,13 @@ impl Service {
             self.client.confirm_epoch().await?;
         } else {
             self.check_ticket(&operation)?;
-            (slot.submit_step(vec![operation], None, Origin::OwnUpdate)).await?;
+            let operations = vec![operation];
+            if let Operation::UnroutePayment { route, .. } = operations[0] {
+                let dry_run = || self.client.dry_run(PAYMENT_SLOT, &operations);
+                let result = self.require_evidence(&[route.slot], dry_run).await?;
+                slot.check_result(result, Origin::OwnUpdate)?;
+            }
+            (slot.submit_step(operations, None, Origin::OwnUpdate)).await?;
         }
         let parts = slot
             .state
@@ -181,27 +187,41 @@ impl Service {
         request: proto::RequestAllowanceRequest,
     ) -> CallResult<proto::RequestAllowanceResponse> {
         let proto::RequestAllowanceRequest { slot, htlc_id } = request;
-        if let Some(channel) = &self.require_state(slot)?.channel {
-            (self.follower).watch_outpoint(channel.parameters().funding_outpoint);
-        }
+        require_channel(&*self.require_state(slot)?)?;
+        // A signed commitment may lack the HTLC, and its close can block the slot's lock for good.
+        let check_open = || {
+            let is_open = !self.client.has_close_request(slot);
+            Rule::FeeReserve.require(is_open, "an open channel", "a force close")
+        };
+        check_open()?;
+        // A pending step, or one of a later process, may fail the HTLC.
+        let _slot = self.lock_slot(slot).await?;
+        // The caller needs an update quorum to record the preimage.
+        let confirmation = self.client.run_while_available(self.client.confirm_epoch());
         // The view may lack a recent deposit, or a block that expires the HTLC or closes its channel.
-        self.wait_for_ledger().await;
+        let slots = [slot];
+        tokio::join!(
+            confirmation,
+            self.wait_for_ledger(),
+            self.wait_for_channels(&slots)
+        )
+        .0?;
+        check_open()?;
         self.client.accept_payment_part(Source { slot, htlc_id })?;
         Ok(proto::RequestAllowanceResponse {})
     }
 
     /// A used ticket can never be offered, and its release may be forgotten. A replay that routed
-    /// to it again could leave an HTLC that can never be failed.
+    /// to it again could leave an HTLC that can never be failed. So could a slot without a channel.
     fn check_ticket(&self, operation: &Operation) -> CallResult<()> {
         let (Operation::RouteHtlc { route, .. } | Operation::RoutePayment { route, .. }) =
             operation
         else {
             return Ok(());
         };
-        let state = self.client.get_state(route.slot);
-        let channel = state.as_ref().and_then(|state| state.channel.as_ref());
+        let state = self.require_state(route.slot)?;
         Ok(Rule::ForwardOnce.require(
-            channel.is_none_or(|channel| channel.tickets.is_unused(route.ticket)),
+            require_channel(&state)?.tickets.is_unused(route.ticket),
             "an unused ticket",
             format_args!("used ticket {} of slot {}", route.ticket, route.slot),
         )?)

@@ -24,7 +24,7 @@ pub(super) struct SlotMemory {
     policy: ErrorPolicy,
 }
 
-/// A slot with no step pending.
+/// A slot with no step pending, in this process or in an earlier one.
 pub(super) struct LockedSlot<'a> {
     client: &'a Client,
     onchain: &'a OnChain,
@@ -52,7 +52,7 @@ impl Service {
             calls: CallLog::default(),
             has_changed: false,
         };
-        let resumed = (self.client).run_while_available(self.client.finish_steps(slot));
+        let resumed = (self.client).run_while_available(self.client.take_ownership(slot));
         let resumed = locked.check_result(resumed.await, Origin::OwnUpdate)?;
         self.onchain.update_state(resumed.state.clone());
         locked.state = resumed.state;
@@ -76,16 +76,26 @@ impl LockedSlot<'_> {
     }
 
     /// Only a certified step, or a confirmed epoch, shows that the state is the latest.
-    pub async fn describe_channel(&self) -> CallResult<proto::Channel> {
+    pub async fn confirm_state(&self) -> CallResult<()> {
         if !self.has_changed {
             self.client.confirm_epoch().await?;
         }
+        Ok(())
+    }
+
+    pub async fn describe_channel(&self) -> CallResult<proto::Channel> {
+        self.confirm_state().await?;
         format_channel(&self.state, self.get_channel()?)
     }
 
     /// Tells whether `call` was the last of its kind to take effect.
     pub fn has_call(&self, call: Call) -> bool {
         self.calls.contains(call)
+    }
+
+    /// Tells whether the log has any call of the kind of `call`.
+    pub fn has_call_kind(&self, call: Call) -> bool {
+        self.calls.contains_kind(call)
     }
 
     /// Logs `call` with the next step.

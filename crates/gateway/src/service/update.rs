@@ -5,12 +5,13 @@ use lnquorum_client::peer_rules::{check_new_offers, check_replaceable};
 use lnquorum_client::{ClientError, CommitmentSignatures, Origin, PendingOutput, RevocationSecret};
 use lnquorum_crypto::PublicNonce;
 use lnquorum_protocol::{
-    Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Ticket, Transition,
-    Update,
+    Backing, Channel, LiveHtlc, LocalUpdate, Operation, Refusal, Rule, Slot, SlotState, Ticket,
+    Transition, Update, Violation,
 };
 
 use super::Service;
 use super::commitments::{HolderCommitment, PeerCommitment, PeerRevocation};
+use super::evidence::find_linked_slot;
 use super::replay::Call;
 use super::slot::LockedSlot;
 use crate::error::{CallError, CallResult};
@@ -104,21 +105,30 @@ impl Service {
         if let Some(number) = parts.revoked_number {
             self.plan_revocation(slot, number, &mut own).await?;
         }
+        let mut linked_slots = Vec::new();
         if !parts.route_changes.is_empty() {
             // The earlier parts can release tickets and reveal preimages.
-            let transition = self.dry_run_steps(slot, &received, &own)?;
+            let transition = self.dry_run_steps(slot, &received, &own, &[]).await?;
             let state = transition.map_or(slot.state.clone(), |transition| transition.state);
-            let operations = self.plan_route_changes(state.get_channel()?, &parts.route_changes)?;
+            let channel = state.get_channel()?;
+            let operations = self.plan_route_changes(channel, &parts.route_changes)?;
+            linked_slots.extend(
+                (operations.iter()).filter_map(|operation| find_linked_slot(channel, operation)),
+            );
             own.operations.extend(operations);
         }
         if let Some(commitment) = parts.peer_commitment {
             (self.plan_signing(slot, commitment, stores_secret, &mut own)).await?;
         }
         self.check_new_updates(slot.get_channel()?, own.list_new_updates())?;
-        if own.has_new_offer() || self.needs_two_steps(&received, &own) {
-            let transition = self.dry_run_steps(slot, &received, &own)?;
-            if let Some(transition) = transition.filter(|_| own.has_new_offer()) {
-                self.check_offers(&transition.state).await?;
+        let new_tickets = own.list_new_tickets();
+        if !new_tickets.is_empty()
+            || !linked_slots.is_empty()
+            || self.needs_two_steps(&received, &own)
+        {
+            let transition = (self.dry_run_steps(slot, &received, &own, &linked_slots)).await?;
+            if let Some(transition) = transition.filter(|_| !new_tickets.is_empty()) {
+                self.check_offers(&transition.state, &new_tickets).await?;
             }
         }
         let pending = self.submit_steps(slot, received, own, peer_nonce).await?;
@@ -148,22 +158,27 @@ impl Service {
     }
 
     /// Returns the transition of the last step, or `None` if there is no operation.
-    fn dry_run_steps(
+    async fn dry_run_steps(
         &self,
         slot: &mut LockedSlot<'_>,
         received: &PlannedStep,
         own: &PlannedStep,
+        linked_slots: &[Slot],
     ) -> CallResult<Option<Transition>> {
-        let index = slot.state.slot;
-        let result = if self.needs_two_steps(received, own) {
-            (self.client.dry_run(index, &received.operations))
-                .and_then(|first| self.client.dry_run_after(&first, &own.operations))
-        } else if received.operations.is_empty() && own.operations.is_empty() {
+        if received.operations.is_empty() && own.operations.is_empty() {
             return Ok(None);
-        } else {
-            let operations = [&received.operations[..], &own.operations].concat();
-            self.client.dry_run(index, &operations)
+        }
+        let index = slot.state.slot;
+        let dry_run = || {
+            if self.needs_two_steps(received, own) {
+                (self.client.dry_run(index, &received.operations))
+                    .and_then(|first| self.client.dry_run_after(&first, &own.operations))
+            } else {
+                let operations = [&received.operations[..], &own.operations].concat();
+                self.client.dry_run(index, &operations)
+            }
         };
+        let result = self.require_evidence(linked_slots, dry_run).await?;
         (self.check_step_result(slot, result, &received.operations, own.get_origin())).map(Some)
     }
 
@@ -218,30 +233,34 @@ impl Service {
     }
 
     /// Checks the funder's balance and makes the devices' sign checks on `state`, before its
-    /// commitment is recorded.
-    async fn check_offers(&self, state: &SlotState) -> CallResult<()> {
+    /// commitment is recorded. An error names one of `new_tickets`, which the caller can omit.
+    async fn check_offers(&self, state: &SlotState, new_tickets: &[Ticket]) -> CallResult<()> {
         let channel = state.get_channel()?;
+        let build_error = |ticket: Option<Ticket>, violation: Violation| {
+            let ticket = ticket.filter(|ticket| new_tickets.contains(ticket));
+            CallError::from(violation).with_ticket(ticket.or(new_tickets.first().copied()))
+        };
         (check_new_offers(channel).and_then(|()| check_replaceable(channel)))
-            .map_err(|(ticket, violation)| CallError::from(violation).with_ticket(Some(ticket)))?;
-        if let Err(violation) = self.client.check_watchtowers() {
-            let offered = (state.get_channel()?.htlcs.iter()).find(|live| live.is_newly_offered());
-            let ticket = offered.and_then(|live| Some(live.get_backing()?.0));
-            return Err(CallError::from(violation).with_ticket(ticket));
-        }
+            .map_err(|(ticket, violation)| build_error(Some(ticket), violation))?;
+        (self.client.check_watchtowers()).map_err(|violation| build_error(None, violation))?;
         if self.client.check_offers(state).is_ok() {
             return Ok(());
         }
         // Only a current view may refuse. Without one, the devices decide.
         self.client.refresh_settings().await?;
-        if !self.wait_for_ledger().await {
+        let mut slots = vec![state.slot];
+        for live in channel.htlcs.iter().filter(|live| live.is_newly_offered()) {
+            if let Some((_, Backing::Forward(source))) = live.get_backing() {
+                slots.push(source.slot);
+            }
+        }
+        if tokio::join!(self.wait_for_ledger(), self.wait_for_channels(&slots)) != (true, true) {
             return Ok(());
         }
         let result = self.client.check_offers(state);
         let ticket = find_refused_ticket(state.get_channel()?, result.as_ref().err());
         match result {
-            Err(ClientError::SignCheck { violation, .. }) => {
-                Err(CallError::from(violation).with_ticket(ticket))
-            }
+            Err(ClientError::SignCheck { violation, .. }) => Err(build_error(ticket, violation)),
             _ => Ok(()),
         }
     }
@@ -296,20 +315,28 @@ impl Service {
 }
 
 impl PlannedStep {
-    /// Lists our updates, if the step signs the first version of a commitment.
+    /// Lists our updates, if the step signs a commitment.
     fn list_new_updates(&self) -> &[LocalUpdate] {
         match self.operations.last() {
-            Some(Operation::SignRemote {
-                updates,
-                dropped_htlc_ids,
-                ..
-            }) if dropped_htlc_ids.is_empty() => updates,
+            Some(Operation::SignRemote { updates, .. }) => updates,
             _ => &[],
         }
     }
 
-    fn has_new_offer(&self) -> bool {
-        (self.list_new_updates().iter()).any(|update| matches!(update, Update::Add { .. }))
+    /// Lists the tickets of the step's offers. It omits a replacement's probe, which no check may block.
+    fn list_new_tickets(&self) -> Vec<Ticket> {
+        let is_replacement = matches!(
+            self.operations.last(),
+            Some(Operation::SignRemote { dropped_htlc_ids, .. }) if !dropped_htlc_ids.is_empty()
+        );
+        let find_ticket = |update: &LocalUpdate| match *update {
+            Update::Add {
+                funding: (ticket, backing),
+                ..
+            } => (!is_replacement || backing != Backing::Probe).then_some(ticket),
+            _ => None,
+        };
+        Vec::from_iter(self.list_new_updates().iter().filter_map(find_ticket))
     }
 
     /// Returns the origin of a step with our own operations.

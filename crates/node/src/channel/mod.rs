@@ -94,8 +94,6 @@ pub(crate) struct ChannelTask {
     error_policy: ErrorPolicy,
     /// Whether this slot counts in [`Node::unrebuilt_slot_count`].
     is_unrebuilt: bool,
-    /// The sequence number of the last step of an earlier process.
-    restored_sequence: Option<u64>,
     /// Whether the history is known to have the channel's first entry.
     has_account: bool,
 }
@@ -168,7 +166,6 @@ impl ChannelTask {
             is_warmed: false,
             error_policy: ErrorPolicy::default(),
             is_unrebuilt: false,
-            restored_sequence: None,
             has_account: false,
         })
     }
@@ -280,7 +277,6 @@ impl ChannelTask {
         let resumed = self.node.client.resume_slot(self.handle.slot).await?;
         if self.is_unrebuilt {
             self.handle.shared.lock().first_own_sequence = resumed.state.sequence + 1;
-            self.restored_sequence = Some(resumed.state.sequence);
         }
         self.set_state(resumed.state);
         self.report_stored_outcomes();
@@ -350,11 +346,7 @@ impl ChannelTask {
                 self.handle
                     .fail_channel(&self.node, &describe_failure(&error));
             }
-            (_, ClientError::Log(error)) => {
-                self.node.log_failure.send_replace(Some(error));
-                std::future::pending().await
-            }
-            (_, ClientError::Fenced) => std::future::pending().await,
+            (_, ClientError::Log(_) | ClientError::Fenced) => std::future::pending().await,
             (_, error @ ClientError::Superseded) => {
                 self.needs_resume = true;
                 self.drop_session(&error.to_string());

@@ -1,6 +1,6 @@
 //! A channel's first step in this process.
 
-use lnquorum_protocol::{LiveHtlc, Operation, Phase};
+use lnquorum_protocol::{LiveHtlc, Phase};
 
 use super::{ChannelTask, Interruption};
 use crate::receipts::list_unrouted_htlcs;
@@ -18,12 +18,12 @@ impl ChannelTask {
             .as_ref()
             .is_some_and(|session| !session.is_usable);
         let is_due = self.is_warmed && !is_reconnecting && self.get_channel().phase == Phase::Ready;
-        if self.restored_sequence != Some(self.state.sequence)
-            || !(is_due || list_unrouted_htlcs(&self.state).any(LiveHtlc::is_routable))
-        {
+        if !(is_due || list_unrouted_htlcs(&self.state).any(LiveHtlc::is_routable)) {
             return Ok(false);
         }
-        let operation = Operation::RaiseTicketFloor(self.get_channel().tickets.floor);
+        let Some(operation) = self.node.client.plan_ownership_step(self.handle.slot) else {
+            return Ok(false);
+        };
         Box::pin(self.submit_step(vec![operation], None)).await?;
         Ok(true)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Txid;
+use lnquorum_client::ClientError;
 use lnquorum_onchain::OnChainError;
 use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
@@ -49,9 +50,9 @@ async fn store_force_close_request(
     node: &Node,
     handle: &ChannelHandle,
     is_requested: bool,
-) -> Result<(), OnChainError> {
+) -> Result<(), ClientError> {
     let update = |annotation: &mut Annotation| annotation.is_force_close_requested = is_requested;
-    Ok(Annotation::update(&node.client, handle.slot, update).await?)
+    Annotation::update(&node.client, handle.slot, update).await
 }
 
 /// Returns only a transaction that the ledger has.
@@ -129,7 +130,7 @@ pub(crate) async fn find_viable_close(
         return Ok((is_mutual && is_paid).then_some(txid));
     }
     // It may have confirmed in a block that the follower has not read.
-    (timeout(SYNC_TIMEOUT, node.follower.wait_until_synced()).await)
+    (timeout(SYNC_TIMEOUT, node.follower.wait_for_outpoints(&[outpoint])).await)
         .map_err(|_| OnChainError::Unavailable("the ledger view is stale".into()))?;
     let spend = node.follower.get_spend(&outpoint);
     Ok(spend.map(|spend| spend.transaction.compute_txid()))

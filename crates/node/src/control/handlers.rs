@@ -147,7 +147,12 @@ fn encode_answer(answer: impl Serialize) -> Result<Value, ControlError> {
 
 impl From<ClientError> for ControlError {
     fn from(error: ClientError) -> Self {
-        if error.is_retryable() {
+        if matches!(error, ClientError::Log(_)) {
+            // A record whose sync has failed can still be on the disk.
+            Self::Pending(format!(
+                "the restarted node may carry out the request: {error}"
+            ))
+        } else if error.is_retryable() {
             Self::Unavailable(error.to_string())
         } else {
             Self::Refused(error.to_string())

@@ -149,6 +149,31 @@ async fn allowance_for_a_received_payment_needs_a_funded_reserve() {
     fixture.ledger.fund(&[deposit]).await.unwrap();
     fixture.ledger.mine(1).await.unwrap();
     call_twice!(fixture, request_allowance, request).unwrap();
+
+    call_twice!(fixture, force_close, proto::ChannelRequest { slot }).unwrap();
+    let result = call_twice!(fixture, request_allowance, request);
+    assert_code(result, Code::FailedPrecondition);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offer_without_its_route_or_payment_gets_a_final_refusal() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let expiry = fixture.ledger.mine(0).await.unwrap() + 100;
+    for kind in [proto::backing::Kind::Forward, proto::backing::Kind::Payment] {
+        let offer = update::Kind::Add(proto::AddHtlc {
+            amount_msat: AMOUNT_MSAT,
+            payment_hash: vec![0; 32],
+            cltv_expiry: expiry,
+            backing: Some(proto::Backing {
+                kind: kind.into(),
+                source_slot: fixture.slot,
+                ..Default::default()
+            }),
+        });
+        let request = fixture.build_signing(vec![offer]).await;
+        let result = call_twice!(fixture, sign_counterparty_commitment, request);
+        assert_code(result, Code::FailedPrecondition);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -62,6 +62,8 @@ pub async fn run_update(
     fixture: &mut Fixture,
     request: proto::UpdateChannelRequest,
 ) -> (proto::Channel, u64) {
+    // The count excludes the step without effect that follows a restart.
+    fixture.get_channel().await;
     let sequence = fixture.read_state().await.sequence;
     let response = call_twice!(fixture, update_channel, request.clone()).unwrap();
     let state = fixture.read_state().await;
@@ -128,6 +130,11 @@ async fn receive_payment(witness_count: u8, expected_step_count: u64) {
         ..Default::default()
     };
     assert_eq!(run_update(&mut fixture, retransmission).await.1, 0);
+    assert_eq!(run_update(&mut fixture, request.clone()).await.1, 0);
+    let mut other = request.holder_commitment.clone().unwrap();
+    other.updates = wrap_updates(vec![build_addition(AMOUNT_MSAT, [8; 32]).1]);
+    let result = call_twice!(fixture, validate_holder_commitment, other);
+    assert_code(result, Code::FailedPrecondition);
 
     let last = build_exchange(&mut fixture, Default::default()).await;
     let (channel, step_count) = run_update(&mut fixture, last).await;
@@ -175,7 +182,10 @@ async fn refuse_each_part(witness_count: u8) {
         let signing = requests[index].counterparty_commitment.as_mut().unwrap();
         signing.updates = wrap_updates(vec![update]);
     }
-    let route = Some(proto::Route::default());
+    let route = Some(proto::Route {
+        slot: fixture.slot,
+        ..Default::default()
+    });
     let kind = Some(route_change::Kind::RouteHtlc(proto::RouteHtlc {
         htlc_id: 9,
         route,
@@ -266,6 +276,8 @@ async fn offer_that_only_the_devices_refuse_is_replaced_by_the_same_call() {
     assert_eq!(status.metadata().get("lnquorum-htlc-id").unwrap(), "1");
     let signing = request.counterparty_commitment.as_mut().unwrap();
     (signing.updates, signing.dropped_tickets) = (Vec::new(), vec![1]);
-    let (channel, _) = run_update(&mut fixture, request).await;
+    let (channel, _) = run_update(&mut fixture, request.clone()).await;
     assert_eq!(channel.htlcs.len(), 2);
+    fixture.restart_gateway(false).await;
+    assert_eq!(run_update(&mut fixture, request).await, (channel, 0));
 }

@@ -58,6 +58,33 @@ async fn empty_disk_suffices_to_retransmit_a_commitment() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restarted_gateway_takes_ownership_once_without_a_call() {
+    let mut fixture = Fixture::start_with_channel().await;
+    let before = fixture.read_state().await;
+    fixture.restart_gateway(false).await;
+    wait_until("the step without effect", async || {
+        (fixture.read_state().await.sequence > before.sequence).then_some(())
+    })
+    .await;
+    fixture.get_channel().await;
+    assert_eq!(fixture.read_state().await.sequence, before.sequence + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_gateway_takes_ownership_of_the_payment_slot() {
+    let mut fixture = Fixture::start().await;
+    let removal = proto::UpdatePaymentRequest {
+        payment_hash: vec![1; 32],
+        kind: Some(proto::update_payment_request::Kind::RemovePayment(true)),
+    };
+    call_twice!(fixture, update_payment, removal.clone()).unwrap();
+    fixture.restart_gateway(false).await;
+    call_twice!(fixture, update_payment, removal).unwrap();
+    fixture.slot = lnquorum_protocol::PAYMENT_SLOT;
+    assert_eq!(fixture.read_state().await.sequence, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn empty_disk_shows_each_phase_of_a_mutual_close() {
     let mut fixture = Fixture::start_with_channel().await;
     assert!(!fixture.get_channel().await.has_sent_shutdown);

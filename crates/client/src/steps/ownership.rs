@@ -1,0 +1,98 @@
+//! A slot's first step in this process.
+//!
+//! Until that step is certified, an uncertified step of an earlier process survives on an unreachable
+//! voter or in that process's log. A watchtower counts its deadlines, and a switch back certifies it.
+
+use std::time::Duration;
+
+use lnquorum_protocol::{Operation, Phase, Slot};
+
+use crate::client::flatten_task_result;
+use crate::error::{ClientError, Result};
+use crate::steps::driver::StepDriver;
+use crate::{Client, ResumedSlot, StepRequest};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Returns an operation without effect, unless this process has certified a new step of `slot`.
+    pub fn plan_ownership_step(&self, slot: Slot) -> Option<Operation> {
+        let entry = self.shared.slots.find_entry(slot)?;
+        let data = entry.data.lock();
+        let certified = data.certified.as_ref().filter(|_| !data.has_own_step)?;
+        Some(match &certified.state.channel {
+            Some(channel) => Operation::RaiseTicketFloor(channel.tickets.floor),
+            None => Operation::AttachChecks(Vec::new()),
+        })
+    }
+
+    /// [`Self::finish_steps`], and then the step of [`Self::plan_ownership_step`], which keeps a
+    /// current note. Afterwards no step of an earlier process can take effect, so call it before you
+    /// report that an update is refused or absent. A force-closing channel gets no such step.
+    pub async fn take_ownership(&self, slot: Slot) -> Result<ResumedSlot> {
+        loop {
+            let resumed = self.finish_steps(slot).await?;
+            if resumed.is_closing || self.plan_ownership_step(slot).is_none() {
+                return Ok(resumed);
+            }
+            self.check_proposing()?;
+            let driver = StepDriver::lock_slot(self, slot).await;
+            match flatten_task_result(self.spawn(|_| driver.run_ownership_step()).await) {
+                Ok(()) | Err(ClientError::Superseded) => {}
+                Err(ClientError::Closing) => return self.finish_steps(slot).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Calls [`Self::take_ownership`] in the background for each open channel of
+    /// [`Self::take_warmed_slots`]. The caller must then make that call before it reads a slot's state.
+    pub fn spawn_ownership_steps(&self) {
+        self.spawn(async |client| {
+            loop {
+                for slot in client.take_warmed_slots().await {
+                    client.spawn(|client| client.retry_ownership_step(slot));
+                }
+            }
+        });
+    }
+
+    async fn retry_ownership_step(self, slot: Slot) {
+        while self.has_open_channel(slot)
+            && let Err(error) = self.take_ownership(slot).await
+            && error.is_retryable()
+            && !self.is_fenced()
+        {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    fn has_open_channel(&self, slot: Slot) -> bool {
+        let (state, ledger) = (self.get_state(slot), &self.shared.options.ledger);
+        (state.as_ref().and_then(|state| state.channel.as_ref())).is_some_and(|channel| {
+            channel.phase == Phase::Ready
+                && !ledger.is_known_spent(&channel.parameters().funding_outpoint)
+        })
+    }
+}
+
+impl StepDriver {
+    async fn run_ownership_step(mut self) -> Result<()> {
+        self.finish_pending_steps().await?;
+        let Some(operation) = self.client.plan_ownership_step(self.slot) else {
+            return Ok(());
+        };
+        let note = {
+            let data = self.entry.data.lock();
+            let current = (data.certified.as_ref()).map(|certified| certified.certificate.header);
+            (data.note.clone()).filter(|(header, _)| Some(*header) == current)
+        };
+        let request = StepRequest {
+            slot: self.slot,
+            operations: vec![operation],
+            note: note.map(|(_, bytes)| bytes).unwrap_or_default(),
+            peer_nonce: None,
+        };
+        self.run_step(request).await.map(drop)
+    }
+}

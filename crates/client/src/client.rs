@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     pub point_fetcher: PointFetcher,
     pub allowances: Allowances,
     pub recent_table_steps: Mutex<RecentTableSteps>,
+    /// The earliest start of the next collection of reports, after one that saturated the links.
+    pub next_collection_at: Mutex<Option<Instant>>,
     pub watchtowers: Watchtowers,
     pub approvals: RwLock<Approvals>,
     pub log: Option<LogQueue>,
@@ -117,6 +119,7 @@ impl Client {
                 point_fetcher: PointFetcher::default(),
                 allowances: Allowances::default(),
                 recent_table_steps: Mutex::default(),
+                next_collection_at: Mutex::default(),
                 watchtowers: Watchtowers::default(),
                 approvals: RwLock::new(Approvals::new(&options.cluster)),
                 log: log.is_some().then_some(log_queue),

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::Client;
 use crate::error::{ClientError, Result};
-use crate::links::exchange::Exchange;
+use crate::links::exchange::{Exchange, QuorumRead};
 
 /// The requests for preimages that are in flight to each voter.
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
@@ -199,19 +199,17 @@ impl Client {
         voter_count: usize,
     ) -> Result<RecordedPreimages> {
         let request = Request::GetPreimages(states.iter().map(|state| state.slot).collect());
-        let mut exchange = Exchange::start(self, self.list_voters(), request);
-        let (deadline, mut reporter_count) = (self.compute_deadline(), 0);
+        let mut read = QuorumRead::start(self, request, voter_count);
         let mut recorded = RecordedPreimages::new();
         let mut report_counts = BTreeMap::<(Slot, HtlcPreimage), usize>::new();
         let mut cancellation_counts = BTreeMap::<(Slot, Option<u64>), usize>::new();
-        while reporter_count < voter_count {
-            let expected = "the preimages of a close quorum";
-            let (voter, response) = exchange.require_response(deadline, expected).await?;
+        let expected = "the preimages of a close quorum";
+        while let Some((voter, response)) = read.receive_response(expected).await? {
             let Response::Preimages(lists) = response else {
-                exchange.schedule_retry(voter);
+                read.exchange.schedule_retry(voter);
                 continue;
             };
-            reporter_count += 1;
+            read.add_reporter(voter);
             for (state, report) in states.iter().zip(lists) {
                 let preimages = report.preimages.into_iter().take(MAX_PREIMAGE_COUNT);
                 for item in state.get_channel()?.select_incoming_preimages(preimages) {
@@ -233,7 +231,7 @@ impl Client {
         for ((slot, item), report_count) in report_counts {
             if !cancellation_counts.contains_key(&(slot, item.htlc_id)) {
                 recorded.entry(slot).or_default().insert(item);
-                incomplete_slots.extend((report_count < reporter_count).then_some(slot));
+                incomplete_slots.extend((report_count < voter_count).then_some(slot));
             }
         }
         for slot in incomplete_slots {

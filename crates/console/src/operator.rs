@@ -4,19 +4,23 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
-    Act, Approval, Attested, CertifiedState, Cluster, REPORT_SLOT_COUNT, Report, ReportRequest,
-    Request, Response, Settings, Slot, VoterIndex, list_recorded_amendments,
+    Act, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES, REPORT_SLOT_COUNT, Report,
+    ReportRequest, Request, Response, Settings, Slot, VoterIndex, count_encoded_bytes,
+    list_recorded_amendments,
 };
 use lnquorum_setup::{
     CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile, VoterDirectory,
     get_unix_time_s,
 };
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::link::build_response_error;
+use crate::link::{REQUEST_TIMEOUT, build_response_error, compute_transfer_timeout};
 use crate::own_records::get_local_address;
 use crate::{AdminError, VoterConnection};
 
@@ -165,13 +169,25 @@ impl Operator {
         &self,
         required_count: usize,
     ) -> Result<Vec<Arc<Attested<Report>>>, AdminError> {
-        let results = join_all(
-            self.iter_voters()
-                .map(|voter| self.read_amendment_report(voter)),
-        )
-        .await;
+        let mut reads: FuturesUnordered<_> = (self.iter_voters())
+            .map(|voter| async move { (voter, self.read_amendment_report(voter).await) })
+            .collect();
+        let (mut results, deadline) = (BTreeMap::new(), Instant::now() + REQUEST_TIMEOUT);
+        loop {
+            // Only a report that is required may take longer than the request timeout.
+            let report_count = results
+                .values()
+                .filter(|result| Result::is_ok(result))
+                .count();
+            let next = tokio::select! {
+                next = reads.next() => next,
+                () = sleep_until(deadline), if report_count >= required_count => None,
+            };
+            let Some((voter, result)) = next else { break };
+            results.insert(voter, result);
+        }
         let (mut reports, mut failures) = (Vec::new(), String::new());
-        for (voter, result) in self.iter_voters().zip(results) {
+        for (voter, result) in results {
             match result {
                 Ok(report) => reports.push(report),
                 Err(error) => failures += &format!("\n  {}: {error}", self.get_name(voter)),
@@ -236,7 +252,9 @@ impl Operator {
         get_step_count: impl Fn(Slot) -> u64,
     ) -> Result<Vec<Arc<CertifiedState>>, AdminError> {
         let mut link = self.connect_voter(voter).await?;
-        let (mut states, mut next_slot) = (Vec::new(), Some::<Slot>(0));
+        let (mut states, mut next_slot, mut highest_slot) = (Vec::new(), Some::<Slot>(0), None);
+        // Only verified states extend it, so a voter cannot delay a recovery with endless pages.
+        let mut deadline = Instant::now() + REQUEST_TIMEOUT + compute_transfer_timeout(PAGE_BYTES);
         while let Some(first_slot) = next_slot {
             let slots = first_slot..first_slot.saturating_add(REPORT_SLOT_COUNT);
             // A certificate proves itself, so the report need not be fresh.
@@ -246,10 +264,13 @@ impl Operator {
                 first_slot,
                 step_counts: slots.map(&get_step_count).collect(),
             };
-            let Response::Report(report) = link.send_request(Request::GetReport(request)).await?
-            else {
+            let response =
+                timeout_at(deadline, link.send_request(Request::GetReport(request))).await;
+            let response = response.map_err(|error| AdminError::NoResponse(error.to_string()))?;
+            let Response::Report(report) = response? else {
                 return Err(build_response_error("Report"));
             };
+            let mut new_bytes = 0;
             for certified in report
                 .statement
                 .slots
@@ -260,9 +281,14 @@ impl Operator {
                     .verify(&self.cluster)
                     .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
                 if certified.state.sequence >= get_step_count(certified.state.slot) {
+                    if Some(certified.state.slot) > highest_slot {
+                        highest_slot = Some(certified.state.slot);
+                        new_bytes += count_encoded_bytes(&certified);
+                    }
                     states.push(certified);
                 }
             }
+            deadline += compute_transfer_timeout(new_bytes);
             next_slot = report.statement.next_slot.filter(|slot| *slot > first_slot);
         }
         Ok(states)

@@ -163,7 +163,16 @@ impl FrameSender {
 impl FrameReceiver {
     /// Waits for the next frame's payload. Cancel safe. An error closes the connection.
     pub async fn receive(&mut self) -> Result<Bytes, ReceiveError> {
-        let result = self.read_frame().await;
+        self.receive_with_progress(|_| {}).await
+    }
+
+    /// [`Self::receive`] that calls `report_progress` with the buffered byte count of an incomplete
+    /// frame before each wait for more of it. A whole heartbeat causes no call.
+    pub async fn receive_with_progress(
+        &mut self,
+        report_progress: impl FnMut(usize),
+    ) -> Result<Bytes, ReceiveError> {
+        let result = self.read_frame(report_progress).await;
         if result.is_err() {
             self.closed.cancel();
         }
@@ -176,7 +185,10 @@ impl FrameReceiver {
         self.silence.subscribe()
     }
 
-    async fn read_frame(&mut self) -> Result<Bytes, ReceiveError> {
+    async fn read_frame(
+        &mut self,
+        mut report_progress: impl FnMut(usize),
+    ) -> Result<Bytes, ReceiveError> {
         while !self.closed.is_cancelled() {
             match decode_frame(&mut self.buffer)? {
                 Some(heartbeat) if heartbeat.is_empty() => {}
@@ -186,7 +198,12 @@ impl FrameReceiver {
                     }
                     return Ok(payload);
                 }
-                None => self.fill_buffer().await?,
+                None => {
+                    if !self.buffer.is_empty() {
+                        report_progress(self.buffer.len());
+                    }
+                    self.fill_buffer().await?
+                }
             }
         }
         Err(ReceiveError::Closed)

@@ -118,7 +118,7 @@ impl Client {
             };
             // Unmarked before the state is read, so that a later step marks the slot again.
             self.lock_link(voter).lagging_slots.remove(&slot);
-            let response = self.call(voter, Request::Adopt(self.get_certified(slot)?));
+            let response = self.start_transfer(voter, Request::Adopt(self.get_certified(slot)?));
             matches!(response.await, Some(Response::Recorded)).then_some(slot)
         });
         let mut transfers = pin!(transfers.buffered(STARTING_WINDOW));
@@ -136,7 +136,7 @@ impl Client {
         let end = end.min(self.get_settings().limits.max_slot_count);
         stream::iter((0..end).step_by(REPORT_SLOT_COUNT as usize))
             .map(move |first_slot| {
-                let response = self.call(voter, Request::GetStepCounts { first_slot });
+                let response = self.start_transfer(voter, Request::GetStepCounts { first_slot });
                 async move { (first_slot, response.await) }
             })
             .buffered(STEP_COUNT_WINDOW)
@@ -174,7 +174,7 @@ impl Client {
                     .ok()?;
             }
             let request = match self
-                .call(voter, Request::GetReportRequest(reporter))
+                .start_transfer(voter, Request::GetReportRequest(reporter))
                 .await?
             {
                 Response::ReportRequest(None) => return Some(()),
@@ -187,7 +187,9 @@ impl Client {
                 _ => return None,
             };
             previous_slot = Some(request.first_slot);
-            let Response::Report(report) = self.call(reporter, Request::GetReport(request)).await?
+            let Response::Report(report) = self
+                .start_transfer(reporter, Request::GetReport(request))
+                .await?
             else {
                 return None;
             };
@@ -196,8 +198,9 @@ impl Client {
                 return None;
             }
             expected_slot = report.statement.next_slot;
-            if let Response::Refused(refusal) =
-                self.call(voter, Request::DeliverReport(report)).await?
+            if let Response::Refused(refusal) = self
+                .start_transfer(voter, Request::DeliverReport(report))
+                .await?
             {
                 tracing::debug!(voter, reporter, "a report was refused: {refusal}");
             }
@@ -219,7 +222,7 @@ impl Client {
                 self.send_state(&mut self.lock_link(voter), certified);
                 return None;
             }
-            let response = self.call(voter, Request::Adopt(certified));
+            let response = self.start_transfer(voter, Request::Adopt(certified));
             Some(async move { (slot, response.await) })
         });
         let calls = Vec::from_iter(calls);

@@ -12,7 +12,7 @@ use crate::Client;
 use crate::backoff::compute_backoff;
 use crate::error::{ClientError, Result};
 use crate::links::inbox::Inbox;
-use crate::links::link::Waiter;
+use crate::links::link::{MAX_TRANSFER_TIMEOUT_COUNT, Waiter};
 
 /// A request in flight to several voters. "Not yet" and link failures are retried inside.
 pub(crate) struct Exchange {
@@ -23,6 +23,62 @@ pub(crate) struct Exchange {
     retry_counts: [u32; VoterSet::CAPACITY as usize],
     retry_times: BTreeMap<VoterIndex, Instant>,
     last_missing: Option<Missing>,
+}
+
+/// An [`Exchange`] of transfers with all voters. Its deadline is extended while responses are
+/// arriving from enough voters to complete it.
+pub(crate) struct QuorumRead {
+    pub exchange: Exchange,
+    voter_count: usize,
+    reporters: VoterSet,
+    deadline: Instant,
+    timeout_count: u32,
+}
+
+impl QuorumRead {
+    /// Sends `request`, which needs valid responses of `voter_count` voters.
+    pub fn start(client: &Client, request: Request, voter_count: usize) -> Self {
+        Self {
+            exchange: Exchange::start(client, client.list_voters(), request),
+            voter_count,
+            reporters: VoterSet::EMPTY,
+            deadline: client.compute_deadline(),
+            timeout_count: 0,
+        }
+    }
+
+    /// Counts the response of `voter` as valid.
+    pub fn add_reporter(&mut self, voter: VoterIndex) {
+        self.reporters.insert(voter);
+    }
+
+    /// Returns the next response, or `None` once `voter_count` are valid. A timeout names what is
+    /// `expected`.
+    pub async fn receive_response(
+        &mut self,
+        expected: &str,
+    ) -> Result<Option<(VoterIndex, Response)>> {
+        while self.reporters.len() < self.voter_count {
+            let error = match self
+                .exchange
+                .require_response(self.deadline, expected)
+                .await
+            {
+                Ok(response) => return Ok(Some(response)),
+                Err(error) => error,
+            };
+            self.timeout_count += 1;
+            let client = &self.exchange.client;
+            if self.timeout_count == MAX_TRANSFER_TIMEOUT_COUNT
+                || client.count_advancing_voters(|voter| self.reporters.contains(voter))
+                    < self.voter_count
+            {
+                return Err(error);
+            }
+            self.deadline = client.compute_deadline();
+        }
+        Ok(None)
+    }
 }
 
 impl Exchange {
@@ -133,8 +189,11 @@ impl Exchange {
     /// Sends its request to a voter that the exchange did not start with.
     pub fn send(&self, voter: VoterIndex) {
         let request = self.requests[usize::from(voter)].clone();
-        self.client
-            .send(voter, request, Waiter::Exchange(voter, self.inbox.clone()));
+        self.client.send(
+            voter,
+            request,
+            Waiter::Exchange(voter, Arc::downgrade(&self.inbox)),
+        );
     }
 
     fn handle_missing(&mut self, voter: VoterIndex, missing: Missing) {

@@ -1,8 +1,13 @@
 //! The link to one voter: request ids, the table of unanswered requests, and what is known of it.
+//!
+//! A request expires after the request timeout. A transfer is a request whose size, or whose
+//! response's size, grows with the stored data. Its timeout excludes the time on the wire, so it
+//! completes on a link of any speed. Its voter can delay it without limit, so a caller either sets a
+//! deadline, or waits for it only in work that concerns that voter alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lnquorum_crypto::VoterSet;
@@ -31,6 +36,12 @@ const MAX_BATCH_LENGTH: usize = 256;
 /// How long after the start [`Client::request`] waits for the first connection.
 const CONNECTION_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
+/// How long after the last bytes of an incomplete frame a link counts as receiving.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The most request timeouts that a call with a deadline waits for a transfer.
+pub(crate) const MAX_TRANSFER_TIMEOUT_COUNT: u32 = 12;
+
 /// The transport's end of a connection to one voter.
 pub struct VoterLink {
     /// The requests to send, in order.
@@ -40,7 +51,14 @@ pub struct VoterLink {
 }
 
 /// Yields the requests for one connection.
-pub struct RequestReceiver(mpsc::UnboundedReceiver<(u64, Request)>);
+pub struct RequestReceiver {
+    client: Client,
+    voter: VoterIndex,
+    connection_id: u64,
+    /// All requests with lower ids are yielded or expired.
+    next_request_id: u64,
+    wakeups: mpsc::Receiver<()>,
+}
 
 /// Takes the responses of one connection.
 pub struct ResponseSender {
@@ -52,7 +70,9 @@ pub struct ResponseSender {
 /// Who waits for a response. A request that fails without a response yields `None`.
 pub(crate) enum Waiter {
     Call(oneshot::Sender<Option<Response>>),
-    Exchange(VoterIndex, Arc<Inbox>),
+    /// Like [`Self::Call`], for a transfer.
+    Transfer(oneshot::Sender<Option<Response>>),
+    Exchange(VoterIndex, Weak<Inbox>),
     /// Nobody: unless the voter records the slot's state, the slot is marked as lagging.
     Delivery(Slot),
     /// Like [`Self::Delivery`], for [`TableProgress::record_failure`] too.
@@ -75,11 +95,17 @@ pub(crate) struct Link {
 
 #[derive(Default)]
 pub(crate) struct LinkState {
-    /// The queue holds only requests that are in `calls`, or that expired there.
-    sender: Option<mpsc::UnboundedSender<(u64, Request)>>,
+    /// Wakes the connection's [`RequestReceiver`].
+    sender: Option<mpsc::Sender<()>>,
     pub connection_id: u64,
     next_request_id: u64,
     calls: BTreeMap<u64, Call>,
+    /// The highest id that the voter has answered, and when that request was queued.
+    last_answered: Option<(u64, Instant)>,
+    /// When bytes of an incomplete frame last arrived.
+    progressed_at: Option<Instant>,
+    /// The id of the last transfer of a whole allowance table.
+    table_request_id: Option<u64>,
     /// Since when requests are outstanding without any response.
     silent_since: Option<Instant>,
     /// Whether the transport receives nothing, not even heartbeats.
@@ -104,18 +130,66 @@ pub(crate) struct FaultRecord {
 }
 
 struct Call {
+    /// `None` once the transport has taken it. A call that expires before that is never sent.
+    request: Option<Request>,
     waiter: Waiter,
     sent_at: Instant,
+    is_transfer: bool,
+    /// A time by which the voter had received the request of a transfer.
+    delivered_at: Option<Instant>,
     /// See [`TableProgress::count_steps_after`].
     table_step_count: Option<u64>,
+}
+
+impl Call {
+    /// Tells whether the call has expired at `now`, and updates `delivered_at`.
+    ///
+    /// Both directions of a link keep their order. So the answer to a later id shows that the voter
+    /// has the request, and the answer to a request that was queued `timeout` after that shows that
+    /// the voter has queued no response within `timeout`.
+    fn check_expiry(
+        &mut self,
+        id: u64,
+        last_answered: Option<(u64, Instant)>,
+        now: Instant,
+        timeout: Duration,
+    ) -> bool {
+        let is_abandoned = match &self.waiter {
+            Waiter::Transfer(sender) => sender.is_closed(),
+            Waiter::Exchange(_, inbox) => inbox.strong_count() == 0,
+            _ => false,
+        };
+        if !self.is_transfer || is_abandoned {
+            return now - self.sent_at >= timeout;
+        }
+        last_answered.is_some_and(|(answered_id, sent_at)| {
+            answered_id > id && sent_at >= *self.delivered_at.get_or_insert(now) + timeout
+        })
+    }
 }
 
 impl RequestReceiver {
     /// Waits for the next batch of `(id, request)`. Returns `None` once the client has ended the
     /// connection. Cancel safe.
     pub async fn receive_batch(&mut self) -> Option<Vec<(u64, Request)>> {
-        let mut batch = Vec::new();
-        (self.0.recv_many(&mut batch, MAX_BATCH_LENGTH).await > 0).then_some(batch)
+        loop {
+            let batch = self.take_batch()?;
+            if let Some((last_id, _)) = batch.last() {
+                self.next_request_id = last_id + 1;
+                return Some(batch);
+            }
+            self.wakeups.recv().await?;
+        }
+    }
+
+    fn take_batch(&self) -> Option<Vec<(u64, Request)>> {
+        let mut link = self.client.lock_link(self.voter);
+        (link.connection_id == self.connection_id).then(|| {
+            (link.calls.range_mut(self.next_request_id..))
+                .filter_map(|(id, call)| Some((*id, call.request.take()?)))
+                .take(MAX_BATCH_LENGTH)
+                .collect()
+        })
     }
 }
 
@@ -128,6 +202,15 @@ impl ResponseSender {
             for (id, response) in responses {
                 link.handle_response(id, response, now);
             }
+        }
+    }
+
+    /// Reports that a part of a batch has arrived. Without this call, a read from a quorum fails
+    /// after the request timeout, even if its responses are still arriving.
+    pub fn report_progress(&self) {
+        let mut link = self.client.lock_link(self.voter);
+        if link.connection_id == self.connection_id {
+            link.progressed_at = Some(Instant::now());
         }
     }
 
@@ -202,6 +285,7 @@ impl LinkState {
         self.status = None;
         self.epoch.answered = None;
         self.silent_since = None;
+        self.progressed_at = None;
         self.is_transport_silent = false;
         self.latency = LatencyEstimator::default();
         self.nonces.clear();
@@ -210,12 +294,12 @@ impl LinkState {
         }
     }
 
-    /// Fails the requests that are older than `timeout`.
+    /// Fails the requests that have exceeded `timeout`.
     pub fn expire_requests(&mut self, now: Instant, timeout: Duration) {
-        while let Some(oldest) = self.calls.first_entry()
-            && now - oldest.get().sent_at >= timeout
-        {
-            let (id, call) = oldest.remove_entry();
+        let last_answered = self.last_answered;
+        let is_expired =
+            |id: &u64, call: &mut Call| call.check_expiry(*id, last_answered, now, timeout);
+        for (id, call) in Vec::from_iter(self.calls.extract_if(.., is_expired)) {
             self.latency.finish_request(id);
             self.wake(call.waiter, None);
         }
@@ -253,20 +337,42 @@ impl LinkState {
         }
         let id = self.next_request_id;
         let table_step_count = self.table_progress.count_steps_after(&request);
-        let sender = self
-            .sender
-            .as_ref()
-            .filter(|_| self.calls.len() < MAX_CALL_COUNT);
-        if sender.is_none_or(|sender| sender.send((id, request)).is_err()) {
+        let is_whole_table = matches!(
+            (&waiter, &request),
+            (Waiter::TableTransfer { .. }, Request::Adopt(_))
+        );
+        let is_transfer = is_whole_table
+            || matches!(
+                (&waiter, &request),
+                (Waiter::Transfer(_), _)
+                    | (
+                        Waiter::Exchange(..),
+                        Request::GetRecord(_) | Request::GetPreimages(_)
+                    )
+            );
+        // No caller limits the copies of the table that are in flight.
+        let is_full = self.calls.len() >= MAX_CALL_COUNT
+            || is_whole_table
+                && (self.table_request_id).is_some_and(|id| self.calls.contains_key(&id));
+        let Some(sender) = (self.sender.as_ref()).filter(|sender| !is_full && !sender.is_closed())
+        else {
             return self.wake(waiter, None);
+        };
+        // A full channel already holds a wakeup.
+        sender.try_send(()).ok();
+        if is_whole_table {
+            self.table_request_id = Some(id);
         }
         let sent_at = Instant::now();
         self.next_request_id += 1;
         self.calls.insert(
             id,
             Call {
+                request: Some(request),
                 waiter,
                 sent_at,
+                is_transfer,
+                delivered_at: None,
                 table_step_count,
             },
         );
@@ -280,6 +386,7 @@ impl LinkState {
         let Some(call) = self.calls.remove(&id) else {
             return;
         };
+        self.last_answered = self.last_answered.max(Some((id, call.sent_at)));
         self.silent_since = (!self.calls.is_empty()).then_some(now);
         let is_timed = self.latency.finish_request(id);
         if is_timed && matches!(response, Response::StepVote(_) | Response::Status(_)) {
@@ -303,8 +410,12 @@ impl LinkState {
     fn wake(&mut self, waiter: Waiter, response: Option<Response>) {
         // A receiver is gone once its quorum has responded.
         match waiter {
-            Waiter::Call(sender) => drop(sender.send(response)),
-            Waiter::Exchange(voter, inbox) => inbox.push_response(voter, response),
+            Waiter::Call(sender) | Waiter::Transfer(sender) => drop(sender.send(response)),
+            Waiter::Exchange(voter, inbox) => {
+                if let Some(inbox) = inbox.upgrade() {
+                    inbox.push_response(voter, response);
+                }
+            }
             Waiter::TableTransfer {
                 slot,
                 failure_count,
@@ -330,7 +441,7 @@ impl Client {
     ///
     /// If `voter` is not an index of the roster.
     pub fn connect_voter(&self, voter: VoterIndex) -> VoterLink {
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, wakeups) = mpsc::channel(1);
         let mut link = self.lock_link(voter);
         link.disconnect();
         link.sender = Some(sender);
@@ -339,7 +450,13 @@ impl Client {
         drop(link);
         self.spawn(|client| client.supervise_voter(voter, connection_id));
         VoterLink {
-            requests: RequestReceiver(receiver),
+            requests: RequestReceiver {
+                client: self.clone_for_task(),
+                voter,
+                connection_id,
+                next_request_id: 0,
+                wakeups,
+            },
             responses: ResponseSender {
                 client: self.clone_for_task(),
                 voter,
@@ -358,7 +475,14 @@ impl Client {
         {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-        let response = self.call(voter, request).await;
+        let response = match request {
+            Request::Adopt(_) => {
+                let timeout = self.shared.options.request_timeout * MAX_TRANSFER_TIMEOUT_COUNT;
+                let transfer = tokio::time::timeout(timeout, self.start_transfer(voter, request));
+                transfer.await.unwrap_or_default()
+            }
+            _ => self.call(voter, request).await,
+        };
         response.ok_or_else(|| {
             ClientError::from_unavailable(format_args!("voter {voter} does not respond"))
         })
@@ -377,6 +501,34 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.send(voter, request, Waiter::Call(sender));
         async { receiver.await.ok().flatten() }
+    }
+
+    /// [`Self::call`] for a transfer, which `voter` can delay without limit.
+    pub(crate) fn start_transfer(
+        &self,
+        voter: VoterIndex,
+        request: Request,
+    ) -> impl Future<Output = Option<Response>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(voter, request, Waiter::Transfer(sender));
+        async { receiver.await.ok().flatten() }
+    }
+
+    /// Tells whether `voter` has an unanswered transfer, and a frame is arriving from it.
+    pub(crate) fn is_transferring(&self, voter: VoterIndex) -> bool {
+        let link = self.lock_link(voter);
+        (link.progressed_at).is_some_and(|time| time.elapsed() < PROGRESS_TIMEOUT)
+            && link.calls.values().any(|call| call.is_transfer)
+    }
+
+    /// Counts the voters that satisfy `has_responded` or [`Self::is_transferring`].
+    pub(crate) fn count_advancing_voters(
+        &self,
+        has_responded: impl Fn(VoterIndex) -> bool,
+    ) -> usize {
+        (self.list_voters().iter())
+            .filter(|&voter| has_responded(voter) || self.is_transferring(voter))
+            .count()
     }
 
     /// Queues `request`, after the certified state of its slot if the voter may lack that.

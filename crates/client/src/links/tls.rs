@@ -8,7 +8,8 @@ use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Cluster, InvalidRequest, MAX_REPORT_BYTES, VoterIndex};
 use lnquorum_setup::CoordinatorDirectory;
 use lnquorum_transport::{
-    ConnectError, Connection, Endpoint, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES,
+    ConnectError, Connection, Endpoint, FrameReceiver, FrameSender, Limits, Listener,
+    MAX_FRAME_BYTES,
 };
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
@@ -96,7 +97,13 @@ impl Client {
             .voters()
             .iter()
             .map(|identity| identity.signing_key);
-        let endpoint = Endpoint::new(options.identity.ed25519_seed(), voter_keys);
+        // Further requests wait in their link, where they can expire.
+        let limits = Limits {
+            max_queued_bytes: TARGET_FRAME_BYTES,
+            ..Limits::default()
+        };
+        let endpoint =
+            Endpoint::new(options.identity.ed25519_seed(), voter_keys).with_limits(limits);
         let io_runtime = (has_log.then(IoRuntime::new).transpose()).map_err(|error| {
             ClientError::from_unavailable(format_args!("cannot start the I/O runtime: {error}"))
         })?;
@@ -287,7 +294,8 @@ async fn read_responses(mut receiver: FrameReceiver, responses: ResponseSender) 
     };
     let deliver_frames = async {
         loop {
-            match (receiver.receive().await).map(|frame| borsh::from_slice(&frame)) {
+            let frame = receiver.receive_with_progress(|_| responses.report_progress());
+            match frame.await.map(|frame| borsh::from_slice(&frame)) {
                 Ok(Ok(batch)) => responses.deliver_batch(batch),
                 Ok(Err(error)) => return format!("a frame does not decode: {error}"),
                 Err(error) => return error.to_string(),

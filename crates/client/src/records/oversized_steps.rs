@@ -51,7 +51,7 @@ impl Client {
     ) -> Option<Arc<SignedStep>> {
         let header = signed.step.header;
         let request = Request::GetPendingStep(Box::new(header));
-        let Response::PendingStep(whole) = self.call(voter, request).await? else {
+        let Response::PendingStep(whole) = self.start_transfer(voter, request).await? else {
             return None;
         };
         self.compute(usize::MAX, move |_| {

@@ -15,6 +15,7 @@ use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
     Act, Approval, Cluster, ConnectionEpoch, Context, Limits, Manifest, Proposal, Request,
     Response, Roster, Settings, Slot, SlotReport, StateSource, Voter, VoterKeys,
+    count_encoded_bytes,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -25,6 +26,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub const HEIGHT: u32 = 1000;
 pub const NOW_S: u64 = 1_800_000_000;
+
+/// Above a status and below a channel's state.
+const LARGE_BATCH_BYTES: usize = 2000;
 
 /// Replaces a voter's response; `None` withholds it.
 type Hook = Box<dyn Fn(&Request, Response) -> Option<Response> + Send>;
@@ -55,6 +59,8 @@ pub struct Host {
     /// Of the last connection.
     pub responses: Weak<ResponseSender>,
     pub round_trip: Duration,
+    /// How long a batch above [`LARGE_BATCH_BYTES`] occupies its direction of the link.
+    pub transfer_time_s: u64,
     pub hook: Option<Hook>,
     pub drops_requests: bool,
     pub drops_statement_copies: bool,
@@ -188,6 +194,7 @@ impl TestCluster {
                 connections: Vec::new(),
                 responses: Weak::new(),
                 round_trip: Duration::from_millis(10 + 5 * u64::from(voter)),
+                transfer_time_s: 0,
                 hook: None,
                 drops_requests: false,
                 drops_statement_copies: false,
@@ -357,9 +364,17 @@ impl TestCluster {
         let responses = Arc::new(responses);
         host.lock().responses = Arc::downgrade(&responses);
         let (delayed_sender, mut delayed) = mpsc::unbounded_channel();
+        let shaped_host = host.clone();
+        let get_transfer_time_s = move |byte_count| {
+            shaped_host.lock().transfer_time_s * u64::from(byte_count > LARGE_BATCH_BYTES)
+        };
+        let get_upload_time_s = get_transfer_time_s.clone();
         let serve = async move {
             let epoch = ConnectionEpoch::default();
             while let Some(batch) = requests.receive_batch().await {
+                for _ in 0..get_upload_time_s(count_encoded_bytes(&batch)) {
+                    sleep(Duration::from_secs(1)).await;
+                }
                 let mut host = host.lock();
                 let served = batch.into_iter().filter_map(|(id, request)| {
                     Some((id, host.serve_request(request, (sender, &epoch), &ledger)?))
@@ -373,6 +388,10 @@ impl TestCluster {
         let deliver = async move {
             while let Some((due_at, batch)) = delayed.recv().await {
                 sleep_until(due_at).await;
+                for _ in 0..get_transfer_time_s(count_encoded_bytes(&batch)) {
+                    responses.report_progress();
+                    sleep(Duration::from_secs(1)).await;
+                }
                 responses.deliver_batch(batch);
             }
         };

@@ -19,6 +19,7 @@ mod points;
 mod preimages;
 mod records;
 mod recovery;
+mod slow_links;
 mod standby;
 mod statements;
 mod updates;

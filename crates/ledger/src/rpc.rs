@@ -1,7 +1,7 @@
 //! JSON-RPC calls and batches over a transport.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     fmt,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::{
-    sync::{Semaphore, oneshot},
+    sync::{Semaphore, SemaphorePermit, oneshot},
     time::Instant,
 };
 
@@ -22,6 +22,8 @@ const MAX_BATCH_CALL_COUNT: usize = 1000;
 const MAX_COALESCED_CALL_COUNT: usize = 32;
 /// Below bitcoind's smallest default `rpcworkqueue`, 16.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 12;
+/// The requests of one method, so that a method that hangs leaves permits for the others.
+const MAX_METHOD_REQUEST_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// bitcoind's error codes.
@@ -92,13 +94,19 @@ pub struct RpcClient {
     /// The creation time of a deterministic client.
     virtual_epoch: Option<Instant>,
     request_permits: Arc<Semaphore>,
-    queued_calls: Arc<Mutex<VecDeque<QueuedCall>>>,
+    methods: Arc<Mutex<HashMap<String, Arc<MethodQueue>>>>,
     timeout: Duration,
+}
+
+/// The calls of one method. They share no request with those of another, which may hang.
+#[derive(Debug)]
+struct MethodQueue {
+    request_permits: Semaphore,
+    queued_calls: Mutex<VecDeque<QueuedCall>>,
 }
 
 #[derive(Debug)]
 struct QueuedCall {
-    method: &'static str,
     params: Value,
     reply: oneshot::Sender<Result<Response, RpcError>>,
 }
@@ -144,7 +152,7 @@ impl RpcClient {
             transport,
             virtual_epoch,
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
-            queued_calls: Arc::default(),
+            methods: Arc::default(),
             timeout: REQUEST_TIMEOUT,
         }
     }
@@ -184,25 +192,26 @@ impl RpcClient {
         params: Value,
     ) -> Result<T, RpcError> {
         let request = json!({"id": 0, "method": method, "params": params});
-        let _permit = self.request_permits.acquire().await;
+        let queue = self.get_queue(method);
+        let _permits = self.acquire_permits(&queue).await;
         self.post::<Response>(&request).await?.into_result()
     }
 
-    /// Like [`Self::call`], for a quick call with a small result. Calls that wait for a connection
-    /// share one batch request, so thousands of concurrent ones take few round trips.
+    /// Like [`Self::call`], for a quick call with a small result. Calls of `method` that wait for a
+    /// connection share one batch request, so thousands of concurrent ones take few round trips.
     pub(crate) async fn call_coalesced<T: DeserializeOwned>(
         &self,
         method: &'static str,
         params: Value,
     ) -> Result<T, RpcError> {
         let (reply, response) = oneshot::channel();
-        self.queued_calls.lock().push_back(QueuedCall {
-            method,
-            params,
-            reply,
-        });
+        let queue = self.get_queue(method);
+        queue
+            .queued_calls
+            .lock()
+            .push_back(QueuedCall { params, reply });
         // A task of its own, because the request may carry the calls of others.
-        tokio::spawn(self.clone().send_queued_calls());
+        tokio::spawn(self.clone().send_queued_calls(method, queue));
         response
             .await
             .map_err(|_| RpcError::Unreachable("the runtime is shutting down".into()))??
@@ -217,8 +226,9 @@ impl RpcClient {
         params: &[Value],
     ) -> Vec<Result<T, RpcError>> {
         let mut results = Vec::with_capacity(params.len());
+        let queue = self.get_queue(method);
         for chunk in params.chunks(MAX_BATCH_CALL_COUNT) {
-            let _permit = self.request_permits.acquire().await;
+            let _permits = self.acquire_permits(&queue).await;
             let responses = self
                 .post_batch(chunk.iter().map(|params| (method, params)).collect())
                 .await;
@@ -230,10 +240,34 @@ impl RpcClient {
         results
     }
 
-    async fn send_queued_calls(self) {
-        let _permit = self.request_permits.acquire().await;
+    fn get_queue(&self, method: &str) -> Arc<MethodQueue> {
+        let create_queue = || {
+            Arc::new(MethodQueue {
+                request_permits: Semaphore::new(MAX_METHOD_REQUEST_COUNT),
+                queued_calls: Mutex::default(),
+            })
+        };
+        let mut methods = self.methods.lock();
+        methods
+            .entry(method.to_owned())
+            .or_insert_with(create_queue)
+            .clone()
+    }
+
+    async fn acquire_permits<'a>(
+        &'a self,
+        queue: &'a MethodQueue,
+    ) -> [Option<SemaphorePermit<'a>>; 2] {
+        [
+            queue.request_permits.acquire().await.ok(),
+            self.request_permits.acquire().await.ok(),
+        ]
+    }
+
+    async fn send_queued_calls(self, method: &'static str, queue: Arc<MethodQueue>) {
+        let _permits = self.acquire_permits(&queue).await;
         let calls: Vec<_> = {
-            let mut queue = self.queued_calls.lock();
+            let mut queue = queue.queued_calls.lock();
             let call_count = queue.len().min(MAX_COALESCED_CALL_COUNT);
             queue.drain(..call_count).collect()
         };
@@ -241,12 +275,7 @@ impl RpcClient {
             return;
         }
         let result = self
-            .post_batch(
-                calls
-                    .iter()
-                    .map(|call| (call.method, &call.params))
-                    .collect(),
-            )
+            .post_batch(calls.iter().map(|call| (method, &call.params)).collect())
             .await;
         let responses: Vec<_> = match result {
             Ok(responses) => responses.into_iter().map(Ok).collect(),
@@ -285,5 +314,42 @@ impl RpcClient {
             .await
             .map_err(|_| RpcError::Unreachable(format!("no response in {:?}", self.timeout)))??;
         serde_json::from_slice(&response).map_err(RpcError::from_malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Never answers a request that contains `estimatesmartfee`.
+    #[derive(Debug)]
+    struct HangingTransport;
+
+    impl RpcTransport for HangingTransport {
+        fn exchange(&self, request: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, RpcError>> {
+            match String::from_utf8_lossy(&request).contains("estimatesmartfee") {
+                true => Box::pin(std::future::pending()),
+                // A request decodes as a response with its id and a null result.
+                false => Box::pin(std::future::ready(Ok(request))),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hanging_method_delays_no_other_method() {
+        let rpc = RpcClient::with_transport(Arc::new(HangingTransport));
+        for _ in 0..100 {
+            let rpc = rpc.clone();
+            tokio::spawn(async move { rpc.get_fee_estimate(1).await });
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let started_at = Instant::now();
+        rpc.call::<()>("getblockchaininfo", json!([]))
+            .await
+            .unwrap();
+        rpc.call_coalesced::<()>("sendrawtransaction", json!([]))
+            .await
+            .unwrap();
+        assert_eq!(started_at.elapsed(), Duration::ZERO);
     }
 }

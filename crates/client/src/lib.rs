@@ -24,6 +24,7 @@ mod drain;
 mod error;
 mod history;
 mod htlc_refusal;
+mod ledger_views;
 mod links;
 mod log;
 mod metrics;

@@ -65,7 +65,7 @@ impl ClientOptions {
 }
 
 /// A view that knows nothing.
-struct StaleLedger;
+pub(crate) struct StaleLedger;
 
 impl LedgerView for StaleLedger {
     fn get_height(&self) -> Option<u32> {

@@ -17,11 +17,15 @@ const MAX_TARGET_BLOCKS: u32 = 64;
 /// Later releases require a tenth of it.
 const INCREMENTAL_FEERATE: FeeRate = FeeRate::from_sat_per_kwu(250);
 const ESTIMATE_LIFETIME: Duration = Duration::from_millis(200);
+/// The devices poll their estimates every 2 s, so they follow a rise within this time.
+const DEVICE_ESTIMATE_DELAY: Duration = Duration::from_secs(5);
 
 /// Fee estimates, cached so that a bulk of claims makes few calls.
 pub(super) struct FeeEstimator {
     rpc: RpcClient,
     estimates: Mutex<HashMap<u32, (Instant, u32, FeeEstimate)>>,
+    /// Since when the devices' feerate has been below this process's at every claim.
+    diverged_at: Mutex<Option<Instant>>,
     pub attempts: FeeAttempts,
     pub bump_requests: BumpRequests,
 }
@@ -31,9 +35,25 @@ impl FeeEstimator {
         Self {
             rpc,
             estimates: Mutex::default(),
+            diverged_at: Mutex::default(),
             attempts: FeeAttempts::default(),
             bump_requests: BumpRequests::default(),
         }
+    }
+
+    /// Returns the feerate from which the node derives the devices' cap. During
+    /// [`DEVICE_ESTIMATE_DELAY`] a refused claim is better than one at an outdated `device_feerate`.
+    pub fn select_cap_feerate(
+        &self,
+        own_feerate: FeeRate,
+        device_feerate: Option<FeeRate>,
+    ) -> FeeRate {
+        let lower_feerate = device_feerate.filter(|feerate| *feerate < own_feerate);
+        let mut diverged_at = self.diverged_at.lock();
+        *diverged_at = lower_feerate.map(|_| diverged_at.unwrap_or_else(Instant::now));
+        lower_feerate
+            .filter(|_| diverged_at.is_some_and(|time| time.elapsed() >= DEVICE_ESTIMATE_DELAY))
+            .unwrap_or(own_feerate)
     }
 
     /// Returns the estimate for confirmation in at most half of the blocks until `deadline`.

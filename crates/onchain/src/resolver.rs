@@ -80,9 +80,6 @@ impl<'a> Pass<'a> {
         )
         .await;
         let follower = &self.scheduler.follower;
-        let height = follower
-            .get_height()
-            .ok_or_else(|| OnChainError::Unavailable("the ledger view is stale".into()))?;
         let (record, limits) = (self.get_record()?, self.scheduler.backend.get_limits());
         let funding_outpoint = record.state.get_channel()?.parameters().funding_outpoint;
         if let Some(SearchStage::Absent | SearchStage::Spent { .. }) =
@@ -92,6 +89,17 @@ impl<'a> Pass<'a> {
                 "the search for the spend of {funding_outpoint} is in progress"
             )));
         }
+        let Some(height) = follower.get_height() else {
+            // A watchtower finishes the close through its own ledger. Without `tip_error` the view is
+            // only starting, and may be about to show that the channel is closed.
+            if self.reason != CloseReason::FundingSpent
+                && !follower.is_known_spent(&funding_outpoint)
+                && follower.get_progress().tip_error.is_some()
+            {
+                self.sign_commitment().await?;
+            }
+            return Err(OnChainError::Unavailable("the ledger view is stale".into()));
+        };
         match follower.get_spend(&funding_outpoint) {
             Some(spend) => self.resolve_closing(record, &spend, &limits, height).await,
             None => {
@@ -173,15 +181,7 @@ impl<'a> Pass<'a> {
         {
             return Ok(txid);
         }
-        // The close request is also what tells a watchtower of the node's close.
-        let signed = match &self.cache.signed_commitment {
-            Some(signed) => signed,
-            None => {
-                let signed = self.scheduler.backend.force_close(self.slot).await?;
-                tracing::info!(slot = self.slot, txid = %signed.transaction.compute_txid(), reason = ?self.reason, "force closing");
-                self.cache.signed_commitment.insert(signed)
-            }
-        };
+        let signed = self.sign_commitment().await?;
         let point = signed.certificate.commitment.content.per_commitment_point;
         let anchor = broadcaster.find_anchor(&signed.transaction, Some(point));
         match (anchor.filter(|_| spends_anchors), spender) {
@@ -204,6 +204,19 @@ impl<'a> Pass<'a> {
             return Err(OnChainError::NotWorthFee { stake_sat });
         }
         Ok(txid)
+    }
+
+    /// Has our commitment signed, once. Its close request also tells the watchtowers of the close.
+    async fn sign_commitment(&mut self) -> Result<&SignedClose, OnChainError> {
+        let signed = match self.cache.signed_commitment.take() {
+            Some(signed) => signed,
+            None => {
+                let signed = self.scheduler.backend.force_close(self.slot).await?;
+                tracing::info!(slot = self.slot, txid = %signed.transaction.compute_txid(), reason = ?self.reason, "force closing");
+                signed
+            }
+        };
+        Ok(self.cache.signed_commitment.insert(signed))
     }
 
     async fn assess_close(

@@ -61,9 +61,7 @@ impl Client {
         let parent = Some((&*parent.state, header.state));
         let transition =
             Transition::compute(self.cluster(), &settings, header.slot, parent, operations)?;
-        self.with_validation_context(&settings, |validation_context| {
-            transition.check_links(validation_context)
-        })?;
+        self.check_links(&settings, &transition)?;
         Ok(transition)
     }
 

@@ -203,9 +203,7 @@ impl Client {
         {
             offer.verify(self.cluster(), &[])?;
         }
-        self.with_validation_context(&settings, |validation_context| {
-            transition.check_links(validation_context)
-        })?;
+        self.check_links(&settings, &transition)?;
         Ok(transition)
     }
 

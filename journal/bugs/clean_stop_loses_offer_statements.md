@@ -21,7 +21,8 @@ flushed the log before it stopped the tasks that sign. A node without the statem
 - The node copies all K statements to every voter, so that a failed, wiped or lying signer does not matter. No update waits for that.
 - `shut_down` stops the tasks first, and the log writer last.
 - Earlier releases stored no statement, so their pending commitments must be signed again after an upgrade. A voter marks exactly those commitments
-  when it loads them, and judges their dust as their format did: twice the limit, which was one for each direction, and for format 3 without the fee estimate.
+  when it loads them, and judges their dust as their format did: one total for each direction, and for format 3 without the fee estimate.
+  The first version [doubled the limit](upgrade_dust_limit.md).
   All other checks apply, so a check that turns false during an upgrade can still stall such a commitment.
 
 | Rejected | Why |

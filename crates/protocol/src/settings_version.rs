@@ -7,8 +7,10 @@
 
 use std::sync::Arc;
 
+use lnquorum_channel::Side;
+
+use crate::legacy::dust::check_dust_of_format;
 use crate::spend::{Purpose, SpendRequest};
-use crate::transition::check_dust_exposure;
 use crate::{
     Backing, Channel, Limits, LiveHtlc, Missing, OpeningParameters, Refusal, Rule, Settings,
     SlotState, ValidationContext, Violation,
@@ -18,6 +20,7 @@ use crate::{
 pub(crate) fn check_settings_versions(
     state: &SlotState,
     validation_context: &ValidationContext,
+    earlier_format: Option<u8>,
     get_settings: impl Fn(u32) -> Result<Arc<Settings>, Missing>,
 ) -> Result<(), Refusal> {
     let (channel, current) = (state.get_channel()?, validation_context.settings);
@@ -53,7 +56,13 @@ pub(crate) fn check_settings_versions(
             let mut routed = incoming_state.list_routes().map(|(live, _)| live);
             if routed.any(|live| live.htlc.id == source.htlc_id && incoming.is_dust(live)) {
                 require_current(
-                    check_dust_exposure(source.slot, incoming, &current.limits, |_| false),
+                    check_dust_of_format(
+                        earlier_format,
+                        source.slot,
+                        incoming,
+                        Side::Remote,
+                        &current.limits,
+                    ),
                     current,
                 )?;
             }

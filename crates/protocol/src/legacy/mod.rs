@@ -1,5 +1,6 @@
 //! The rules of earlier releases, and their encodings, whose bytes certificates and approvals sign.
 
 pub(crate) mod allowance_table;
+pub(crate) mod dust;
 pub(crate) mod limits;
 pub(crate) mod rule_set;

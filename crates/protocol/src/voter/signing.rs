@@ -1,7 +1,5 @@
 //! A device's shares for transactions that it has built and checked itself.
 
-use std::borrow::Cow;
-
 use lnquorum_channel::Side;
 use lnquorum_crypto::{PublicNonce, SecretNonce, SignatureShare, SignatureTemplate, SigningJob};
 use rayon::prelude::*;
@@ -13,7 +11,7 @@ use crate::sign_checks::run_sign_checks_at;
 use crate::spend::Purpose;
 use crate::{
     Charge, InvalidRequest, Missing, OfferStatement, Refusal, Response, SigningPlan, SigningTarget,
-    SlotState, StateSource, ValidationContext,
+    SlotState, StateSource,
 };
 
 /// Jobs that are worth a task of their own.
@@ -152,23 +150,10 @@ impl Voter {
             statement.and_then(|statement| records.find_earlier_format(&statement));
         drop(records);
         self.with_validation_context(context, |validation_context| {
-            // Formats 1 to 4 stored no statement, so their pending commitments keep their dust rules:
-            // one limit for each direction, and before format 4 none that depends on the feerate.
-            let mut settings = Cow::Borrowed(validation_context.settings);
-            if earlier_format.is_some() {
-                let limit_sat = &mut settings.to_mut().limits.max_dust_exposure_sat;
-                *limit_sat = limit_sat.saturating_mul(2);
-            }
-            let fee_estimate = (validation_context.ledger.get_fee_estimate())
-                .filter(|_| earlier_format.is_none_or(|format| format == 4));
-            let validation_context = &ValidationContext {
-                settings: &settings,
-                ..*validation_context
-            };
-            run_sign_checks_at(state, validation_context, fee_estimate, |live| {
+            run_sign_checks_at(state, validation_context, earlier_format, |live| {
                 self.check_daily_limit(state.slot, live, validation_context)
             })?;
-            check_settings_versions(state, validation_context, |version| {
+            check_settings_versions(state, validation_context, earlier_format, |version| {
                 self.records.lock().administration.get_settings(version)
             })
         })?;

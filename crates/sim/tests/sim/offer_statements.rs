@@ -205,19 +205,28 @@ fn voters_return_and_record_no_statement_on_an_unchecked_commitment() {
     }
 }
 
+/// Restarts every voter as if `format` had written its records.
+pub fn reboot_from_format(cluster: &InProcessCluster, node: &mut Coordinator, format: u8) {
+    for host in cluster.hosts.iter() {
+        let mut host = host.lock();
+        (host.disk.records.values_mut()).for_each(|value| value[0] = format);
+        host.reboot();
+    }
+    node.relay_reports();
+}
+
 /// Format 3 did not bound the forwards that are not worth claiming.
 #[test]
 fn pending_commitment_keeps_the_sign_checks_of_its_format() {
     for format in 3..=5 {
-        let cluster = start_cluster();
+        let limits = Limits {
+            max_dust_exposure_sat: AMOUNT_MSAT / 1000 - 1,
+            ..build_test_limits()
+        };
+        let cluster = InProcessCluster::start(ClusterKeys::generate((3, 5, 2), limits, 1).unwrap());
         let node = &mut cluster.connect_node();
         let mut channel = offer_forward(&cluster, node);
-        for host in cluster.hosts.iter() {
-            let mut host = host.lock();
-            (host.disk.records.values_mut()).for_each(|value| value[0] = format);
-            host.reboot();
-        }
-        node.relay_reports();
+        reboot_from_format(&cluster, node, format);
         (node.submit(2, vec![Operation::RaiseTicketFloor(0)])).unwrap();
         cluster.hosts.iter().for_each(|host| host.lock().reboot());
         node.relay_reports();

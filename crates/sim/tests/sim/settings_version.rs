@@ -14,7 +14,7 @@ use lnquorum_testkit::script::{
 };
 
 use crate::life_cycle::open_channel;
-use crate::offer_statements::start_cluster;
+use crate::offer_statements::{reboot_from_format, start_cluster};
 
 const AMOUNT_MSAT: u64 = 1_000_000_000;
 /// Has an output only in the outgoing channel.
@@ -99,6 +99,48 @@ fn forward_is_signed_only_if_both_channels_name_the_tightened_limits() {
 fn later_step_does_not_validate_a_route_of_an_older_version() {
     let error = forward_payment(forbid_dust, DUST_MSAT, [0, 1, 1]).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::SettingsVersion));
+}
+
+/// The amendment only builds the state: no current vote allows the whole limit in each direction.
+#[test]
+fn pending_commitment_of_format_4_keeps_the_dust_limit_for_each_direction() {
+    const TRIMMED_MSAT: u64 = 300_000;
+    for format in [4, 5] {
+        let cluster = start_cluster();
+        let node = &mut cluster.connect_node();
+        let mut terms = ChannelOptions::default();
+        terms.config.htlc_minimum_msat = 1_000;
+        let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+        let outgoing = ScriptedChannel::open(node, 2, terms, fund).unwrap();
+        let mut channels = [open_channel(&cluster, node, 1), outgoing];
+        for (slot, channel) in (1..).zip(&mut channels) {
+            (channel.receive_updates(node, vec![build_add(0, TRIMMED_MSAT, 400, ())])).unwrap();
+            let route = Route {
+                slot: 3 - slot,
+                ticket: 0,
+                amount_msat: TRIMMED_MSAT,
+                cltv_expiry: 300,
+            };
+            (node.submit(slot, vec![Operation::RouteHtlc { htlc_id: 0, route }])).unwrap();
+        }
+        let [_, current_settings] = amend_limits(&cluster, node, |limits| {
+            limits.max_dust_exposure_sat = TRIMMED_MSAT / 1000
+        });
+        let backing = Backing::Forward(Source {
+            slot: 1,
+            htlc_id: 0,
+        });
+        let offer = vec![build_add(0, TRIMMED_MSAT, 300, (0, backing))];
+        channels[1].send_updates(node, offer).unwrap_err();
+        node.settings = current_settings;
+        for slot in [1, 2] {
+            (node.submit(slot, vec![Operation::RaiseTicketFloor(0)])).unwrap();
+        }
+        reboot_from_format(&cluster, node, format);
+        let refusal = channels[1].send_signatures(node).err();
+        let expected = (format == 5).then_some(Some(Rule::DustExposure));
+        assert_eq!(refusal.map(|error| error.get_rule()), expected);
+    }
 }
 
 #[test]

@@ -116,6 +116,22 @@ impl Client {
         Ok(recorded_count)
     }
 
+    /// Adopts the amendments of a frozen device even if they have expired, and returns the settings of
+    /// the last. Only a recovery may call it, because it trusts each of its devices.
+    pub fn adopt_device_amendments(
+        &self,
+        amendments: &[Arc<Approval>],
+    ) -> Result<Option<Settings>> {
+        let mut latest = None;
+        for approval in amendments {
+            if let Act::Amend(settings) = approval.verify_with_any_roster(self.cluster())? {
+                self.apply_approval(approval);
+                latest = Some(settings);
+            }
+        }
+        Ok(latest.cloned())
+    }
+
     /// Applies the amendments that `voter` sent: one that has expired or is of an earlier roster only
     /// if K voters have recorded it. Returns whether all are valid.
     pub(crate) async fn apply_amendments(

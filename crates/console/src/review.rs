@@ -5,8 +5,8 @@ use std::fmt;
 use bitcoin::OutPoint;
 use lnquorum_ledger::RpcClient;
 use lnquorum_protocol::{
-    Channel, LocalCommitment, OWN_RECORD_SLOT_COUNT, OwnRecord, RecoveryPlan, Request, Response,
-    Slot,
+    Channel, CommitmentId, LocalCommitment, OWN_RECORD_SLOT_COUNT, OwnRecord, RecoveryPlan,
+    Request, Response, Slot,
 };
 use lnquorum_setup::VoterDirectory;
 
@@ -29,6 +29,8 @@ pub struct PlanReview {
     pub omitted_slots: Vec<Slot>,
     /// Whether the device has lost its state. Any commitment may then be revoked.
     pub has_lost_state: bool,
+    /// The planned versions that the device signs only after [`Self::bind_versions`].
+    pub unbound_versions: Vec<CommitmentId>,
 }
 
 /// Fails unless the device of `directory` is frozen, holds every commitment of `plan`, and has revoked
@@ -86,6 +88,18 @@ pub async fn has_unspent_output(
 }
 
 impl PlanReview {
+    /// Permanently binds the device to `unbound_versions`. It must succeed before the console signs
+    /// the plan, or two approved plans could sign two versions with one nonce.
+    pub async fn bind_versions(&self, directory: &VoterDirectory) -> Result<(), AdminError> {
+        let mut link = connect_own_daemon(directory).await?;
+        for &id in &self.unbound_versions {
+            if link.send_request(Request::BindRecoveryVersion(id)).await? != Response::Recorded {
+                return Err(build_response_error("Recorded"));
+            }
+        }
+        Ok(())
+    }
+
     async fn add_record(
         &mut self,
         directory: &VoterDirectory,
@@ -108,6 +122,12 @@ impl PlanReview {
         let revoked_count = record.votes.count_revoked().max(state.revoked_count);
         let mut held = (record.votes.find_recovery_commitment(state, id.number))
             .filter(|held| held.compute_id() == id);
+        if held.is_none()
+            && let Some(proposed) = record.votes.find_recovery_version(id)
+        {
+            held = Some(proposed.version.commitment.clone());
+            self.unbound_versions.push(id);
+        }
         // After a split vote a quorum can have closed with it, and its HTLC transactions need the plan.
         if let Some(local) = held
             .as_ref()
@@ -155,7 +175,7 @@ impl fmt::Display for PlanReview {
         if !self.omitted_slots.is_empty() {
             write!(
                 formatter,
-                "\nThe plan leaves out slots {:?}, which should be closed already.",
+                "\nThe plan leaves out slots {:?}, which are closed already, or which only their peers can close.",
                 self.omitted_slots
             )?;
         }

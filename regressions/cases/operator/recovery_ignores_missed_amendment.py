@@ -20,9 +20,7 @@ from rotation_harness import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"is_closed=False"
-
-FORWARD_SAT, LIFETIME_S, EXPIRY_BLOCKS, EXPIRY_GAP_BLOCKS = 300_000, 6, 60, 50
+FORWARD_SAT, LIFETIME_S, EXPIRY_BLOCKS, EXPIRY_GAP_BLOCKS = 300_000, 15, 60, 50
 DEVICE_INDEXES = (0, 1, 2)
 
 
@@ -35,9 +33,10 @@ def check_recovery(cluster, is_control):
     if not is_control:
         cluster.stop_process("device0")
     file_name = cluster.approve_act(f"--expires-in-s {LIFETIME_S} limits max_bump_feerate_per_kw=12500", (2, 3, 4))
+    expiry_time_s = time.monotonic() + LIFETIME_S + 1
     cluster.check_command(f"approval submit --dir operator {file_name}")
     cluster.stop_process("device0")
-    time.sleep(LIFETIME_S + 1)
+    time.sleep(max(0, expiry_time_s - time.monotonic()))
 
     payment_id = peers.hold_forward(incoming, outgoing, FORWARD_SAT, cluster.get_height() + EXPIRY_BLOCKS)
     peers.set_offline(0)
@@ -54,7 +53,7 @@ def check_recovery(cluster, is_control):
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
-    time.sleep(3)
+    require_true(wait_until(lambda: "force closing" in cluster.read_log("sweep"), 60), "`sweep` closes no channel")
     cluster.mine_blocks(EXPIRY_BLOCKS + EXPIRY_GAP_BLOCKS, 1, 0.15)
     is_closed = peers.is_funding_spent(incoming)
     print_log("the log of `sweep` ends with:\n" + cluster.read_log("sweep")[-900:])
@@ -68,7 +67,7 @@ def check_recovery(cluster, is_control):
         cluster.mine_blocks(1)
         peers.send_action(incoming, b"\x05")
     cluster.call_ledger("simsetbehavior", {})
-    require_true(mine_until_exit(cluster, "sweep", 400, 0.05) == 0, "`recover sweep` did not succeed")
+    require_true(mine_until_exit(cluster, "sweep", 2000, 0.05) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat - cluster.get_balance(DESTINATION)
     return (
         is_closed and missing_sat < FORWARD_SAT,

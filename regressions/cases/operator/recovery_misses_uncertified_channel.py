@@ -23,8 +23,6 @@ from rotation_harness import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got: 90\d{4} sat are missing"
-
 DELAY_S, PUSH_SAT, MAX_FEE_SAT = 0.3, 900_000, 10_000
 DEVICE_INDEXES = (0, 1, 2)
 
@@ -59,23 +57,23 @@ def check_recovery(cluster, is_control):
     for index in DEVICE_INDEXES:
         cluster.start_voter(f"device{index}")
     freeze_devices(cluster, DEVICE_INDEXES)
-    run_logged(cluster, "recover status --dir rescue")
+    is_listed = peers.outpoints[channel][0] in run_logged(cluster, "recover status --dir rescue")[1]
     peers.send_action(channel, bytes([4, 0]))
     require_true(
         wait_until(lambda: cluster.mine_blocks(1) or peers.is_funding_spent(channel), 20, 0.5), "the peer did not close"
     )
     cluster.mine_blocks(6)
-    cluster.start_process("wait", "recover wait --dir rescue --slot-count 100")
+    cluster.start_process("wait", "recover wait --dir rescue")
     print_log("`recover wait` exits with", mine_until_exit(cluster, "wait", 100), cluster.read_last_line("wait"))
     cluster.stop_process("wait")
     approve_plan(cluster, DEVICE_INDEXES)
-    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-    require_true(mine_until_exit(cluster, "sweep", 300) == 0, "`recover sweep` did not succeed")
+    cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal")
+    require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + PUSH_SAT - cluster.get_balance(DESTINATION)
     return (
-        missing_sat <= MAX_FEE_SAT,
+        is_listed and missing_sat <= MAX_FEE_SAT,
         f"the destination gets our {PUSH_SAT} sat of the channel that the peer closed",
-        f"{missing_sat} sat are missing, with fees; `sweep` printed: {cluster.read_last_line('sweep')}",
+        f"{is_listed=}; {missing_sat} sat are missing, with fees; `sweep` printed: {cluster.read_last_line('sweep')}",
     )
 
 

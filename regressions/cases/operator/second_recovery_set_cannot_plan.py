@@ -15,13 +15,12 @@ from operator_harness import (
 )
 from rotation_harness import (
     DESTINATION,
+    HOLD,
     Peers,
     require_true,
     run_scenario,
     wait_until,
 )
-
-EXPECTED_FAILURE = r"failed for 4 of the 4 sets"
 
 DELAY_S, CHANNEL_BALANCES_SAT, MAX_FEE_SAT = 0.3, 1_000_000, 10_000
 
@@ -42,7 +41,7 @@ def check_recovery(cluster, is_control):
     for name in ["device0", "device1"]:
         cluster.stop_process(name)
     time.sleep(3)
-    payment_id = peers.send_forward(*channels)
+    payment_id = peers.send_forward(*channels, resolution=HOLD, expiry_height=cluster.get_height() + 60)
     require_true(wait_until(lambda: peers.changes[payment_id], 30, 0.001), "the HTLC was not added")
     time.sleep(DELAY_S / 2)
     for name in ["device2", "node", "watchtower", *cluster.voters]:
@@ -72,7 +71,7 @@ def check_recovery(cluster, is_control):
         for index in devices:
             cluster.check_command(f"approval approve --dir device{index} --yes plan.proposal")
         cluster.start_process("sweep", f"recover sweep --dir {directory} --plan plan.proposal")
-        require_true(mine_until_exit(cluster, "sweep", 300) == 0, "`recover sweep` did not succeed")
+        require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
         break
     paid_sat = cluster.get_balance(DESTINATION)
     return (

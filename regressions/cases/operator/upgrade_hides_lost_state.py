@@ -26,8 +26,6 @@ from rotation_harness import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got: 100\d{4} sat are missing"
-
 IS_UPGRADE = "--upgrade" in sys.argv
 DEVICE_INDEXES = (0, 1, 2)
 DEVICES = [f"device{index}" for index in DEVICE_INDEXES]
@@ -73,7 +71,7 @@ def check_recovery(cluster, is_control):
     freeze_devices(cluster, DEVICE_INDEXES)
     approve_plan(cluster, DEVICE_INDEXES)
     cluster.start_process("sweep", "recover sweep --dir rescue --plan plan.proposal --slot-count 100")
-    require_true(mine_until_exit(cluster, "sweep", 300) == 0, "`recover sweep` did not succeed")
+    require_true(mine_until_exit(cluster, "sweep", 2000) == 0, "`recover sweep` did not succeed")
     missing_sat = initial_sat + CHANNEL_BALANCES_SAT - cluster.get_balance(DESTINATION)
     return (
         missing_sat <= MAX_FEE_SAT,

@@ -12,8 +12,11 @@ use lnquorum_protocol::{
     CloseAuthority, CloseCertificate, Cluster, Limits, LocalCommitment, Slot, VoterIndex,
 };
 
+use super::DeviceLimits;
+
 pub(super) struct RecoveryBackend {
     pub client: Client,
+    pub limits: DeviceLimits,
     /// The commitments of the approved plan, in slot order.
     pub commitments: Vec<LocalCommitment>,
 }
@@ -42,7 +45,7 @@ impl Backend for RecoveryBackend {
     }
 
     fn get_limits(&self) -> Limits {
-        self.client.get_limits()
+        self.limits.get_limits()
     }
 
     async fn sign_spend(&self, request: SpendRequest) -> Result<Transaction, OnChainError> {

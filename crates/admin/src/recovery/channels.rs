@@ -1,18 +1,21 @@
 //! The channels as the frozen devices and the ledger show them, and the plan that follows.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
+use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_client::SlotRecord;
 use lnquorum_console::has_unspent_output;
 use lnquorum_ledger::{LedgerView, RpcError, SearchStage};
 use lnquorum_protocol::{
-    BallotProposal, Channel, LocalCommitment, RecoveryPlan, Request, Slot, SlotState,
+    BallotProposal, Channel, CommitmentId, LocalCommitment, RecoveryPlan, Refusal, Request,
+    Response, Slot, SlotState,
 };
 use serde::Serialize;
 
-use super::Recovery;
+use super::{CONCURRENT_ADOPTION_COUNT, Recovery, convert_client_error};
 use crate::AdminError;
 
 /// The commitments above which a plan takes only funded channels. A hostile node can open any number
@@ -58,19 +61,25 @@ pub struct ChannelOverview {
 impl Recovery {
     /// Lists every channel, in slot order.
     pub fn list_channels(&self) -> Vec<ChannelOverview> {
-        let overviews = self
-            .iter_channels()
-            .map(|(state, channel)| ChannelOverview {
+        let openings = (self.funded_openings.iter())
+            .filter_map(|state| Some((&**state, state.channel.as_ref()?)));
+        let channels = (self.iter_channels())
+            .map(|(state, channel)| (state, channel, state.get_next_local_number().checked_sub(1)));
+        let overviews = channels
+            .chain(openings.map(|(state, channel)| (state, channel, None)))
+            .map(|(state, channel, commitment_number)| ChannelOverview {
                 slot: state.slot,
                 peer_id: channel.setup.peer_id,
                 funding_outpoint: channel.parameters().funding_outpoint,
                 funding_status: self.get_funding_status(state.slot, channel),
-                commitment_number: state.get_next_local_number().checked_sub(1),
+                commitment_number,
                 balance_sat: channel.local_balance_msat / 1000,
                 htlc_count: channel.htlcs.len(),
                 nearest_htlc_expiry: channel.htlcs.iter().map(|live| live.htlc.cltv_expiry).min(),
             });
-        overviews.collect()
+        let mut overviews = Vec::from_iter(overviews);
+        overviews.sort_by_key(|overview| overview.slot);
+        overviews
     }
 
     /// Returns the ledger's height, unless the view is stale.
@@ -79,30 +88,81 @@ impl Recovery {
     }
 
     /// Returns the plan that pays `destination`, and gives the devices the states that it names.
+    /// It binds no device, and omits a channel of which no version is admitted by all of them.
     pub async fn build_plan(&self, destination: ScriptBuf) -> Result<RecoveryPlan, AdminError> {
         self.catch_up_devices().await?;
-        let (mut commitments, mut choices) = (Vec::new(), Vec::new());
         let candidates = self.records.iter().filter_map(|record| {
             let channel = record.certified.as_ref()?.state.channel.as_ref()?;
             let status = self.get_funding_status(record.slot, channel);
-            Some((status, (status, channel, self.select_commitment(record)?)))
+            let versions = self.select_commitments(record, channel);
+            (!versions.is_empty()).then_some((status, (record, channel, versions)))
         });
-        for (status, channel, (commitment, proposal)) in limit_channels(candidates.collect()) {
-            if status == FundingStatus::Spent && self.is_settled(channel, &commitment).await {
-                continue;
-            }
-            commitments.push(commitment.compute_id());
-            choices
-                .extend(proposal.map(|proposal| Request::AdoptRecoveryVersion(Arc::new(proposal))));
-        }
-        for device in self.devices.iter() {
-            self.send_records(device, choices.clone()).await?;
-        }
+        let commitments: Vec<_> = stream::iter(limit_channels(candidates.collect()))
+            .map(|(record, channel, versions)| self.propose_versions(record, channel, versions))
+            .buffered(CONCURRENT_ADOPTION_COUNT)
+            .try_collect()
+            .await?;
         Ok(RecoveryPlan {
             devices: self.devices,
             destination,
-            commitments,
+            commitments: commitments.into_iter().flatten().collect(),
         })
+    }
+
+    /// Returns the first of `versions` that every device admits, unless the channel is settled.
+    async fn propose_versions(
+        &self,
+        record: &SlotRecord,
+        channel: &Channel,
+        versions: Vec<PlannedCommitment>,
+    ) -> Result<Option<CommitmentId>, AdminError> {
+        for (index, (commitment, proposal)) in versions.into_iter().enumerate() {
+            if self.get_funding_status(record.slot, channel) == FundingStatus::Spent
+                && self.is_settled(channel, &commitment).await
+            {
+                return Ok(None);
+            }
+            let is_admitted = match (proposal, record.certified.clone()) {
+                (Some(proposal), _) => self.send_proposal(proposal).await?,
+                (None, _) if index == 0 => true,
+                // A device may be locked on, or bound to, the version that another has refused.
+                (None, Some(certified))
+                    if commitment.content.number + 1 == certified.state.get_next_local_number() =>
+                {
+                    let hold = None;
+                    self.send_proposal(BallotProposal::Fresh { certified, hold })
+                        .await?
+                }
+                (None, _) => false,
+            };
+            if is_admitted {
+                return Ok(Some(commitment.compute_id()));
+            }
+        }
+        tracing::warn!(
+            slot = record.slot,
+            "the plan omits this channel: an earlier approval has bound a device to a version that another refuses; use other devices, or ask the peer to close"
+        );
+        Ok(None)
+    }
+
+    /// Returns whether every device has stored the version of `proposal`.
+    async fn send_proposal(&self, proposal: BallotProposal) -> Result<bool, AdminError> {
+        let request = Request::AdoptRecoveryVersion(Arc::new(proposal));
+        for device in self.devices.iter() {
+            let response = self.client.request(device, request.clone()).await;
+            match response.map_err(convert_client_error)? {
+                Response::Recorded => {}
+                Response::Refused(Refusal::Conflict) => return Ok(false),
+                Response::Refused(refusal) => {
+                    return Err(AdminError::Unavailable(format!(
+                        "device{device} refused a proposed version: {refusal}"
+                    )));
+                }
+                _ => return Err(crate::build_response_error("Recorded")),
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn iter_channels(&self) -> impl Iterator<Item = (&SlotState, &Channel)> {
@@ -173,7 +233,7 @@ impl Recovery {
         let spend = self
             .follower
             .get_spend(&channel.parameters().funding_outpoint);
-        let final_depth = self.client.get_settings().limits.confirmation_depth;
+        let final_depth = self.limits.get_limits().confirmation_depth;
         spend.is_some_and(|spend| spend.depth >= final_depth)
             && matches!(
                 has_unspent_output(self.follower.get_rpc(), channel, local).await,
@@ -181,29 +241,32 @@ impl Recovery {
             )
     }
 
-    /// Returns our commitment that has confirmed, whose HTLC transactions the plan must authorize,
-    /// or else the newest, unless another transaction has closed the channel at depth, or a device
-    /// has lost its state.
-    fn select_commitment(&self, record: &SlotRecord) -> Option<PlannedCommitment> {
-        let channel = record.certified.as_ref()?.state.channel.as_ref()?;
-        let candidates = list_commitments(record);
-        let newest = (candidates.iter().rev())
-            .max_by_key(|(local, _)| local.content.number)
-            .filter(|_| self.lost_devices.is_empty())
-            .cloned();
-        let Some(spend) = self
-            .follower
-            .get_spend(&channel.parameters().funding_outpoint)
-        else {
-            return newest;
-        };
-        let (context, txid) = (&channel.setup.context, spend.transaction.compute_txid());
-        let confirmed = candidates.into_iter().find(|(local, _)| {
-            (context.build_commitment(&local.content))
-                .is_ok_and(|commitment| commitment.txid == txid)
+    /// Lists, in order of preference, the versions of our commitment that has confirmed, whose HTLC
+    /// transactions the plan must authorize, or else of the newest, unless another transaction has
+    /// closed the channel at depth, or a device has lost its state.
+    fn select_commitments(&self, record: &SlotRecord, channel: &Channel) -> Vec<PlannedCommitment> {
+        let mut candidates = list_commitments(record);
+        let spend = (self.follower).get_spend(&channel.parameters().funding_outpoint);
+        if let Some(spend) = spend {
+            let (context, txid) = (&channel.setup.context, spend.transaction.compute_txid());
+            let mut confirmed = candidates.clone();
+            confirmed.retain(|(local, _)| {
+                (context.build_commitment(&local.content))
+                    .is_ok_and(|commitment| commitment.txid == txid)
+            });
+            if !confirmed.is_empty() || spend.depth >= self.limits.get_limits().confirmation_depth {
+                return confirmed;
+            }
+        }
+        // Only a bound version can be above this number, and a binding revokes nothing.
+        let newest = (record.certified.as_ref())
+            .and_then(|certified| record.candidates.select_version(certified));
+        let min_number = newest.map_or(0, |(_, version)| version.get_number());
+        candidates.retain(|(local, _)| {
+            self.lost_devices.is_empty() && local.content.number >= min_number
         });
-        let is_final = spend.depth >= self.client.get_settings().limits.confirmation_depth;
-        confirmed.or(newest.filter(|_| !is_final))
+        candidates.sort_by_key(|(local, _)| Reverse(local.content.number));
+        candidates
     }
 }
 

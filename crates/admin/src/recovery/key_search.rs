@@ -27,6 +27,8 @@ use crate::AdminError;
 const FIRST_BATCH_SLOT_COUNT: Slot = 16_384;
 /// Each batch costs one pass over the UTXO set, and its request must stay below bitcoind's 32 MiB.
 const MAX_BATCH_SCRIPT_COUNT: Slot = 262_144;
+/// The keys of this many slots are derived without the thread pool.
+const MAX_INLINE_SLOT_COUNT: usize = 256;
 const CONCURRENT_REQUEST_COUNT: usize = 4;
 const CONCURRENT_SWEEP_COUNT: usize = 32;
 const CONFIRMATION_TARGET_BLOCKS: u32 = 6;
@@ -46,6 +48,8 @@ pub struct KeySearchProgress {
     pub pending_sat: u64,
     /// The total of those that are worth less than their fee.
     pub abandoned_sat: u64,
+    /// The open channels whose opening no device saw certified. Only their peers can close them.
+    pub uncertified_count: usize,
 }
 
 impl KeySearchProgress {
@@ -56,6 +60,7 @@ impl KeySearchProgress {
 }
 
 pub(super) struct KeySearch<'a> {
+    recovery: &'a Recovery,
     client: &'a Client,
     rpc: &'a RpcClient,
     devices: DeviceSet,
@@ -76,6 +81,7 @@ pub(super) struct KeySearch<'a> {
 impl<'a> KeySearch<'a> {
     pub fn new(recovery: &'a Recovery, slot_count: Slot) -> Self {
         Self {
+            recovery,
             client: &recovery.client,
             rpc: recovery.follower.get_rpc(),
             devices: recovery.devices,
@@ -91,12 +97,16 @@ impl<'a> KeySearch<'a> {
 
     /// Searches and sweeps until the future is dropped. `progress` is `None` after a failed pass.
     pub async fn run(mut self, progress: watch::Sender<Option<KeySearchProgress>>) -> Infallible {
+        if self.slot_count == 0 {
+            progress.send_replace(Some(KeySearchProgress::default()));
+            return std::future::pending().await;
+        }
         let (mut finished_tip, mut last_error) = (None, None);
         loop {
             let pass = async {
                 let tip = self.rpc.get_tip().await?;
                 if finished_tip != Some(tip.hash) {
-                    let current = self.run_pass(&tip).await?;
+                    let current = self.run_pass().await?;
                     finished_tip =
                         (current.searched_slot_count == self.slot_count).then_some(tip.hash);
                     progress.send_replace(Some(current));
@@ -116,9 +126,11 @@ impl<'a> KeySearch<'a> {
         }
     }
 
-    async fn run_pass(&mut self, tip: &ChainTip) -> Result<KeySearchProgress, AdminError> {
+    async fn run_pass(&mut self) -> Result<KeySearchProgress, AdminError> {
+        // Before the tip is read, so that the searched blocks have the close of each omitted opening.
+        let uncertified_count = self.recovery.find_funded_openings().await?.len();
         // In this order, the UTXO set has what the searched blocks pay to the new scripts.
-        self.search_blocks(tip).await?;
+        self.search_blocks(&self.rpc.get_tip().await?).await?;
         if self.unscanned_scripts.is_empty() {
             self.derive_next_batch().await?;
         }
@@ -132,14 +144,17 @@ impl<'a> KeySearch<'a> {
             }
             self.unscanned_scripts.clear();
         }
-        self.sweep_balances().await
+        Ok(KeySearchProgress {
+            uncertified_count,
+            ..self.sweep_balances().await?
+        })
     }
 
     /// Searches the blocks from `tip` back to one that was searched, or that precedes the search.
     async fn search_blocks(&mut self, tip: &ChainTip) -> Result<(), AdminError> {
         let first_height = *self.block_hashes.keys().next().unwrap_or(
             &tip.height
-                .saturating_sub(self.client.get_settings().limits.confirmation_depth),
+                .saturating_sub(self.recovery.limits.get_limits().confirmation_depth),
         );
         let (mut hash, mut searched) = (tip.hash, Vec::new());
         for height in (first_height..=tip.height).rev() {
@@ -161,9 +176,7 @@ impl<'a> KeySearch<'a> {
     }
 
     fn add_output(&mut self, outpoint: OutPoint, output: &TxOut) {
-        if let Some(&(slot, format)) = self.scripts.get(&output.script_pubkey)
-            && !self.recorded_slots.contains(&slot)
-        {
+        if let Some(&(slot, format)) = self.scripts.get(&output.script_pubkey) {
             let balance = RemoteBalance {
                 slot,
                 payment_basepoint: self.payment_basepoints[slot as usize],
@@ -193,8 +206,10 @@ impl<'a> KeySearch<'a> {
         for (slot, (point, scripts)) in (start..).zip(pages.into_iter().flatten()) {
             self.payment_basepoints.push(point);
             for (script, format) in scripts.into_iter().zip(CommitmentFormat::ALL) {
-                self.scripts.insert(script.clone(), (slot, format));
-                self.unscanned_scripts.push(script);
+                if !self.recorded_slots.contains(&slot) {
+                    self.scripts.insert(script.clone(), (slot, format));
+                    self.unscanned_scripts.push(script);
+                }
             }
         }
         Ok(())
@@ -214,6 +229,9 @@ impl<'a> KeySearch<'a> {
             let scripts = plans.map(|plan| Ok(plan.map_err(build_refusal)?.script_pubkey));
             Ok((point, Result::<_, AdminError>::from_iter(scripts)?))
         };
+        if slots.len() <= MAX_INLINE_SLOT_COUNT {
+            return (0..slots.len()).map(derive_slot).collect();
+        }
         let derive_slots = move || (0..slots.len()).into_par_iter().map(derive_slot).collect();
         (tokio::task::spawn_blocking(derive_slots).await).map_err(build_refusal)?
     }
@@ -260,7 +278,7 @@ impl<'a> KeySearch<'a> {
             .to_sat_per_kwu()
             .saturating_mul(weight)
             .div_ceil(1000);
-        let max_fee_sat = (balance.compute_max_fee_sat(&self.client.get_settings().limits))
+        let max_fee_sat = (balance.compute_max_fee_sat(&self.recovery.limits.get_limits()))
             .map_err(build_refusal)?;
         let dust_sat = self
             .client

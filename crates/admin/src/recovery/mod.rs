@@ -7,6 +7,8 @@ mod backend;
 mod channels;
 mod close_requests;
 mod key_search;
+mod limits;
+mod openings;
 mod payment_keys;
 mod payouts;
 mod start;
@@ -32,6 +34,7 @@ use tokio::time::Instant;
 pub use self::channels::{ChannelOverview, FundingStatus};
 pub use self::close_requests::CloseRequester;
 pub use self::key_search::KeySearchProgress;
+use self::limits::DeviceLimits;
 pub use self::start::{StartOptions, start_recovery};
 pub use self::sweep::{Progress, SweepOptions};
 use crate::{AdminError, Operator, format_devices};
@@ -47,10 +50,13 @@ pub struct Recovery {
     follower: Follower,
     devices: DeviceSet,
     lost_devices: DeviceSet,
+    limits: DeviceLimits,
     /// The merged records of the devices, in slot order. Frozen devices add none.
     records: Vec<SlotRecord>,
     /// The channels whose peer named an outpoint that is not the channel's funding output.
     misfunded_slots: BTreeSet<Slot>,
+    /// The result of [`Self::find_funded_openings`] when the records were read.
+    funded_openings: Vec<Arc<SlotState>>,
 }
 
 impl Recovery {
@@ -76,12 +82,14 @@ impl Recovery {
     ) -> Result<Self, AdminError> {
         let (devices, lost_devices) = wait_until_frozen(&client, key).await?;
         let mut recovery = Self {
+            limits: DeviceLimits::from_devices(client.clone(), devices).await?,
             client,
             follower,
             devices,
             lost_devices,
             records: Vec::new(),
             misfunded_slots: BTreeSet::new(),
+            funded_openings: Vec::new(),
         };
         recovery.read_records().await?;
         Ok(recovery)
@@ -96,6 +104,12 @@ impl Recovery {
     /// the records, and only the peers can close.
     pub fn lost_devices(&self) -> DeviceSet {
         self.lost_devices
+    }
+
+    /// Tells whether any device has the record of a slot. Without one, either no node has ever run, or
+    /// all have lost their state under formats 1 to 3, which do not record that.
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
     }
 
     /// Gives the frozen devices every later certified state that another surviving voter has.
@@ -169,6 +183,7 @@ impl Recovery {
         .await?;
         self.misfunded_slots = self.unwatch_misfunded_channels().await;
         self.store_ledger_index().await;
+        self.funded_openings = self.find_funded_openings().await?;
         Ok(())
     }
 

@@ -30,7 +30,7 @@ pub struct SweepOptions {
     /// Whether to drain the wallet before every channel is resolved, which leaves nothing for the
     /// fees of anchor spends and HTLC transactions.
     pub drains_early: bool,
-    /// The key slots to search if a device has lost its state; by default `max_slot_count`.
+    /// The key slots to search; by default all that can have a channel without a certified record.
     pub slot_count: Option<Slot>,
 }
 
@@ -53,12 +53,19 @@ pub struct Progress {
     pub abandoned_sat: u64,
     /// The confirmed balance of the wallet and the fee reserve.
     pub wallet_sat: u64,
-    /// The search for channels without a record, if a device has lost its state and the last pass
-    /// of the search has succeeded. The totals above include its amounts.
+    /// The search for channels without a record, if its last pass has succeeded.
+    /// The totals above include its amounts.
     pub key_search: Option<KeySearchProgress>,
     /// In the result of a sweep with a plan, what each script has received from the accounts since
     /// its start. That includes withdrawals and the payouts of replaced plans.
     pub payouts_sat: BTreeMap<ScriptBuf, u64>,
+}
+
+impl Progress {
+    /// Returns [`KeySearchProgress::uncertified_count`]. The payout does not wait for those channels.
+    pub fn count_uncertified(&self) -> usize {
+        (self.key_search.as_ref()).map_or(0, |search| search.uncertified_count)
+    }
 }
 
 impl Recovery {
@@ -71,13 +78,13 @@ impl Recovery {
         report: impl FnMut(&Progress),
     ) -> Result<Progress, AdminError> {
         let (sender, search_progress) = watch::channel(None);
-        let slot_count =
-            (options.slot_count).unwrap_or(self.client.get_settings().limits.max_slot_count);
+        let slot_count = (options.slot_count).unwrap_or_else(|| self.count_searched_slots());
         let search = KeySearch::new(self, slot_count).run(sender);
         let result = tokio::select! {
             biased;
             result = self.run_sweep(options, search_progress, report) => result,
-            never = search, if !self.lost_devices.is_empty() => match never {},
+            never = search => match never {},
+            never = self.limits.poll_amendments() => match never {},
         };
         self.store_ledger_index().await;
         result
@@ -96,6 +103,7 @@ impl Recovery {
         let commitments = plan.map_or_else(Vec::new, |plan| plan.commitments.clone());
         let backend = RecoveryBackend {
             client: self.client.clone(),
+            limits: self.limits.clone(),
             commitments: (commitments.iter())
                 .filter_map(|id| {
                     let index = self
@@ -146,13 +154,10 @@ impl Recovery {
                 report(reported.insert(progress.clone()));
             }
             // One reading can miss a preimage that moves between two channels while they are read.
-            let is_idle = is_unchanged
-                && progress.open_count + progress.resolving_count == 0
-                && (self.lost_devices.is_empty()
-                    || progress
-                        .key_search
-                        .as_ref()
-                        .is_some_and(KeySearchProgress::is_idle));
+            let is_idle = is_unchanged && progress.open_count + progress.resolving_count == 0;
+            // The sweeps of the search by key pay their own fees, so the payout does not wait for them.
+            let is_searched =
+                (progress.key_search.as_ref()).is_some_and(KeySearchProgress::is_idle);
             let is_resolved = is_idle && progress.searched_count == 0;
             let ledger = self.follower.get_progress();
             // A search that cannot end is an error only once every other channel is done.
@@ -163,14 +168,19 @@ impl Recovery {
             if let Some(error) = error.filter(SyncError::is_permanent) {
                 return Err(error.into());
             }
-            if options.plan.is_none() && is_resolved && self.lost_devices.is_empty() {
+            if options.plan.is_none()
+                && is_resolved
+                && is_searched
+                && self.lost_devices.is_empty()
+                && progress.count_uncertified() == 0
+            {
                 return Ok(progress);
             }
             if let Some(plan) = plan
                 && (is_resolved || options.drains_early)
                 && let Some(height) = self.follower.get_height()
             {
-                let depth = self.client.get_settings().limits.confirmation_depth;
+                let depth = self.limits.get_limits().confirmation_depth;
                 let drain = self.drain_wallet(&onchain, &plan.destination, &mut account_outpoints);
                 let error = match drain.await {
                     Ok(true) => {
@@ -179,6 +189,7 @@ impl Recovery {
                     }
                     Ok(false)
                         if is_resolved
+                            && is_searched
                             && ledger.is_wallet_known
                             && waiting_height.is_none_or(|waiting| height >= waiting) =>
                     {
@@ -186,7 +197,7 @@ impl Recovery {
                             Ok(payouts_sat) => {
                                 return Ok(Progress {
                                     payouts_sat,
-                                    ..measure_progress()
+                                    ..self.measure_progress(&onchain, progress.key_search)
                                 });
                             }
                             Err(error) => Some(error.into()),
@@ -336,7 +347,7 @@ impl fmt::Display for Progress {
         write!(
             formatter,
             "channels: {} open, {} resolving, {} resolved, {} unfunded, {} being searched; sat: {} pending, {} abandoned, {} in the wallet",
-            self.open_count,
+            self.open_count + self.count_uncertified(),
             self.resolving_count,
             self.resolved_count,
             self.unconfirmed_count,
@@ -345,7 +356,11 @@ impl fmt::Display for Progress {
             self.abandoned_sat,
             self.wallet_sat
         )?;
-        self.key_search.iter().try_for_each(|search| {
+        (self
+            .key_search
+            .iter()
+            .filter(|search| search.slot_count > 0))
+        .try_for_each(|search| {
             write!(
                 formatter,
                 "; keys: {} of {} slots searched, {} outputs found",

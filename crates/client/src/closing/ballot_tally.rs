@@ -111,7 +111,6 @@ impl VersionCandidates {
     ) -> Vec<(BallotProposal, ClosingVersion)> {
         let mut proposals = self.list_proposals(certified);
         if let Some(choice) = self.recovery_choice.as_deref() {
-            proposals.retain(|(_, version)| version.get_number() != choice.1.get_number());
             proposals.insert(0, choice.clone());
         }
         proposals
@@ -119,7 +118,7 @@ impl VersionCandidates {
 
     /// Returns the version to close with, given the latest `certified` state: that of the highest
     /// number, because some voter may have revoked the others, and for that number a locked one.
-    pub(crate) fn select_version(
+    pub fn select_version(
         &self,
         certified: &Arc<CertifiedState>,
     ) -> Option<(BallotProposal, ClosingVersion)> {

@@ -87,7 +87,8 @@ struct SweepArgs {
     /// address is then asked to force close.
     #[arg(long, value_name = "DIR")]
     node_dir: Option<PathBuf>,
-    /// The key slots to search if a device has lost its state [default: max_slot_count].
+    /// The key slots to search for channels without a record [default: up to the last pending opening,
+    /// or max_slot_count if a device has lost its state].
     #[arg(long, value_name = "COUNT")]
     slot_count: Option<u32>,
 }
@@ -134,7 +135,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Step::Wait(args) => {
                 let recovery = Recovery::open(&args.dir).await?;
                 if let Some(text) = describe_lost_state(&recovery) {
-                    println!("{text} This command runs until you stop it.");
+                    match recovery.lost_devices().is_empty() {
+                        true => println!("{text}"),
+                        false => println!("{text} This command runs until you stop it."),
+                    }
                 }
                 args.run_sweep(&recovery, SweepOptions::default(), |progress| {
                     println!("{progress}")
@@ -180,6 +184,9 @@ impl SweepArgs {
 }
 
 fn describe_lost_state(recovery: &Recovery) -> Option<String> {
+    if recovery.lost_devices().is_empty() && !recovery.has_records() {
+        return Some("No device has the record of a key slot. If a node has ever run, they have lost their state: channels may still be open, and only the peers can close them.".into());
+    }
     (!recovery.lost_devices().is_empty()).then(|| {
         format!(
             "These devices have lost their state: {}. Channels that they do not know may still be open, and only the peers can close a channel.",
@@ -226,10 +233,11 @@ async fn propose_plan(args: PlanArgs) -> anyhow::Result<()> {
     }
     let mut channels = recovery.list_channels();
     channels.retain(|channel| {
-        matches!(
-            channel.funding_status,
-            FundingStatus::Open | FundingStatus::Unknown
-        )
+        channel.commitment_number.is_some()
+            && matches!(
+                channel.funding_status,
+                FundingStatus::Open | FundingStatus::Unknown
+            )
     });
     if let Some(text) = describe_lost_state(&recovery) {
         println!("{text}");
@@ -306,9 +314,13 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
     let outcome =
         format!("{payout}. {remaining_sat} sat remain that are worth less than their fee.");
     match describe_lost_state(&recovery) {
+        None if progress.count_uncertified() > 0 => println!(
+            "The funds that were found are swept: {outcome}\n{} channels are still open, and only their peers can close them; `recover status` lists them.\nKeep the devices, and run this again after a peer has closed.",
+            progress.count_uncertified()
+        ),
         None => println!("Recovery is complete: {outcome}"),
         Some(text) => println!(
-            "The funds that were found are swept: {outcome}\n{text} HTLCs and our own commitments cannot be found from the keys.\nKeep the devices, and run this again after a peer has closed."
+            "{text} HTLCs and our own commitments cannot be found from the keys.\nThe funds that were found are swept: {outcome} Keep the devices, and run this again after a peer has closed."
         ),
     }
     if progress.unconfirmed_count > 0 {

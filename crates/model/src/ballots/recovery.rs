@@ -1,7 +1,8 @@
 //! Recovery: one last ballot, whose quorum is the K frozen devices.
 //!
 //! A device stores its entry when it is frozen. It pins, once for each number, a version that this
-//! entry justifies. It approves and signs only its pin or, without pin and lock, its certified version.
+//! entry justifies, or its own, when its console approves a plan.
+//! It approves and signs only its pin or, without pin and lock, its certified version.
 
 use super::BallotModel;
 use super::channel::VersionIndex;
@@ -39,7 +40,7 @@ pub(super) fn list_actions(model: &BallotModel, state: &State, actions: &mut Vec
                 actions.push(Action::ApprovePlan { version, is_pinned });
             }
         }
-        // The honest tool pins device by device. A hostile tool gains nothing from a partial pin.
+        // The honest plan is approved device by device. A hostile tool gains nothing from a partial pin.
         let devices = list_devices().filter(|(_, device)| {
             !model.config.is_tool_hostile && can_pin(model, device, proposal)
         });
@@ -113,8 +114,24 @@ fn can_pin(model: &BallotModel, device: &Voter, proposal: Proposal) -> bool {
     record.is_signable(model, version)
         && match find_pin(model, device, model.tree.get_number(version)) {
             Some(pin) => model.tree.get_commitment(pin) == model.tree.get_commitment(version),
-            None => proposal.is_justified_by(model, &entry),
+            None => {
+                proposal.is_justified_by(model, &entry) || is_own_version(model, device, version)
+            }
         }
+}
+
+/// Whether `version` is the commitment of the lock of `device` or, without one, of its certified state.
+fn is_own_version(model: &BallotModel, device: &Voter, version: VersionIndex) -> bool {
+    let (tree, record) = (&model.tree, &device.record);
+    let is_equal = |own: &VersionIndex| tree.get_commitment(*own) == tree.get_commitment(version);
+    match record.locks[usize::from(tree.get_number(version))] {
+        Some(lock) => is_equal(&lock.version),
+        None => tree
+            .get_step(record.certified)
+            .held_versions
+            .iter()
+            .any(is_equal),
+    }
 }
 
 /// Whether the console of `device` approves `version`, and the device signs it under a plan.

@@ -2,25 +2,59 @@
 //!
 //! A quorum that certified a close includes one of any K devices, and that device refuses every
 //! other version. A frozen device gives no close vote, so no such quorum forms later.
+//!
+//! The recovery tool only proposes an uncertified version. A console binds its device to it before
+//! it signs the plan, so all K devices are bound before any of them signs the commitment.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::pending_holds::PendingHolds;
 use super::records::Records;
 use super::{Context, VoteRecord, Voter};
 use crate::{
-    BallotProposal, ClosingVersion, Cluster, LocalCommitment, MAX_LOCK_COUNT, Refusal, Request,
-    Response, SlotState,
+    BallotProposal, ClosingVersion, Cluster, CommitmentId, LocalCommitment, MAX_LOCK_COUNT,
+    Missing, Refusal, Request, Response, SlotState,
 };
 
-/// A version that a recovery has chosen for good, because the plan names no certified one.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+/// Precedes an unbound [`RecoveryVersion`]. A bound one starts with the tag of its proposal.
+const UNBOUND_MARKER: u8 = u8::MAX;
+
+/// A version that a recovery has proposed, because the plan names no certified one.
+#[derive(Clone, Debug, PartialEq)]
 pub struct RecoveryVersion {
     /// The lock or the hold, with which the other frozen devices can validate it.
     pub proposal: Arc<BallotProposal>,
     /// The version.
     pub version: ClosingVersion,
+    /// Whether the console has bound the device to it, which is permanent. Until then the device
+    /// does not sign it, and the next proposal replaces it.
+    pub is_bound: bool,
+}
+
+impl BorshSerialize for RecoveryVersion {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.is_bound {
+            UNBOUND_MARKER.serialize(writer)?;
+        }
+        (&self.proposal, &self.version).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RecoveryVersion {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let tag = [u8::deserialize_reader(reader)?];
+        let is_bound = tag != [UNBOUND_MARKER];
+        let prefix: &[u8] = if is_bound { &tag } else { &[] };
+        let (proposal, version) = BorshDeserialize::deserialize_reader(&mut prefix.chain(reader))?;
+        Ok(Self {
+            proposal,
+            version,
+            is_bound,
+        })
+    }
 }
 
 impl VoteRecord {
@@ -38,39 +72,64 @@ impl VoteRecord {
             .or_else(|| state.get_local_commitment(number).filter(|_| !is_locked))
     }
 
-    /// Returns the version of commitment `number` that this device has signed or a recovery has chosen.
+    /// Returns the version `id` if a recovery has proposed it to this device.
+    pub fn find_recovery_version(&self, id: CommitmentId) -> Option<&RecoveryVersion> {
+        (self.merged.as_ref()?.recovery_versions.iter())
+            .find(|proposed| proposed.version.commitment.compute_id() == id)
+    }
+
+    pub(super) fn iter_bound_versions(&self) -> impl Iterator<Item = &RecoveryVersion> {
+        (self.merged.iter())
+            .flat_map(|merged| &merged.recovery_versions)
+            .filter(|proposed| proposed.is_bound)
+    }
+
+    /// Returns the version of commitment `number` that this device has signed or is bound to.
     fn find_bound_commitment(&self, number: u64) -> Option<&LocalCommitment> {
         let signed = self
             .close_certificates
             .iter()
             .map(|signed| &signed.commitment);
-        let chosen = (self
-            .merged
-            .iter()
-            .flat_map(|merged| &merged.recovery_versions))
-        .map(|chosen| &chosen.version.commitment);
+        let chosen = (self.iter_bound_versions()).map(|chosen| &chosen.version.commitment);
         signed
             .chain(chosen)
             .find(|commitment| commitment.content.number == number)
     }
-
-    /// Tells whether no vote of this device, whose records have `rank`, has helped to certify a close
-    /// with another version, or a step that `proposal` contradicts.
-    fn admits_version(
-        &self,
-        rank: u64,
-        proposal: &BallotProposal,
-        version: &ClosingVersion,
-    ) -> bool {
-        if let Some(bound) = self.find_bound_commitment(version.get_number()) {
-            return *bound == version.commitment;
-        }
-        let prepare = version.build_prepare(0);
-        proposal.is_justified_by(&prepare, &self.build_entry(prepare.slot, rank))
-    }
 }
 
 impl Records {
+    /// Requires that no vote of this device has helped to certify a close with another version, or a
+    /// step that `proposal` contradicts. The version of its own lock, or else of its certified state,
+    /// passes under any proposal: an earlier recovery may have known only an older one.
+    fn check_recovery_version(
+        &self,
+        holds: &PendingHolds,
+        proposal: &BallotProposal,
+        version: &ClosingVersion,
+    ) -> Result<(), Refusal> {
+        let (slot, number) = (proposal.get_slot(), version.get_number());
+        let record = self.slots.get(&slot).ok_or(Missing::State(slot))?;
+        let votes = &record.votes;
+        let own = match votes
+            .get_ballots()
+            .and_then(|ballots| ballots.find_lock(number))
+        {
+            Some(lock) => Some(lock.version.commitment.clone()),
+            None => (record.certified.as_ref())
+                .and_then(|certified| certified.state.get_local_commitment(number)),
+        };
+        let entry = votes.build_entry(slot, holds.compute_rank(self));
+        let is_admitted = match votes.find_bound_commitment(number) {
+            Some(bound) => *bound == version.commitment,
+            None if votes.iter_bound_versions().count() >= MAX_LOCK_COUNT => false,
+            None => {
+                own.as_ref() == Some(&version.commitment)
+                    || proposal.is_justified_by(&version.build_prepare(0), &entry)
+            }
+        };
+        is_admitted.then_some(()).ok_or(Refusal::Conflict)
+    }
+
     /// Where steps can be merged, a frozen device gives no close vote.
     pub(super) fn check_unfrozen(&self, cluster: &Cluster) -> Result<(), Refusal> {
         if cluster.quorums().allows_merged_steps && self.administration.freeze.is_some() {
@@ -113,7 +172,7 @@ impl Voter {
         }
     }
 
-    /// Binds a frozen device to the version of `proposal`, for good.
+    /// Stores the version of `proposal` for the console's review, in place of an earlier unbound one.
     pub(super) fn adopt_recovery_version(
         &self,
         proposal: &Arc<BallotProposal>,
@@ -124,18 +183,40 @@ impl Voter {
         let slot = proposal.get_slot();
         let holds = self.validate_pending_holds(slot);
         let mut records = self.records.lock();
-        let rank = holds.compute_rank(&records);
+        records.check_recovery_version(&holds, proposal, &version)?;
         let votes = &mut records.modify_votes(slot).votes;
-        let is_admitted = votes.admits_version(rank, proposal, &version);
-        let chosen = &mut votes.merged.get_or_insert_default().recovery_versions;
-        if chosen.iter().any(|chosen| chosen.version == version) {
-            return Ok(Response::Recorded);
+        let versions = &mut votes.merged.get_or_insert_default().recovery_versions;
+        versions.retain(|stored| stored.is_bound);
+        if (versions.iter()).all(|bound| bound.version.commitment != version.commitment) {
+            versions.push(RecoveryVersion {
+                proposal: proposal.clone(),
+                version,
+                is_bound: false,
+            });
         }
-        if !is_admitted || chosen.len() >= MAX_LOCK_COUNT {
-            return Err(Refusal::Conflict);
+        Ok(Response::Recorded)
+    }
+
+    /// Permanently binds this device to the proposed version `id`. Only its own console may.
+    pub(super) fn bind_recovery_version(
+        &self,
+        id: CommitmentId,
+        context: &Context,
+    ) -> Result<Response, Refusal> {
+        if self.cluster.find_voter(&context.sender) != Some(self.index) {
+            return Err(Refusal::Unauthorized);
         }
-        let proposal = proposal.clone();
-        chosen.push(RecoveryVersion { proposal, version });
+        let holds = self.validate_pending_holds(id.slot);
+        let mut records = self.records.lock();
+        let proposed = (records.slots.get(&id.slot))
+            .and_then(|record| record.votes.find_recovery_version(id))
+            .ok_or(Missing::State(id.slot))?;
+        // The device may have signed, or adopted a state or a lock, since the proposal.
+        records.check_recovery_version(&holds, &proposed.proposal, &proposed.version)?;
+        let votes = &mut records.modify_votes(id.slot).votes;
+        for stored in &mut votes.merged.get_or_insert_default().recovery_versions {
+            stored.is_bound |= stored.version.commitment.compute_id() == id;
+        }
         Ok(Response::Recorded)
     }
 }

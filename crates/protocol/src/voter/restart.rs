@@ -136,8 +136,7 @@ impl Voter {
                         .next()
                 })
                 .collect(),
-            recovery_proposal: (record.votes.merged.iter())
-                .flat_map(|merged| &merged.recovery_versions)
+            recovery_proposal: (record.votes.iter_bound_versions())
                 .max_by_key(|chosen| chosen.version.get_number())
                 .map(|chosen| chosen.proposal.clone()),
             ..record.build_report(slot, 0)

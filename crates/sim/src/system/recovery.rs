@@ -8,7 +8,7 @@ use std::time::Duration;
 use lnquorum_admin::AdminError;
 use lnquorum_admin::recovery::{Recovery, SweepOptions};
 use lnquorum_crypto::{DeviceSet, IdentityKey};
-use lnquorum_protocol::{Act, Approval, Freeze, RecoveryPlan};
+use lnquorum_protocol::{Act, Approval, Freeze, Missing, RecoveryPlan, Refusal, Request, Response};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
@@ -92,6 +92,9 @@ impl System {
                 .await
         });
         let plan = plan.await?;
+        for device in run.devices.iter() {
+            self.bind_versions(device, &plan).await?;
+        }
         if self
             .simulation
             .draw_bool_for(Scenario::ReplacedRecoveryPlan, 0.3)
@@ -111,6 +114,29 @@ impl System {
         }
         run.plan = Some(self.approve_act(run.devices, Act::Recover(plan), 2));
         Ok(())
+    }
+
+    /// Does what the console of `device` does before it signs `plan`.
+    async fn bind_versions(&self, device: u8, plan: &RecoveryPlan) -> Result<(), Violation> {
+        let key = &self.simulation.get_roster_keys().identities[usize::from(device)];
+        let console = self.start_tool(key, DeviceSet::from_iter([device])).await?;
+        self.repeat_command("bind a device", async || {
+            for &id in &plan.commitments {
+                match console
+                    .client
+                    .request(device, Request::BindRecoveryVersion(id))
+                    .await
+                {
+                    // The tool proposes no certified version, which needs no binding.
+                    Ok(
+                        Response::Recorded | Response::Refused(Refusal::NotYet(Missing::State(_))),
+                    ) => {}
+                    other => return Err(format!("{other:?}")),
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Starts the sweep, or crashes it and starts it again.

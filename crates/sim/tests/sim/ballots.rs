@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
     Act, BallotProposal, CloseAuthority, CloseCertificate, CloseRequest, CommitmentId, Evidence,
-    Freeze, Operation, RecoveryPlan, Refusal, Request, Response, Rule, SlotReport, Update,
+    Freeze, Missing, Operation, RecoveryPlan, Refusal, Request, Response, Rule, SlotReport, Update,
     VoterIndex,
 };
 use lnquorum_testkit::build_test_limits;
@@ -29,7 +29,11 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
-        let keys = ClusterKeys::generate((3, 5, 2), build_test_limits(), 1).unwrap();
+        Self::start_with_shape((3, 5, 2))
+    }
+
+    fn start_with_shape(shape: (u8, u8, u8)) -> Self {
+        let keys = ClusterKeys::generate(shape, build_test_limits(), 1).unwrap();
         let cluster = InProcessCluster::start(keys);
         let mut node = cluster.connect_node();
         let channel = open_channel(&cluster, &mut node, SLOT);
@@ -98,23 +102,76 @@ impl Fixture {
 
     /// Freezes devices 0 to 2, and returns the coordinator of their recovery.
     fn start_recovery(&mut self) -> Coordinator {
-        let key = IdentityKey::from_seed(&[9; 32]);
-        self.submit_act(Act::Freeze(Freeze {
-            devices: (0..3).collect(),
-            coordinator_key: key.public_identity(),
-        }));
+        self.freeze_devices([0, 1, 2])
+    }
+
+    fn freeze_devices(&mut self, devices: [VoterIndex; 3]) -> Coordinator {
+        let key = IdentityKey::from_seed(&[9 + devices[0]; 32]);
+        self.submit_act(
+            devices,
+            Act::Freeze(Freeze {
+                devices: devices.into_iter().collect(),
+                coordinator_key: key.public_identity(),
+            }),
+        );
         let mut recovery = self.cluster.connect(key);
         recovery.certified = self.node.certified.clone();
-        recovery.targets = vec![0, 1, 2];
+        recovery.targets = devices.to_vec();
         recovery
     }
 
-    fn submit_act(&mut self, act: Act) {
-        let approval = self
-            .cluster
-            .keys
-            .approve_act(act, ClusterKeys::NOW_S + 3600);
-        for device in 0..3 {
+    /// Sends what the console of `device` sends before it approves the version of `proposal`.
+    fn approve_version(&self, device: VoterIndex, proposal: &BallotProposal) -> Response {
+        let id = proposal
+            .validate(&self.node.cluster)
+            .unwrap()
+            .commitment
+            .compute_id();
+        let key = self.cluster.keys.identities[usize::from(device)].clone();
+        self.cluster
+            .connect(key)
+            .call(device, Request::BindRecoveryVersion(id))
+            .unwrap()
+    }
+
+    fn bind_device(
+        &self,
+        recovery: &mut Coordinator,
+        device: VoterIndex,
+        proposal: &BallotProposal,
+    ) -> Response {
+        match propose_version(recovery, device, proposal) {
+            Response::Recorded => self.approve_version(device, proposal),
+            refusal => refusal,
+        }
+    }
+
+    /// Submits a plan with the version of `proposal`, and returns its close certificate.
+    fn submit_plan(
+        &mut self,
+        devices: [VoterIndex; 3],
+        proposal: &BallotProposal,
+    ) -> Arc<CloseCertificate> {
+        let commitment = proposal.validate(&self.node.cluster).unwrap().commitment;
+        self.submit_act(
+            devices,
+            Act::Recover(RecoveryPlan {
+                devices: devices.into_iter().collect(),
+                destination: self.channel.peer.build_payout_script(),
+                commitments: vec![commitment.compute_id()],
+            }),
+        );
+        Arc::new(CloseCertificate {
+            commitment,
+            authority: CloseAuthority::Recovery,
+        })
+    }
+
+    fn submit_act(&mut self, devices: [VoterIndex; 3], act: Act) {
+        let expires_at_s = ClusterKeys::NOW_S + 3600 + u64::from(devices[0]);
+        let approval =
+            (self.cluster.keys).approve_act_on(devices.into_iter().collect(), act, expires_at_s);
+        for device in devices {
             let response =
                 (self.node).call(device, Request::SubmitApproval(Arc::new(approval.clone())));
             assert_eq!(response, Some(Response::Recorded));
@@ -129,7 +186,7 @@ fn list_refusals<T>(result: Result<T, ScriptError>) -> Vec<(VoterIndex, Refusal)
     }
 }
 
-fn bind_device(
+fn propose_version(
     recovery: &mut Coordinator,
     device: VoterIndex,
     proposal: &BallotProposal,
@@ -287,11 +344,11 @@ fn version_without_the_secret_of_a_hidden_certificate_is_refused() {
 
     let mut recovery = fixture.start_recovery();
     assert_eq!(
-        bind_device(&mut recovery, 0, &without_secret),
+        fixture.bind_device(&mut recovery, 0, &without_secret),
         Response::Refused(Refusal::Conflict)
     );
     assert_eq!(
-        bind_device(&mut recovery, 0, &with_secret),
+        fixture.bind_device(&mut recovery, 0, &with_secret),
         Response::Recorded
     );
 }
@@ -354,30 +411,144 @@ fn recovery_signs_one_pending_version_despite_a_hidden_certificate() {
     fixture.node.certified.insert(SLOT, parent);
 
     let mut recovery = fixture.start_recovery();
-    assert_eq!(bind_device(&mut recovery, 0, &proposal), Response::Recorded);
+    assert_eq!(
+        fixture.bind_device(&mut recovery, 0, &proposal),
+        Response::Recorded
+    );
     let response = fixture.node.call(1, Request::Adopt(certified));
     assert_eq!(response, Some(Response::Refused(Refusal::Frozen)));
     assert_eq!(
-        bind_device(&mut recovery, 0, &hidden_proposal),
+        fixture.bind_device(&mut recovery, 0, &hidden_proposal),
         Response::Refused(Refusal::Conflict)
     );
     for device in [1, 2] {
         assert_eq!(
-            bind_device(&mut recovery, device, &proposal),
+            fixture.bind_device(&mut recovery, device, &proposal),
             Response::Recorded
         );
     }
-    let commitment = proposal.validate(&recovery.cluster).unwrap().commitment;
-    fixture.submit_act(Act::Recover(RecoveryPlan {
-        devices: (0..3).collect(),
-        destination: fixture.channel.peer.build_payout_script(),
-        commitments: vec![commitment.compute_id()],
-    }));
+    let certificate = fixture.submit_plan([0, 1, 2], &proposal);
     fixture.node = recovery;
-    fixture.assert_closes(&Arc::new(CloseCertificate {
-        commitment,
-        authority: CloseAuthority::Recovery,
-    }));
+    fixture.assert_closes(&certificate);
+}
+
+#[test]
+fn only_a_console_binds_its_device_to_a_version() {
+    let mut fixture = Fixture::start();
+    let [first, second] = [(); 2].map(|()| fixture.prepare_merged_step(false).1);
+    let mut recovery = fixture.start_recovery();
+    let certificate = fixture.submit_plan([0, 1, 2], &first);
+    assert_eq!(
+        propose_version(&mut recovery, 0, &first),
+        Response::Recorded
+    );
+    assert_eq!(
+        propose_version(&mut recovery, 1, &second),
+        Response::Recorded
+    );
+    let bind = Request::BindRecoveryVersion(certificate.commitment.compute_id());
+    let other_console = fixture.cluster.keys.identities[3].clone();
+    for sender in [&mut recovery, &mut fixture.cluster.connect(other_console)] {
+        assert_eq!(
+            sender.call(0, bind.clone()),
+            Some(Response::Refused(Refusal::Unauthorized))
+        );
+    }
+    fixture.cluster.hosts[0].lock().reboot();
+    let missing_state = Response::Refused(Missing::State(SLOT).into());
+    let response = recovery.call(0, Request::SignClose(certificate.clone()));
+    assert_eq!(response.unwrap(), missing_state);
+
+    assert_eq!(fixture.approve_version(0, &first), Response::Recorded);
+    fixture.cluster.hosts[0].lock().reboot();
+    assert_eq!(
+        propose_version(&mut recovery, 0, &second),
+        Response::Refused(Refusal::Conflict)
+    );
+    for device in [1, 2] {
+        assert_eq!(
+            fixture.bind_device(&mut recovery, device, &first),
+            Response::Recorded
+        );
+    }
+    assert_eq!(fixture.approve_version(1, &second), missing_state);
+    fixture.node = recovery;
+    fixture.assert_closes(&certificate);
+}
+
+/// Binds devices 0 to 2 to a pending hold, and closes with devices 1 to 3. Device 3 has the
+/// certificate of that step, or with `has_sibling` of another version.
+fn close_with_second_set(has_sibling: bool) {
+    let mut fixture = Fixture::start();
+    let (step, mut proposal) = fixture.prepare_merged_step(false);
+    if has_sibling {
+        let sibling;
+        (sibling, proposal) = fixture.prepare_merged_step(false);
+        fixture.propose_step(&sibling, &[0]);
+    }
+    fixture.node.colluders.clear();
+    fixture.node.targets = vec![2, 3, 4, 5, 6];
+    let votes = fixture.node.collect_votes(&step);
+    let mut recovery = fixture.start_recovery();
+    for device in 0..3 {
+        assert_eq!(
+            fixture.bind_device(&mut recovery, device, &proposal),
+            Response::Recorded
+        );
+    }
+    let certified = fixture.node.certify_step(&step, &votes).unwrap();
+    assert_eq!(
+        fixture.node.call(3, Request::Adopt(certified)),
+        Some(Response::Recorded)
+    );
+
+    let mut recovery = fixture.freeze_devices([1, 2, 3]);
+    let response = fixture.bind_device(&mut recovery, 3, &proposal);
+    assert_eq!(
+        response,
+        Response::Recorded,
+        "device 3 refuses the bound version"
+    );
+    let certificate = fixture.submit_plan([1, 2, 3], &proposal);
+    recovery.sign_close(&certificate).unwrap();
+}
+
+#[test]
+fn second_recovery_signs_a_bound_version_that_its_new_device_has_certified() {
+    close_with_second_set(false);
+}
+
+/// An open bug; see `journal/bugs/second-recovery-set-cannot-plan.md`.
+#[test]
+#[should_panic(expected = "device 3 refuses the bound version")]
+fn second_recovery_signs_a_bound_version_whose_sibling_is_certified() {
+    close_with_second_set(true);
+}
+
+/// An open bug; see `journal/bugs/disjoint-recoveries-share-a-nonce.md`.
+#[test]
+#[should_panic(expected = "two versions are signed with one nonce")]
+fn disjoint_recoveries_sign_at_most_one_version() {
+    let mut fixture = Fixture::start_with_shape((3, 7, 0));
+    fixture.node.colluders.clear();
+    let versions = [[0, 1, 2], [3, 4, 5]].map(|devices| {
+        let (step, proposal) = fixture.prepare_merged_step(false);
+        fixture.propose_step(&step, &devices);
+        (devices, proposal)
+    });
+    let is_signed = versions.map(|(devices, proposal)| {
+        let mut recovery = fixture.freeze_devices(devices);
+        for device in devices {
+            fixture.bind_device(&mut recovery, device, &proposal);
+        }
+        recovery
+            .sign_close(&fixture.submit_plan(devices, &proposal))
+            .is_ok()
+    });
+    assert_ne!(
+        is_signed, [true; 2],
+        "two versions are signed with one nonce"
+    );
 }
 
 /// A stolen watchtower key could otherwise stop all payments and allowances for good.

@@ -123,11 +123,17 @@ async fn approve_proposal(target: &FileArgs, is_confirmed: bool) -> anyhow::Resu
         console.discard_expired_amendment(version, now_s)?;
     }
     console.check_proposal(&file, now_s)?;
+    let mut review = None;
     if let Act::Recover(plan) = file.act() {
-        println!("{}", review_plan(directory, plan).await?);
+        println!("{}", review.insert(review_plan(directory, plan).await?));
     }
     if !is_confirmed {
         require_confirmation(&format!("Approve this as {}?", directory.name))?;
+    }
+    if let Some(review) = review {
+        (review.bind_versions(directory).await).context(
+            "cannot bind this device to the plan's commitments; run `recover plan` again",
+        )?;
     }
     console.approve_proposal(&mut file, get_unix_time_s())?;
     file.save(&target.file)?;

@@ -84,9 +84,9 @@ pub fn amend_settings(directory: &Path, file: &str, act: &str) {
 /// Audits with every set of colluders, and requires that it passes.
 #[track_caller]
 pub fn run_audit(directory: &Path) -> AuditReport {
-    serde_json::from_str(&run_command(
-        directory,
-        "audit --dir . --colluders all --json",
-    ))
-    .unwrap()
+    let mut command =
+        crate::command::build_command(directory, "audit --dir . --colluders all --json");
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
 }

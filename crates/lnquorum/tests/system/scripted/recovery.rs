@@ -3,8 +3,8 @@
 use bitcoin::Network;
 use lnquorum_admin::AdminError;
 use lnquorum_admin::recovery::{PlanReview, review_plan};
-use lnquorum_protocol::{Operation, RecoveryPlan, VoterIndex};
-use lnquorum_setup::VoterDirectory;
+use lnquorum_protocol::{Act, Operation, RecoveryPlan, VoterIndex};
+use lnquorum_setup::{ProposalFile, VoterDirectory};
 use lnquorum_testkit::cluster::Process;
 
 use super::split_close::{confirm_split_close, start_forwards};
@@ -149,7 +149,57 @@ fn confirmed_commitment_that_a_device_has_revoked_blocks_no_recovery() {
     testbed.recover_funds();
 }
 
-/// A first plan binds the devices to the hold on their old disks, although nobody approves it.
+/// Devices 3 and 4 are bound to a hold, and device 2 has the certificate of a sibling without one.
+#[test]
+fn second_recovery_closes_with_the_certified_commitment_if_the_bound_one_is_refused() {
+    let mut testbed = Testbed::start();
+    let mut channel = testbed.open_channel();
+    let node = &mut testbed.node;
+    let operations = channel.build_merged_step(node, false, Vec::new());
+    let step = node.prepare_step(channel.slot, operations.unwrap());
+    node.targets = vec![3];
+    node.collect_votes(&step);
+    node.targets = vec![0, 1, 2, 5, 6];
+    let sibling = node.prepare_step(channel.slot, vec![Operation::ForgetRelease(7)]);
+    let votes = node.collect_votes(&sibling);
+    let certified = node.certify_step(&sibling, &votes).unwrap();
+    node.targets = vec![2];
+    node.deliver_certificate(&certified);
+
+    testbed.mine(3);
+    let (directory, url) = (
+        testbed.cluster.directory(),
+        testbed.cluster.get_ledger_config().url,
+    );
+    let address = build_external_address(Network::Regtest);
+    let start = "recover start --dir first --manifest device1/manifest.bin --devices 1,3,4";
+    run_command(
+        directory,
+        &format!("{start} --ledger-url {url} --expires-in-s 3600 --output first-freeze"),
+    );
+    approve_file(directory, "first-freeze", &[1, 3, 4]);
+    run_command(directory, "approval submit --dir device1 first-freeze");
+    let plan = format!("recover plan --destination {address} --yes");
+    run_command(
+        directory,
+        &format!("{plan} --dir first --expires-in-s 3600 --output first-plan"),
+    );
+    approve_file(directory, "first-plan", &[1, 3, 4]);
+
+    testbed.freeze_devices();
+    let directory = testbed.cluster.directory();
+    run_command(directory, &format!("{plan} --dir recovery --output plan"));
+    approve_file(directory, "plan", &DEVICES);
+    let file = ProposalFile::load(&directory.join("plan"), &testbed.node.cluster).unwrap();
+    let expected = certified
+        .state
+        .get_newest_local_commitment()
+        .unwrap()
+        .compute_id();
+    assert!(matches!(file.act(), Act::Recover(plan) if plan.commitments == [expected]));
+}
+
+/// A first plan proposes the hold on the devices' old disks, and nobody approves it.
 #[test]
 fn unapproved_plan_keeps_no_later_state_from_devices_with_old_disks() {
     let mut testbed = Testbed::start();

@@ -11,6 +11,7 @@ mod limits;
 mod openings;
 mod payment_keys;
 mod payouts;
+mod pending_holds;
 mod start;
 mod sweep;
 
@@ -112,7 +113,8 @@ impl Recovery {
         !self.records.is_empty()
     }
 
-    /// Gives the frozen devices every later certified state that another surviving voter has.
+    /// Gives the frozen devices every later certified state that another surviving voter has, and
+    /// notes its pending holds for the plan.
     /// Returns, for each such voter, the number of those states or why it was not read.
     pub async fn import_states(
         &mut self,
@@ -121,7 +123,7 @@ impl Recovery {
         let voters = (0..)
             .take(self.cluster().voters().len())
             .filter(|voter| !self.devices.contains(*voter));
-        let mut results = Vec::new();
+        let (mut results, mut pending_reports) = (Vec::new(), Vec::new());
         for voter in Vec::from_iter(voters) {
             let get_step_count = |slot| {
                 self.client
@@ -143,11 +145,28 @@ impl Recovery {
                     self.send_states(device, states.clone()).await?;
                 }
                 self.read_records().await?;
+                match pending_holds::read_pending_holds(source, voter).await {
+                    Ok(reports) => pending_reports.extend(reports),
+                    Err(error) => result = Err(error),
+                }
             }
             results.push((
                 Name::from_voter_index(self.cluster().threshold(), voter),
                 result.map(|states| states.len()),
             ));
+        }
+        // A merged step releases its secret before any voter has the certificate.
+        for report in pending_reports {
+            if let Ok(index) =
+                (self.records).binary_search_by_key(&report.slot, |record| record.slot)
+                && let SlotRecord {
+                    certified: Some(parent),
+                    candidates,
+                    ..
+                } = &mut self.records[index]
+            {
+                candidates.add_holds(self.client.cluster(), parent, &report);
+            }
         }
         Ok(results)
     }

@@ -62,9 +62,13 @@ impl VersionCandidates {
         {
             self.recovery_choice = Some(Box::new((BallotProposal::clone(proposal), version)));
         }
-        let Some(parent) = parent else {
-            return;
-        };
+        if let Some(parent) = parent {
+            self.add_holds(cluster, parent, report);
+        }
+    }
+
+    /// Adds the valid holds of the pending merged steps on `parent` in `report`.
+    pub fn add_holds(&mut self, cluster: &Cluster, parent: &CertifiedState, report: &SlotReport) {
         for hold in report.list_holds(parent) {
             let rank = compute_rank(parent.state.sequence + 1, Some(&hold.operations));
             if self.hold.as_ref().is_none_or(|(known, ..)| *known < rank)

@@ -199,6 +199,45 @@ fn second_recovery_closes_with_the_certified_commitment_if_the_bound_one_is_refu
     assert!(matches!(file.act(), Act::Recover(plan) if plan.commitments == [expected]));
 }
 
+/// A quorum has voted to revoke the certified commitment, and the frozen one of them has an old disk.
+#[test]
+fn plan_takes_a_pending_merged_step_from_its_source() {
+    let mut testbed = Testbed::start();
+    let mut channel = testbed.open_channel();
+    testbed.cluster.snapshot(Process::Voter(2)).unwrap();
+    let node = &mut testbed.node;
+    let operations = channel.build_merged_step(node, false, Vec::new());
+    let step = node.prepare_step(channel.slot, operations.unwrap());
+    node.targets = vec![0, 1, 2, 5, 6];
+    assert_eq!(node.collect_votes(&step).votes.len(), 5);
+    testbed.cluster.rollback(Process::Voter(2)).unwrap();
+    (testbed.cluster.wait_until_listening(Process::Voter(2))).unwrap();
+    testbed.freeze_devices();
+    testbed.cluster.start(Process::Voter(5)).unwrap();
+    (testbed.cluster.wait_until_listening(Process::Voter(5))).unwrap();
+    testbed.mine(3);
+
+    let (directory, address) = (
+        testbed.cluster.directory(),
+        build_external_address(Network::Regtest),
+    );
+    let plan = "recover plan --dir recovery --source device2 --yes --output plan";
+    run_command(directory, &format!("{plan} --destination {address}"));
+    approve_file(directory, "plan", &DEVICES);
+    let file = ProposalFile::load(&directory.join("plan"), &testbed.node.cluster).unwrap();
+    let expected = step
+        .state
+        .unwrap()
+        .get_newest_local_commitment()
+        .unwrap()
+        .compute_id();
+    assert!(
+        matches!(file.act(), Act::Recover(plan) if plan.commitments == [expected]),
+        "expected {expected:?}, got {:?}",
+        file.act()
+    );
+}
+
 /// A first plan proposes the hold on the devices' old disks, and nobody approves it.
 #[test]
 fn unapproved_plan_keeps_no_later_state_from_devices_with_old_disks() {

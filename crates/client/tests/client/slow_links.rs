@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use lnquorum_client::VoterState;
 use lnquorum_protocol::{Request, Response};
 use tokio::time::{sleep, timeout};
 
 use crate::channel::start_with_channel;
-use crate::cluster::{TestCluster, measure, wait_until};
+use crate::cluster::{TestCluster, measure};
 
 const TRANSFER_TIME_S: u64 = 25;
 
@@ -102,29 +101,27 @@ async fn endless_frames_of_two_voters_delay_no_quorum_and_no_error_without_limit
 }
 
 #[tokio::test(start_paused = true)]
-async fn wiped_voter_on_a_slow_link_receives_a_state_once() {
+async fn lagging_voter_on_a_slow_link_receives_a_state_once() {
     let (cluster, _, channel) = start_with_channel(2).await;
     sleep(Duration::from_secs(1)).await;
-    cluster.crash_voter(5, false);
+    drop(channel.client.connect_voter(5));
+    channel.run_update().await;
     cluster.lock_host(5).transfer_time_s = TRANSFER_TIME_S;
-    let (state_count, slot) = (Arc::new(AtomicUsize::new(0)), channel.slot);
+    let state_count = Arc::new(AtomicUsize::new(0));
     let counter = state_count.clone();
     cluster.set_hook(5, move |request, response| {
-        let has_state = match request {
-            Request::Adopt(certified) => certified.state.slot == slot,
-            Request::DeliverReport(report) => (report.statement.slots.iter())
-                .any(|report| report.slot == slot && report.certified.is_some()),
-            _ => false,
-        };
-        counter.fetch_add(has_state.into(), Ordering::Relaxed);
+        counter.fetch_add(
+            matches!(request, Request::Adopt(_)).into(),
+            Ordering::Relaxed,
+        );
         Some(response)
     });
     cluster.connect_node(&channel.client, 5);
-    wait_until(|| {
-        let state = channel.client.get_health().voters[5].state;
-        matches!(state, VoterState::Ready | VoterState::Slow)
-    })
-    .await;
+    sleep(Duration::from_secs(4 * TRANSFER_TIME_S)).await;
+    assert_eq!(
+        cluster.get_sequence(5, channel.slot),
+        Some(channel.get_state().sequence)
+    );
     assert_eq!(state_count.load(Ordering::Relaxed), 1);
 }
 

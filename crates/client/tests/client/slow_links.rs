@@ -106,6 +106,8 @@ async fn lagging_voter_on_a_slow_link_receives_a_state_once() {
     sleep(Duration::from_secs(1)).await;
     drop(channel.client.connect_voter(5));
     channel.run_update().await;
+    // The supervisor of the old connection ends at its next status poll.
+    sleep(Duration::from_secs(1)).await;
     cluster.lock_host(5).transfer_time_s = TRANSFER_TIME_S;
     let state_count = Arc::new(AtomicUsize::new(0));
     let counter = state_count.clone();

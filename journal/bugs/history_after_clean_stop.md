@@ -1,6 +1,6 @@
 # A channel's history did not add up to its balance
 
-Also reported as `history_after_pending_step`.
+Also reported as `history_after_pending_step` and `history_wrong_after_switch_back`.
 
 ## How it showed
 
@@ -32,4 +32,4 @@ One small write for each step that changes a balance, in the history's existing 
 
 ## Tests
 
-`history_after_clean_stop`, `history_after_pending_step` and `history_after_lost_entries` in `regressions/`.
+`history_after_clean_stop`, `history_after_pending_step`, `history_wrong_after_switch_back` and `history_after_lost_entries` in `regressions/`.

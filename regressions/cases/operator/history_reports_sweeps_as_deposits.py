@@ -21,8 +21,6 @@ from rotation_harness import (
     run_scenario,
 )
 
-EXPECTED_FAILURE = r"got: .*'deposit'"
-
 IS_UPGRADE = "--upgrade" in sys.argv
 
 

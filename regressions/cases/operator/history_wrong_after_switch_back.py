@@ -17,8 +17,6 @@ from rotation_harness import (
     run_scenario,
 )
 
-EXPECTED_FAILURE = r"got: \[\d+, [1-9]\d*\]"
-
 
 def check_history(cluster, is_control):
     cluster.set_up(slot_pool_size=4)

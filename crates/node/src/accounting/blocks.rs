@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::Side;
 use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_channel::wire::ChannelId;
-use lnquorum_ledger::{LedgerView, RpcError};
+use lnquorum_ledger::{Follower, LedgerView, RpcError};
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Channel, Phase, Slot, SlotState};
 
@@ -98,7 +98,7 @@ impl Scanner {
     async fn record_opening_balances(&mut self) -> u32 {
         let node = self.node.clone();
         let (follower, cluster) = (&node.follower, node.client.cluster());
-        let (height, accounts, spent_outpoints) = loop {
+        let (height, accounts, closes) = loop {
             follower.wait_until_synced().await;
             let height = follower.get_height();
             let accounts = ACCOUNTS.map(|(account, kind)| {
@@ -107,9 +107,17 @@ impl Scanner {
                     follower.list_wallet_outputs(cluster.get_script(account)),
                 )
             });
-            let spent_outpoints = follower.list_spent_outpoints();
+            let closes = Vec::from_iter(follower.list_spent_outpoints().into_iter().filter_map(
+                |outpoint| {
+                    let slot = self.find_channel(outpoint)?.slot;
+                    Some((
+                        outpoint,
+                        list_unspent_close_outputs(follower, slot, outpoint),
+                    ))
+                },
+            ));
             if let Some(height) = height.filter(|_| follower.get_height() == height) {
-                break (height, accounts, spent_outpoints);
+                break (height, accounts, closes);
             }
         };
         let time_s = node.client.get_time_s();
@@ -128,9 +136,15 @@ impl Scanner {
             }
             self.writes.push(encode_entry(&entry));
         }
-        for outpoint in spent_outpoints {
+        for (outpoint, outputs) in closes {
             if let Some((entry, funding)) = self.close_account(outpoint, None, time_s) {
                 self.record_close(&funding.state, entry);
+                for (outpoint, output) in outputs {
+                    // An output of an account is already in its opening balance.
+                    if !self.outputs.contains_key(&Consensus(outpoint)) {
+                        self.track_output(outpoint, output.owner, output.amount_msat);
+                    }
+                }
             }
         }
         self.finish_block(height);
@@ -208,8 +222,7 @@ impl Scanner {
                 self.close_account(outpoint, Some(transaction), time_s)
             {
                 (slot, amount_msat) = (entry.key.slot, Some(funding.amount_msat));
-                let is_commitment =
-                    transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG;
+                let is_commitment = has_commitment_sequence(transaction);
                 next_owner = slot.filter(|_| is_commitment).map(Owner::Commitment);
                 closed = Some((entry, funding, is_commitment));
             }
@@ -341,6 +354,38 @@ struct Funding {
     state: Arc<SlotState>,
     funder: Side,
     amount_msat: i64,
+}
+
+fn has_commitment_sequence(transaction: &Transaction) -> bool {
+    transaction.input[0].sequence.0 >> 24 == COMMITMENT_SEQUENCE_TAG
+}
+
+/// Lists the unspent outputs of the commitment that spends `funding_outpoint`, and of its children.
+fn list_unspent_close_outputs(
+    follower: &Follower,
+    slot: Slot,
+    funding_outpoint: OutPoint,
+) -> Vec<(OutPoint, Output)> {
+    let mut transactions = BTreeMap::from_iter(
+        (follower.get_spend(&funding_outpoint))
+            .filter(|spend| has_commitment_sequence(&spend.transaction))
+            .map(|spend| (spend.transaction.compute_txid(), spend.transaction)),
+    );
+    let mut outputs = Vec::new();
+    for owner in [Owner::Commitment(slot), Owner::SecondStage(slot)] {
+        for (txid, transaction) in mem::take(&mut transactions) {
+            for (vout, output) in (0..).zip(&transaction.output) {
+                let (outpoint, amount_msat) =
+                    (OutPoint { txid, vout }, convert_to_msat(output.value));
+                if let Some(spend) = follower.get_spend(&outpoint) {
+                    transactions.insert(spend.transaction.compute_txid(), spend.transaction);
+                } else {
+                    outputs.push((outpoint, Output { owner, amount_msat }));
+                }
+            }
+        }
+    }
+    outputs
 }
 
 /// Tells whether the state shows that `channel` was ready. Until then, its funding outpoint can be

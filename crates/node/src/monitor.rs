@@ -56,6 +56,11 @@ fn mark_spent_channels(node: &Node) {
     }
 }
 
+/// Stops the channels that a watchtower closes, before their commitments confirm.
+pub(crate) async fn follow_close_requests(node: Arc<Node>) {
+    node.onchain.follow_close_requests(&node.client).await;
+}
+
 /// Keeps the target feerate current, and wakes the channels that we fund when it changes.
 pub(crate) async fn follow_feerate(node: Arc<Node>) {
     loop {

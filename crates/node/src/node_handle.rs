@@ -109,6 +109,7 @@ impl NodeHandle {
             tokio::spawn(resolve_stalled_routes(node.clone()));
             tokio::spawn(warm_channels(node.clone()));
             tokio::spawn(monitor::follow_ledger(node.clone()));
+            tokio::spawn(monitor::follow_close_requests(node.clone()));
             tokio::spawn(monitor::follow_feerate(node.clone()));
             tokio::spawn(monitor::follow_availability(node.clone()));
             tokio::spawn(node.accounting.clone().run_writer());

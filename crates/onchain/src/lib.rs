@@ -11,6 +11,7 @@ mod budget_file;
 mod change_split;
 mod claimable_file;
 mod client_backend;
+mod close_requests;
 mod closing;
 mod coins;
 mod commitment;

@@ -401,6 +401,17 @@ impl Scheduler {
         self.table.lock().entries.len()
     }
 
+    /// Lists the slot and the funding outpoint of each funded channel that is not closing.
+    pub fn list_open_channels(&self) -> Vec<(Slot, OutPoint)> {
+        let mut channels = Vec::from_iter(
+            (self.table.lock().entries.iter())
+                .filter(|(_, entry)| entry.task.is_none())
+                .map(|(&slot, entry)| (slot, entry.funding_outpoint)),
+        );
+        channels.retain(|(_, outpoint)| self.may_be_open(outpoint));
+        channels
+    }
+
     /// Lists the channels that are closing or have a spent funding output.
     pub fn list_closing_slots(&self) -> BTreeSet<Slot> {
         let spent_outpoints = self.follower.list_spent_outpoints();

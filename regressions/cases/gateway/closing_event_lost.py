@@ -10,8 +10,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from peer import NODE
 
-EXPECTED_FAILURE = r"got: \[\]"
-
 
 def check_closing_event():
     with run_gateway_cluster() as cluster:

@@ -10,8 +10,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition
 
-EXPECTED_FAILURE = r"got: event closing: False, forward: OK"
-
 AMOUNT_MSAT = 50_000_000
 
 
@@ -35,7 +33,9 @@ def check_close():
             cluster.mine_blocks(24)
         outpoint = f"{closing.peer.funding_txid[::-1].hex()}:{closing.peer.funding_index}"
         wait_until(lambda: cluster.call_ledger("simgetspend", outpoint), "our commitment in the mempool")
-        time.sleep(30)
+        deadline_s = time.monotonic() + 30
+        while "closing" not in reader.list_kinds(closing.slot) and time.monotonic() < deadline_s:
+            time.sleep(0.2)
 
         has_event = "closing" in reader.list_kinds(closing.slot)
         forward, nonce = (

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lnquorum_client::{Client, ClientError};
 use lnquorum_ledger::Follower;
-use lnquorum_onchain::{OnChain, OnChainEvent};
+use lnquorum_onchain::{ChannelRecord, OnChain, OnChainEvent};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{Backing, HtlcPreimage, Slot};
 use tokio::sync::mpsc;
@@ -42,6 +42,7 @@ impl Service {
                 tokio::join!(
                     supervisor.load_preimages(),
                     supervisor.follow_blocks(),
+                    supervisor.onchain.follow_close_requests(&supervisor.client),
                     supervisor.relay_events(events)
                 )
             };
@@ -78,9 +79,11 @@ impl Service {
 
 impl Supervisor {
     fn load_states(&self) {
-        for state in self.client.list_states() {
-            self.onchain.update_state(state);
-        }
+        let records = (self.client.list_states().into_iter()).map(|state| ChannelRecord {
+            is_close_requested: self.client.has_close_request(state.slot),
+            ..ChannelRecord::new(state)
+        });
+        self.onchain.update_records(records);
     }
 
     async fn load_preimages(&self) {

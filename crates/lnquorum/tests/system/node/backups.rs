@@ -2,6 +2,7 @@
 
 use bitcoin::Transaction;
 use lnquorum_client::Client;
+use lnquorum_node::control::ChannelPhase;
 use lnquorum_protocol::{Request, Response, Slot};
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::link::LinkConditions;
@@ -127,4 +128,25 @@ async fn scenario_8_channel_resumes_and_closes_after_the_node_dies_with_one_or_t
             PUSH_SAT + FORWARD_MSAT / 1000
         ));
     }
+}
+
+#[tokio::test]
+async fn running_node_stops_a_channel_before_the_close_of_a_watchtower_confirms() {
+    let fixture = Fixture::start().await;
+    let slot = fixture.wait_until_idle(fixture.incoming, 0).await.slot;
+    let watchtower = fixture.connect_watchtower().await;
+    let close = wait_until("the force close", async || {
+        watchtower.force_close(slot).await.ok()
+    })
+    .await;
+    (fixture
+        .ledger
+        .send_with_anchor_spend(&close.transaction)
+        .await)
+        .unwrap();
+    fixture
+        .wait_for_summary(fixture.incoming, |summary| {
+            summary.phase == ChannelPhase::Closing
+        })
+        .await;
 }

@@ -39,6 +39,5 @@ The resolver can still close a channel whose deadline arrives while the settling
 
 ## Limits
 
-- A breach that was settled 100 blocks before a restart has no history, so its penalties and `resolved` are not repeated.
 - No event retracts a spend that a reorganization has removed; the next spend of that output replaces it.
 - `propose withdrawal` asks no voter, so only the devices' refusal reports an address outside the allowlist.

@@ -9,7 +9,7 @@ use bitcoin::{Transaction, Txid};
 use lnquorum_channel::{ChannelContext, Htlc, OutputKind, Side};
 use lnquorum_crypto::Point;
 use lnquorum_protocol::history::{HistoryRange, HistoryRequest, HistoryResponse, HtlcRecord};
-use lnquorum_protocol::{LocalCommitment, RemoteSecret, VoterIndex};
+use lnquorum_protocol::{Channel, Evidence, LocalCommitment, RemoteSecret, VoterIndex};
 use parking_lot::Mutex;
 
 use crate::query::query_any_voter;
@@ -138,6 +138,15 @@ impl Closing {
             ClosingKind::Local(local) => Some(local.content.per_commitment_point),
             ClosingKind::Remote { point, .. } => *point,
             ClosingKind::Revoked { point, .. } => Some(*point),
+        }
+    }
+
+    /// Returns the evidence of this close of `channel`. If the point is unknown, any point serves:
+    /// voters need it only to rule out an unspent output with the amount of an HTLC.
+    pub fn build_evidence(&self, channel: &Channel) -> Evidence {
+        let funding_key = channel.parameters().local_keys.funding_key;
+        Evidence::Ledger {
+            per_commitment_point: self.get_point().unwrap_or(funding_key),
         }
     }
 

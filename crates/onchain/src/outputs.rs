@@ -3,9 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{OutPoint, ScriptBuf, Transaction};
-use lnquorum_channel::{Claim, Htlc, OutputKind, Side, compute_payment_hash, extract_preimage};
-use lnquorum_ledger::{ConfirmedSpend, LedgerView};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, TxOut};
+use lnquorum_channel::{
+    ANCHOR_SAT, Claim, Htlc, OutputKind, Side, compute_payment_hash, extract_preimage,
+};
+use lnquorum_ledger::{ConfirmedSpend, FinalView, LedgerView};
 use lnquorum_protocol::spend::ClaimInput;
 use lnquorum_protocol::{Channel, Limits};
 
@@ -14,6 +16,10 @@ use crate::closing::{Closing, ClosingKind};
 use crate::preimages::IncomingPreimages;
 use crate::record::{OfferedHtlc, get_protected_msat};
 use crate::spend_events::{ScannedSpend, SpendType};
+
+/// In each channel format, an input of an HTLC transaction has at least this many witness elements,
+/// and the spend of a balance has fewer.
+const MIN_HTLC_WITNESS_LENGTH: usize = 4;
 
 /// Claims of one class can share a transaction, and the peer can conflict with only some classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +88,49 @@ pub(super) struct Outputs {
 }
 
 impl Outputs {
+    /// Reads the spends and the preimages of a `breach` that is settled in `view`, without its secret.
+    pub fn from_settled_breach(breach: &Closing, view: &FinalView) -> Self {
+        let scan_spend = |outpoint, output: &TxOut, expected_type| {
+            Some(ScannedSpend {
+                outpoint,
+                value_sat: output.value.to_sat(),
+                transaction: view.get_spend(outpoint)?,
+                expected_type,
+            })
+        };
+        let mut outputs = Self::default();
+        for ((vout, kind), output) in (0..)
+            .zip(&breach.output_kinds)
+            .zip(&breach.transaction.output)
+        {
+            let outpoint = OutPoint::new(breach.txid, vout);
+            let expected_type = match kind {
+                OutputKind::ToRemote => SpendType::Sweep,
+                _ => SpendType::Penalty,
+            };
+            let Some(spend) = scan_spend(outpoint, output, expected_type) else {
+                continue;
+            };
+            let spender = spend.transaction.clone();
+            outputs.add_possible_preimages(outpoint, &spender);
+            if spend.value_sat <= ANCHOR_SAT {
+                continue;
+            }
+            outputs.spends.push(spend);
+            // `SIGHASH_SINGLE` puts the second-level output at the index of its input.
+            let mut pairs = (0..).zip(spender.input.iter().zip(&spender.output));
+            if let Some((vout, (input, output))) =
+                pairs.find(|(_, (input, _))| input.previous_output == outpoint)
+                && input.witness.len() >= MIN_HTLC_WITNESS_LENGTH
+                && output.script_pubkey != *view.wallet_script
+            {
+                let outpoint = OutPoint::new(spender.compute_txid(), vout);
+                (outputs.spends).extend(scan_spend(outpoint, output, SpendType::Penalty));
+            }
+        }
+        outputs
+    }
+
     /// Tells whether `offered` has no output, or only outputs that are spent at depth.
     pub fn is_settled(&self, offered: &OfferedHtlc) -> bool {
         let terms = (
@@ -94,7 +143,7 @@ impl Outputs {
 
     /// Reads the spend of an `outpoint` that no record explains. It may be an HTLC that the peer has
     /// claimed and then failed, so any 32-byte witness element may be a preimage.
-    pub fn add_possible_preimages(&mut self, outpoint: OutPoint, spender: &Transaction) {
+    fn add_possible_preimages(&mut self, outpoint: OutPoint, spender: &Transaction) {
         let preimages = (spender.input.iter())
             .filter(|input| input.previous_output == outpoint)
             .flat_map(|input| &input.witness)
@@ -153,6 +202,11 @@ impl OutputScan<'_> {
             let outpoint = OutPoint::new(self.closing.txid, vout);
             let action = match (kind, &self.closing.kind) {
                 (OutputKind::ToLocal, ClosingKind::Local(_)) => {
+                    Some(self.plan_delayed_sweep(Claim::ToLocal))
+                }
+                (OutputKind::ToLocal, ClosingKind::Remote { .. })
+                    if self.is_local_delayed_output(vout)? =>
+                {
                     Some(self.plan_delayed_sweep(Claim::ToLocal))
                 }
                 (OutputKind::ToLocal, ClosingKind::Revoked { .. }) => {
@@ -225,6 +279,17 @@ impl OutputScan<'_> {
             }
         }
         Ok(outputs)
+    }
+
+    /// Tells whether output `vout` of the peer's commitment pays our delayed key, because the peer
+    /// has copied our basepoints, which an earlier format allowed.
+    fn is_local_delayed_output(&self, vout: u32) -> Result<bool, OnChainError> {
+        if self.channel.check_distinct_keys().is_ok() {
+            return Ok(false);
+        }
+        let (context, point) = (&self.channel.setup.context, self.closing.get_point());
+        let kinds = context.classify_outputs(&self.closing.transaction, Side::Local, point, &[])?;
+        Ok(kinds[vout as usize] == OutputKind::ToLocal)
     }
 
     /// Records one output as claimable or waiting, or returns its spend.

@@ -291,7 +291,10 @@ impl<'a> Pass<'a> {
         limits: &Limits,
         height: u32,
     ) -> Result<Progress, OnChainError> {
-        if let Some(progress) = self.resolve_settled_breach(&record, spend).await? {
+        if let Some(progress) = self
+            .resolve_settled_breach(&mut record, spend, limits)
+            .await?
+        {
             return Ok(progress);
         }
         let is_breach = |closing: &Closing| matches!(closing.kind, ClosingKind::Revoked { .. });
@@ -353,21 +356,22 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    /// Ends the work on a breach that is settled so deeply that the voters delete its history,
+    /// Reports the outcomes of a breach that is settled so deeply that the voters delete its history,
     /// unless this process has already read that history.
     async fn resolve_settled_breach(
         &mut self,
-        record: &ChannelRecord,
+        record: &mut ChannelRecord,
         spend: &ConfirmedSpend,
+        limits: &Limits,
     ) -> Result<Option<Progress>, OnChainError> {
         let view = FinalView {
             ledger: &self.scheduler.follower,
-            depth: FINAL_DEPTH,
+            depth: FINAL_DEPTH.max(limits.confirmation_depth),
             wallet_script: self.scheduler.backend.get_cluster().wallet_script(),
         };
         let is_explained =
             |closing: &Closing| closing.is_complete() && !closing.needs_secret(record);
-        if spend.depth < FINAL_DEPTH
+        if spend.depth < view.depth
             || self.cache.closing.as_ref().is_some_and(is_explained)
             || !view.is_breach_settled(&spend.transaction)
         {
@@ -378,17 +382,34 @@ impl<'a> Pass<'a> {
         if is_explained(&closing) || !(is_revoked || closing.needs_secret(record)) {
             return Ok(None);
         }
-        let mut outputs = Outputs::default();
-        for vout in 0..closing.transaction.output.len() as u32 {
-            let outpoint = OutPoint::new(closing.txid, vout);
-            if let Some(spender) = view.get_spend(outpoint) {
-                outputs.add_possible_preimages(outpoint, &spender);
+        let mut outputs = Outputs::from_settled_breach(&closing, &view);
+        self.report_offered_htlcs(record, &outputs, None).await;
+        // A failure must not be reported for an HTLC that only a ballot's version shows as fulfilled.
+        // The other roles have read the ballots with their records.
+        if self.scheduler.config.role == Role::Node {
+            (self.scheduler).update_record(self.scheduler.backend.read_record(self.slot).await?);
+            *record = self.get_record()?;
+            if Closing::identify_local(record, &closing.transaction)?.is_some() {
+                return Ok(None);
             }
         }
-        let channel = record.state.get_channel()?;
-        self.report_spends(channel, &closing, ClosingType::Breach, Vec::new())
+        let (slot, channel) = (self.slot, record.state.get_channel()?);
+        let spends = std::mem::take(&mut outputs.spends);
+        self.report_spends(channel, &closing, ClosingType::Breach, spends)
             .await;
-        self.report_offered_htlcs(record, &outputs, None).await;
+        let evidence = closing.build_evidence(channel);
+        self.report_offered_htlcs(record, &outputs, Some(evidence))
+            .await;
+        self.send_event(
+            EventKey::Confirmed,
+            OnChainEvent::Confirmed { slot, evidence },
+        )
+        .await;
+        self.send_event(
+            EventKey::Resolved,
+            OnChainEvent::Resolved { slot, evidence },
+        )
+        .await;
         tracing::info!(slot = self.slot, txid = %closing.txid, "an earlier breach is settled");
         self.cache.status = Some(ResolutionStatus {
             closing_txid: closing.txid,
@@ -507,13 +528,7 @@ impl<'a> Pass<'a> {
             .scan_spends(ledger.get_rpc(), &outputs.unspent_offered_htlcs)
             .await;
         outputs.revealed_preimages.extend(&scan.preimages);
-        // Voters need the point only for a transaction that can have HTLC outputs.
-        let per_commitment_point = closing
-            .get_point()
-            .unwrap_or(channel.parameters().local_keys.funding_key);
-        let evidence = Evidence::Ledger {
-            per_commitment_point,
-        };
+        let evidence = closing.build_evidence(channel);
         let is_at_depth = closing.is_complete() && closing_depth >= limits.confirmation_depth;
         self.report_offered_htlcs(record, &outputs, is_at_depth.then_some(evidence))
             .await;

@@ -10,8 +10,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, EventReader, run_check, run_gateway_cluster
 from peer import NODE, PEER, build_addition
 
-EXPECTED_FAILURE = r"got: \[(?!.*htlc_failed)"
-
 
 def check_events():
     with run_gateway_cluster() as cluster:

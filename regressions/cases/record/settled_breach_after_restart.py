@@ -13,8 +13,6 @@ from proxied_deployment import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got \(None, 'closing'\)"
-
 
 def check_fail_back(is_control):
     cluster = Cluster()

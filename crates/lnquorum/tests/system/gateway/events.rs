@@ -86,7 +86,9 @@ async fn gateway_punishes_a_breach_and_its_stream_resumes_after_a_restart() {
             Code::InvalidArgument,
         );
     }
-    for keeps_log in [true, false] {
+    // After 100 blocks, the voters delete the breach's secret.
+    for (block_count, keeps_log) in [(0, true), (0, false), (110, true), (0, false)] {
+        fixture.ledger.mine(block_count).await.unwrap();
         fixture.restart_gateway(keeps_log).await;
         let repeated = read_events_until(&fixture, cursor, is_resolved).await;
         assert_eq!(list_spend_types(&repeated), expected);

@@ -124,3 +124,19 @@ fn mirrored_commitment_is_swept_punished_and_reported_by_the_audit() {
     );
     assert_eq!(kinds, [FindingKind::MirroredCommitment]);
 }
+
+#[test]
+fn mirrored_commitment_that_only_we_revoked_is_swept_after_the_contest_delay() {
+    let testbed = &mut Testbed::start();
+    let mut mirrored = MirroredChannel::open_and_close(testbed);
+    let (node, channel) = (&mut testbed.node, &mut mirrored.channel);
+    let operations = vec![
+        channel.build_hold(node, Vec::new()).unwrap(),
+        node.build_revocation(1).unwrap(),
+    ];
+    node.submit_format_4_step(&mirrored.voters, 1, operations)
+        .unwrap();
+    mirrored.wait_for_claims(testbed, 1);
+    testbed.mine(144);
+    mirrored.wait_for_claims(testbed, 2);
+}

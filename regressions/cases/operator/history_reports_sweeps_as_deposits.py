@@ -19,6 +19,7 @@ from rotation_harness import (
     Peers,
     require_true,
     run_scenario,
+    wait_until,
 )
 
 IS_UPGRADE = "--upgrade" in sys.argv
@@ -50,8 +51,13 @@ def check_history(cluster, is_control):
     for run_step in [begin_history, close_channel] if is_control else [close_channel, begin_history]:
         run_step()
     cluster.mine_blocks(215, 1, 0.08)
-    time.sleep(2)
-    require_true(cluster.get_balance(cluster.wallet_address) > 20_490_000, "the channel was not swept")
+
+    def has_recorded_sweeps():
+        cluster.mine_blocks(1)
+        entries = read_history(cluster)
+        return sum(entry["amount_msat"] for entry in entries if entry["account"] == "wallet") > 20_490_000_000
+
+    require_true(wait_until(has_recorded_sweeps, 180), "the history lacks the channel's sweeps")
     entries = [
         (entry["kind"], entry["account"], entry["amount_msat"], entry["fee_msat"])
         for entry in read_history(cluster)

@@ -15,6 +15,7 @@ from rotation_harness import (
     Peers,
     require_true,
     run_scenario,
+    wait_until,
 )
 
 
@@ -33,12 +34,22 @@ def check_history(cluster, is_control):
         require_true(cluster.wait_until_ready(), f"{next_name} did not start")
     require_true(peers.wait_for_forward(*channels) == "fulfilled", "no forward after the switch back")
     cluster.check_command(f"channel close --dir node {channels[1].hex()}")
+
+    def has_recorded_close():
+        cluster.mine_blocks(1)
+        return any(entry["kind"] == "channel_close" for entry in read_history(cluster))
+
     cluster.mine_blocks(6, 1)
-    time.sleep(2)
-    totals = sum_history(read_history(cluster))
-    expected = [list_channels(cluster)[channels[0].hex()]["local_balance_msat"], 0]
-    actual = [totals[channel.hex()] for channel in channels]
-    return actual == expected, f"the open and the closed channel's entries add up to {expected} msat", actual
+    require_true(wait_until(has_recorded_close, 60), "the history lacks the close")
+
+    def compare_totals():
+        totals = sum_history(read_history(cluster))
+        expected = [list_channels(cluster)[channels[0].hex()]["local_balance_msat"], 0]
+        actual = [totals[channel.hex()] for channel in channels]
+        return actual == expected, f"the open and the closed channel's entries add up to {expected} msat", actual
+
+    wait_until(lambda: compare_totals()[0], 30)
+    return compare_totals()
 
 
 run_scenario(check_history)

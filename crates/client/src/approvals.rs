@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
     Act, Approval, Attested, Cluster, RecoveryPlan, Report, ReportRequest, Request, Response,
-    Settings, VoterIndex, find_node_key_version, list_recorded_amendments,
+    Settings, TableSlots, VoterIndex, find_node_key_version, list_recorded_amendments,
 };
 use tokio::time::Instant;
 
@@ -75,6 +75,11 @@ impl Client {
     /// Returns the latest known settings.
     pub fn get_settings(&self) -> Arc<Settings> {
         self.shared.approvals.read().get_latest().clone()
+    }
+
+    /// Returns the slots that can have an allowance table.
+    pub(crate) fn get_table_slots(&self) -> TableSlots {
+        TableSlots::from_settings(&self.shared.approvals.read().versions)
     }
 
     /// Submits an amendment, a freeze or a recovery plan, and returns how many voters recorded it.

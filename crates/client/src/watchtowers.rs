@@ -115,6 +115,19 @@ impl Client {
         heights.into_iter().nth_back(self.get_signer_count() - 1)
     }
 
+    /// Returns the least `max_locked_sat` that an update quorum accepts, by the voters' last statuses.
+    pub(crate) fn estimate_max_locked_sat(&self) -> u64 {
+        let links = self.shared.links.iter();
+        let mut amounts_sat = Vec::from_iter(
+            links.filter_map(|link| Some(link.lock().status.as_ref()?.max_locked_sat)),
+        );
+        amounts_sat.sort_unstable();
+        amounts_sat
+            .get(self.cluster().quorums().update - 1)
+            .copied()
+            .unwrap_or(0)
+    }
+
     fn list_statuses(&self) -> Vec<VoterStatus> {
         let links = self.shared.links.iter();
         links

@@ -2,6 +2,7 @@
 //! and revoke steps, the plain close and Restart. [`ballots`] adds merged steps, close ballots and
 //! recovery, [`timeouts`] the ballots' timers, and [`decisions`] the rounds after a failover.
 //! [`forwards`] has two channels and the ledger, and [`rotation`] two rosters.
+//! [`reserve`] and [`fee_locks`] have the fee reserve.
 //!
 //! The models are a specification: they share no code with the voter. The coordinator, the peer and the
 //! Byzantine voters have no state. They sign every request, cast every vote, contribute every share
@@ -10,7 +11,9 @@
 
 pub mod ballots;
 pub mod decisions;
+pub mod fee_locks;
 pub mod forwards;
+pub mod reserve;
 pub mod rotation;
 pub mod rotation_votes;
 pub mod timeouts;

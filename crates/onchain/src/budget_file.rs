@@ -1,4 +1,4 @@
-//! The file that keeps a watchtower's daily fees and the reserve's shares across a restart.
+//! The file that keeps a watchtower's daily fees across a restart.
 //!
 //! A failed read or write is logged, and stops no claim.
 
@@ -52,7 +52,7 @@ impl BudgetFile {
 /// An old or missing file is logged. An old one is still used, because it counts some of the fees.
 fn read_budget(path: &Path) -> Result<Option<BudgetSnapshot>, StorageError> {
     if let Err(error) = check_current(path) {
-        tracing::error!(%error, "the fee budget lacks recent fees and reserve shares");
+        tracing::error!(%error, "the fee budget lacks recent fees");
         // The next write creates the watermark again.
         std::fs::remove_file(path.with_extension(WATERMARK_EXTENSION)).ok();
     }

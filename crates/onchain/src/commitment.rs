@@ -142,6 +142,7 @@ impl Broadcaster<'_> {
             replaced: child,
             parent: Some(commitment),
             forward_sat: close.stake.forward_sat,
+            share_keys: Vec::new(),
         })
         .await
     }

@@ -17,6 +17,7 @@ mod coins;
 mod commitment;
 mod deadlines;
 mod escalation;
+mod fee_lock;
 mod fee_payment;
 mod fees;
 mod funding;

@@ -15,6 +15,7 @@ use crate::OnChainError;
 use crate::closing::{Closing, ClosingKind};
 use crate::preimages::IncomingPreimages;
 use crate::record::{OfferedHtlc, get_protected_msat};
+use crate::shares::ShareKey;
 use crate::spend_events::{ScannedSpend, SpendType};
 
 /// In each channel format, an input of an HTLC transaction has at least this many witness elements,
@@ -43,6 +44,8 @@ pub(super) struct Claimable {
     pub deadline: Option<u32>,
     /// For an HTLC of our commitment, the amount of the forward that it is or backs; else 0.
     pub forward_sat: u64,
+    /// For an HTLC of our commitment, what its share belongs to.
+    pub share_key: Option<ShareKey>,
 }
 
 impl Claimable {
@@ -172,6 +175,7 @@ struct Action {
     min_height: u32,
     deadline: Option<u32>,
     forward_sat: u64,
+    share_key: Option<ShareKey>,
 }
 
 impl Action {
@@ -183,6 +187,7 @@ impl Action {
             min_height: 0,
             deadline: None,
             forward_sat: 0,
+            share_key: None,
         }
     }
 }
@@ -326,6 +331,7 @@ impl OutputScan<'_> {
                 class,
                 deadline,
                 forward_sat,
+                share_key,
                 ..
             }) => outputs.claimable.push(Claimable {
                 input: ClaimInput {
@@ -336,6 +342,7 @@ impl OutputScan<'_> {
                 class,
                 deadline,
                 forward_sat,
+                share_key,
             }),
             None => outputs.waiting_sat += value_sat,
         }
@@ -480,9 +487,9 @@ impl OutputScan<'_> {
             ClosingKind::Local(local) => Some(local.signatures.htlc_signatures.get(htlc_index)?.0),
             _ => None,
         };
-        let forward_sat = remote_signature
-            .and_then(|_| self.channel.find_htlc(htlc.offerer, htlc.id))
-            .map_or(0, |live| get_protected_msat(live, self.preimages) / 1000);
+        let live = remote_signature.and_then(|_| self.channel.find_htlc(htlc.offerer, htlc.id));
+        let share_key = live.map(ShareKey::from_htlc);
+        let forward_sat = live.map_or(0, |live| get_protected_msat(live, self.preimages) / 1000);
         Some(if htlc.offerer == Side::Local {
             let action = match remote_signature {
                 Some(remote_signature) => Action::new(
@@ -505,6 +512,7 @@ impl OutputScan<'_> {
                 min_height: cltv_expiry,
                 deadline: Some(compute_timeout_deadline(cltv_expiry, self.limits)),
                 forward_sat,
+                share_key,
                 ..action
             }
         } else {
@@ -526,6 +534,7 @@ impl OutputScan<'_> {
             Action {
                 deadline: Some(cltv_expiry),
                 forward_sat,
+                share_key,
                 ..action
             }
         })

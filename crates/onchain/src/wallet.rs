@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use crate::budget::FeeBudget;
 use crate::change_split::OutputShortage;
 use crate::coins::{Coins, Lease, Unconfirmed};
+use crate::fee_lock::FeeLocker;
 use crate::fees::compute_fee_sat;
 use crate::{Backend, OnChainError};
 
@@ -45,6 +46,7 @@ pub struct Wallet {
     coins: Arc<Coins>,
     reserve_coins: Arc<Coins>,
     pub(super) fee_budget: FeeBudget,
+    pub(super) fee_locker: FeeLocker,
     pub(super) output_shortage: Mutex<OutputShortage>,
     pub(super) funding_leases: Mutex<HashMap<Txid, Lease>>,
 }
@@ -58,6 +60,7 @@ impl Wallet {
             )
         });
         Self {
+            fee_locker: FeeLocker::new(backend.clone(), follower.clone()),
             backend,
             coins,
             fee_budget: FeeBudget::new(reserve_coins.clone(), follower.clone()),

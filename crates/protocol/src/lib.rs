@@ -11,12 +11,14 @@
 //! | the wire protocol | [`Request`], [`Response`], [`Refusal`] |
 //! | locks, watermarks and catch-up | [`Voter`], [`VoteRecord`] |
 
+mod active_tables;
 mod approval;
 mod ballot;
 mod close;
 mod cluster;
 mod decision;
 mod epoch;
+mod fee_lock;
 mod fee_reserve;
 pub mod history;
 mod invalid_request;
@@ -48,12 +50,14 @@ mod validation_context;
 mod voter;
 mod watchtower_pass;
 
+pub use active_tables::*;
 pub use approval::*;
 pub use ballot::*;
 pub use close::*;
 pub use cluster::*;
 pub use decision::*;
 pub use epoch::{Epoch, SignedEpoch};
+pub use fee_lock::*;
 pub use fee_reserve::*;
 pub use invalid_request::InvalidRequest;
 pub use manifest::*;

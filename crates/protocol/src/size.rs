@@ -16,7 +16,7 @@ use crate::{
 pub const MAX_STEP_BYTES: usize = 512 << 10;
 
 /// The largest encoding of a state. Only [`crate::PAYMENT_SLOT`] can come near it.
-pub const MAX_STATE_BYTES: usize = 4 << 20;
+pub const MAX_STATE_BYTES: usize = 6400 << 10;
 
 /// The largest encoding of all amendments together, which is several thousand of them.
 pub const MAX_AMENDMENTS_BYTES: usize = 4 << 20;
@@ -102,6 +102,7 @@ impl Cluster {
             request,
             amendments,
             slots,
+            fee_locks,
             ..
         } = &report.statement;
         let are_consecutive = (u64::from(version) + 1..).zip(amendments).all(|(expected, approval)| {
@@ -109,6 +110,7 @@ impl Cluster {
         });
         if *request != ReportRequest::for_amendments(version)
             || !slots.is_empty()
+            || !fee_locks.is_empty()
             || !are_consecutive
         {
             return Err(Refusal::Invalid(InvalidRequest::AmendmentReport {

@@ -12,7 +12,7 @@ use lnquorum_crypto::{
 
 use crate::{
     AllowanceUpdate, Approval, Attested, Backing, Cluster, InvalidRequest, PeerSignatures,
-    PointProposal, Refusal, Route, Slot, Statement, Ticket, Vote,
+    PointProposal, Refusal, Route, ShareAssignment, Slot, Statement, Ticket, Vote,
 };
 
 /// What a vote is on.
@@ -231,6 +231,17 @@ pub enum Operation {
     /// The signatures of an update quorum on the [`crate::StepCheck`] of the preceding operations. They
     /// replace each voter's own check of other slots and the ledger. The client appends this operation.
     AttachChecks(Vec<Vote>),
+    /// Adds assignments to the allowance table. The ticket of one that they replace must be released.
+    AssignShares(Vec<ShareAssignment>),
+    /// Records that the allowance table has the entries of all HTLCs in flight, which ends the other
+    /// shares of former tables. It is alone in its step, and needs attached checks.
+    TakeOverAllowances,
+    /// Confirms the entries of the parent's allowance table, because the fee reserve covers them and
+    /// the watchtowers' fee locks. It is first in its step, and needs attached checks.
+    ConfirmAllowances {
+        /// An upper bound on the total of each watchtower's lock.
+        max_locked_sat: u64,
+    },
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join;
-use lnquorum_protocol::{Operation, PAYMENT_SLOT};
+use lnquorum_protocol::PAYMENT_SLOT;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::UPKEEP_INTERVAL;
-use crate::error::{ClientError, Result};
+use crate::error::Result;
 use crate::{Client, StepRequest};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -59,6 +59,7 @@ impl Client {
                 if let Some(channel) = &state.channel {
                     let is_closing = self.has_close_request(state.slot);
                     plan.restore_channel(state.slot, channel, is_closing, now, validation_context);
+                    plan.assign_shares(state, validation_context);
                 }
             }
         });
@@ -72,24 +73,28 @@ impl Client {
         if slot == PAYMENT_SLOT && self.get_state(slot).is_none() {
             self.reserve_payment_slot().await?;
         }
-        let Some(update) = self.with_plan(|plan, validation_context| {
+        let (table_slots, max_locked_sat) =
+            (self.get_table_slots(), self.estimate_max_locked_sat());
+        let (slot, operations) = self.with_plan(|plan, validation_context| {
+            plan.max_locked_sat = max_locked_sat;
             plan.release_ended(RELEASE_DELAY, Instant::now(), validation_context);
-            plan.start_update(validation_context)
-        }) else {
+            (
+                validation_context.settings.limits.allowance_slot,
+                plan.start_update(&table_slots, validation_context),
+            )
+        });
+        if operations.is_empty() {
             return Ok(false);
-        };
+        }
         let result = self.submit(StepRequest {
             slot,
-            operations: vec![Operation::UpdateAllowances(Box::new(update))],
+            operations,
             note: Vec::new(),
             peer_nonce: None,
         });
         let result = result.await;
-        self.with_plan(|plan, validation_context| match &result {
-            Ok(_) => plan.finish_update(validation_context),
-            // The evidence for a release was reorganized away.
-            Err(ClientError::Rejected(_)) => plan.invalidate(),
-            Err(_) => {}
+        self.with_plan(|plan, validation_context| {
+            plan.finish_update(result.as_ref().err(), validation_context)
         });
         self.shared.allowances.update_certified.notify_waiters();
         result.map(|_| true)

@@ -55,9 +55,9 @@ impl StepDriver {
     /// `false` if the client itself rejects it. The voters' refusals and the timeout are errors.
     pub(super) async fn check_pending_step(&self, step: &Step) -> Result<bool> {
         // A step of format 3 has no attached checks, and a rotation invalidates them.
-        let lacks_checks = (step.operations.iter())
-            .any(|operation| matches!(operation, Operation::UnroutePayment { .. }))
-            && !step.has_valid_checks(self.client.cluster());
+        let lacks_checks = (step.operations.iter()).any(|operation| {
+            matches!(operation, Operation::UnroutePayment { .. }) || operation.requires_checks()
+        }) && !step.has_valid_checks(self.client.cluster());
         if lacks_checks || self.client.has_expired_route(step) {
             return Ok(false);
         }

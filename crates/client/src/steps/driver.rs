@@ -99,6 +99,9 @@ impl StepDriver {
         let _permit = client.shared.steps.permits.acquire().await;
         let peer_signature_count = count_peer_signatures(&operations);
         let is_signing = peer_nonce.is_some();
+        let adds_route = operations
+            .iter()
+            .any(|operation| matches!(operation, Operation::RouteHtlc { .. }));
         tracing::trace!(slot, peer_signature_count, is_signing, "checking a step");
         let transition = client.compute(peer_signature_count / 8, move |client| {
             let transition = client.check_operations(slot, parent.as_deref(), &operations)?;
@@ -168,6 +171,9 @@ impl StepDriver {
         };
         entry.data.lock().has_own_step = true;
         let effects = transition.effects;
+        if adds_route {
+            client.assign_shares(&state);
+        }
 
         let secret = effects.revoked_number.map(|_| {
             entry.data.lock().points.record_revocation();

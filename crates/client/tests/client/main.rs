@@ -12,6 +12,7 @@ mod deferred_check;
 mod drain;
 mod failover;
 mod faults;
+mod fee_locks;
 mod fencing;
 mod history;
 mod measurements;

@@ -9,7 +9,8 @@ use crate::{Cluster, InvalidRequest, Refusal, Settings, SlotState, Step, Transit
 pub enum RuleSet {
     /// The rules for every new vote.
     Current,
-    /// Gives the same states, without the checks that format 4 lacked or made on a smaller total.
+    /// Without the checks that format 4 lacked or made on a smaller total. It leaves an allowance table
+    /// at version 2.
     Format4,
     /// Without `peak_fee_exposure_sat`, and without the checks of fees and of opening terms that
     /// formats 1 and 2 lacked. It also allows [`crate::Operation::UpdateLegacyAllowances`] of format 3.

@@ -8,6 +8,8 @@ mod charge_list;
 mod encoding;
 mod htlc;
 mod merkle_set;
+mod share_assignment;
+mod table_backing;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -22,6 +24,8 @@ pub use charge::*;
 pub use charge_list::ChargeList;
 pub use htlc::*;
 pub use merkle_set::*;
+pub use share_assignment::*;
+pub use table_backing::*;
 
 use crate::{Certificate, Cluster, CommitmentPoint, InvalidRequest, Payment, Refusal, legacy};
 
@@ -75,12 +79,17 @@ pub struct PaymentTable {
 /// state without that table so keeps the encoding that its certificate signs.
 const ALLOWANCE_TABLE_TAG: u32 = u32::from_le_bytes(*b"allw");
 const ALLOWANCE_TABLE_VERSION: u8 = 2;
+/// This version appends a [`TableBacking`].
+const BACKED_TABLE_VERSION: u8 = 3;
 
 impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
         match &self.allowances {
             Some(table) if table.is_legacy => legacy::allowance_table::write_table(table, writer)?,
+            Some(table) if let Some(backing) = &table.backing => {
+                (ALLOWANCE_TABLE_TAG, BACKED_TABLE_VERSION, table, backing).serialize(writer)?
+            }
             Some(table) => {
                 (ALLOWANCE_TABLE_TAG, ALLOWANCE_TABLE_VERSION, table).serialize(writer)?
             }
@@ -99,6 +108,13 @@ impl BorshDeserialize for PaymentTable {
             }
             ALLOWANCE_TABLE_TAG => match u8::deserialize_reader(reader)? {
                 ALLOWANCE_TABLE_VERSION => Some(AllowanceTable::deserialize_reader(reader)?),
+                BACKED_TABLE_VERSION => {
+                    let (table, backing) = BorshDeserialize::deserialize_reader(reader)?;
+                    Some(AllowanceTable {
+                        backing: Some(backing),
+                        ..table
+                    })
+                }
                 version => {
                     let message = format!("unknown version {version} of the allowance table");
                     return Err(io::Error::new(io::ErrorKind::InvalidData, message));

@@ -135,6 +135,7 @@ impl Transition {
                 )?;
                 let state = SlotState {
                     sequence: parent.sequence + 1,
+                    settings_version: settings.version,
                     ..parent.clone()
                 };
                 let mut draft = Draft {
@@ -238,6 +239,9 @@ impl Draft<'_> {
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,
             Operation::AttachChecks(_) => {}
+            Operation::AssignShares(assignments) => self.assign_shares(assignments)?,
+            Operation::TakeOverAllowances => self.take_over_allowances()?,
+            Operation::ConfirmAllowances { .. } => self.confirm_allowances()?,
         }
         // A channel that an earlier format opened with such keys can only close.
         if self.rules == RuleSet::Current

@@ -11,9 +11,9 @@ use super::slot_record::{Output, VoterSlot};
 use super::{Context, Reply, StoredStep, Voter};
 use crate::memory_budget::check_step_above_budget;
 use crate::{
-    Certificate, CertifiedState, Missing, OutputRequest, Refusal, Response, RuleSet, SignedStep,
-    Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote, Transition,
-    ValidationContext, Vote,
+    Certificate, CertifiedState, Missing, Operation, OutputRequest, Refusal, Response, Rule,
+    RuleSet, SignedStep, Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote,
+    Transition, ValidationContext, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -69,7 +69,19 @@ impl Voter {
                     self.apply_proposed_step(&signed.step, parent.as_deref(), statements)?;
                 transition.check_size()?;
                 self.check_own_evidence(&transition)?;
-                self.check_links(&signed.step, &transition, context)?;
+                if !signed.step.has_valid_checks(&self.cluster) {
+                    let requires_checks = signed
+                        .step
+                        .operations
+                        .iter()
+                        .any(Operation::requires_checks);
+                    Rule::FeeReserve.require(
+                        !requires_checks,
+                        "the attached checks of an update quorum",
+                        "none",
+                    )?;
+                    self.check_links(&signed.step, &transition, context)?;
+                }
                 if is_above_budget {
                     let parent = parent.as_ref().map(|parent| &*parent.state);
                     self.with_validation_context(context, |validation_context| {
@@ -104,7 +116,9 @@ impl Voter {
         let parent = self.get_certified(header.slot);
         let transition = self.compute_transition(step, parent.as_deref())?;
         self.check_own_evidence(&transition)?;
-        self.check_links(step, &transition, context)?;
+        if !step.has_valid_checks(&self.cluster) {
+            self.check_links(step, &transition, context)?;
+        }
         let digest = self.cluster.hash_statement(&StepCheck(header));
         Ok(Reply::from_vote(digest, Response::StepCheck))
     }
@@ -261,9 +275,7 @@ impl Voter {
         transition: &Transition,
         context: &Context,
     ) -> Result<(), Refusal> {
-        if step.has_valid_checks(&self.cluster) {
-            return Ok(());
-        }
+        self.check_table_step(step, transition, context)?;
         let mut settings = self
             .records
             .lock()

@@ -197,8 +197,7 @@ fn read_ledger_index(directory: &Path) -> Result<String> {
     let operator = lnquorum_admin::Operator::load(directory)?;
     // An index of other accounts would be discarded unread.
     let accounts: &[Account] = match KeyFile::load(directory)?.name {
-        Name::Witness(_) => &[],
-        Name::Device(_) => &[Account::FeeReserve],
+        Name::Device(_) | Name::Witness(_) => &[Account::FeeReserve],
         _ => &Account::ALL,
     };
     let config = FollowerConfig::for_accounts(operator.cluster(), accounts)

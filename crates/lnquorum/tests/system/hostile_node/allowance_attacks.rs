@@ -173,6 +173,10 @@ fn allowances_follow_a_balance_below_the_limit() {
     forward_payment(testbed, 0).unwrap();
     assert_refused(
         forward_payment(testbed, 1),
+        "rule fee_reserve: expected evidence",
+    );
+    assert_refused(
+        testbed.node.confirm_allowances(),
         "rule fee_reserve: expected sat in the fee reserve at least 10000000, got 9000000",
     );
 }
@@ -243,10 +247,8 @@ fn forward_and_payment_need_an_entry_in_the_table() {
 }
 
 #[test]
-fn allowance_for_several_ids_covers_only_its_amount_at_a_time() {
+fn allowance_for_several_ids_is_refused() {
     let testbed = &mut Testbed::start();
-    testbed.open_channels(2).unwrap();
-    testbed.node.maintains_allowances = false;
     let window = Allowance {
         slot: 1,
         first_htlc_id: 0,
@@ -254,17 +256,13 @@ fn allowance_for_several_ids_covers_only_its_amount_at_a_time() {
         amount_msat: AMOUNT_MSAT,
         cltv_expiry: INCOMING_EXPIRY,
     };
-    grant_allowance(testbed, window);
-    forward_payment(testbed, 0).unwrap();
-    testbed.receive_update(2, build_fulfill(0)).unwrap();
-    testbed.send_update(1, build_fulfill(0)).unwrap();
-    // No HTLC is live, but the window has unused ids.
-    let result = testbed.node.update_allowances(build_release(testbed));
-    assert_refused(result, "rule fee_reserve: expected evidence");
-    forward_payment(testbed, 1).unwrap();
+    let update = AllowanceUpdate {
+        granted: [window].into(),
+        ..AllowanceUpdate::default()
+    };
     assert_refused(
-        forward_payment(testbed, 2),
-        "rule fee_reserve: expected evidence",
+        testbed.node.update_allowances(update),
+        "rule fee_reserve: expected htlc_count 1",
     );
 }
 

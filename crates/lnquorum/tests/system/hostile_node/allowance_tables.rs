@@ -34,7 +34,6 @@ fn start_with_empty_wallet() -> Testbed {
     let mut testbed = Testbed::start();
     open_channels(&mut testbed, [1, 2]);
     lock_wallet_in_channel(&mut testbed).unwrap();
-    testbed.node.maintains_allowances = false;
     testbed
 }
 
@@ -115,7 +114,7 @@ fn forward_gets_its_share_after_the_former_table_is_filled_under_older_settings(
 }
 
 #[test]
-fn paid_forward_of_a_former_table_is_claimed_from_the_unshared_reserve() {
+fn paid_forward_of_a_former_table_is_claimed() {
     let testbed = &mut start_with_empty_wallet();
     grant_allowance(testbed, FORWARD_ALLOWANCE);
     pay_forward(testbed);

@@ -5,8 +5,8 @@ use std::time::UNIX_EPOCH;
 
 use lnquorum_protocol::{
     Allowance, AllowanceUpdate, Backing, Charge, ChargeSubject, Evidence, Operation, PAYMENT_SLOT,
-    Route, Rule, RuleSet, SignedStep, Slot, SlotState, Source, Step, Transition, Update,
-    hash_operations,
+    Route, Rule, RuleSet, ShareAssignment, SignedStep, Slot, SlotState, Source, Step, Transition,
+    Update, hash_operations,
 };
 use lnquorum_testkit::script::build_add;
 
@@ -70,6 +70,11 @@ fn attempt_write_offs(allowance_slot: Slot) -> [Result<(), Option<Rule>>; 2] {
     };
     if allowance_slot != older_settings.limits.allowance_slot {
         testbed.node.update_allowances(update).unwrap();
+        let assignment = ShareAssignment::from_route(1, 0, build_route(3));
+        testbed
+            .submit(allowance_slot, Operation::AssignShares(vec![assignment]))
+            .unwrap();
+        testbed.node.confirm_allowances().unwrap();
     }
     let attempts = [(1, older_settings), (2, testbed.node.settings.clone())];
     attempts.map(|(slot, settings)| {

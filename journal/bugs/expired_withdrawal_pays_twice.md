@@ -12,6 +12,6 @@ whose transaction the ledger lacks, because an evicted transaction can still con
 Advice to propose again and compare the inputs was rejected: after a larger deposit, no proposal selects the old inputs.
 
 **Left.** If an evicted withdrawal is refused or rejected on a repetition, the status is 1, although the first version could be broadcast again by anybody who has it.
-Nothing records that it was once signed.
+Nothing records that it was once signed. The case `operator/evicted_withdrawal_reported_as_failed` shows it.
 
 **Tests.** The case `operator/expired_withdrawal_pays_twice`, and `broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it`.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::OutPoint;
 
-use crate::{RpcClient, RpcError};
+use crate::{ConfirmedSpend, RpcClient, RpcError};
 
 impl RpcClient {
     /// Returns the confirmed transaction that spends each of `outpoints`, for those that have one.
@@ -13,7 +13,7 @@ impl RpcClient {
     pub async fn find_confirmed_spends(
         &self,
         outpoints: &[OutPoint],
-    ) -> Result<BTreeMap<OutPoint, Arc<Transaction>>, RpcError> {
+    ) -> Result<BTreeMap<OutPoint, ConfirmedSpend>, RpcError> {
         let outputs = self.get_unspent_outputs(outpoints).await?;
         let mut targets: BTreeSet<_> = (outpoints.iter().zip(outputs))
             .filter_map(|(outpoint, output)| output.is_none().then_some(*outpoint))
@@ -35,13 +35,14 @@ impl RpcClient {
         }
         let tip = self.get_tip().await?;
         let mut hash = tip.hash;
-        for _ in min_height..=tip.height {
+        for (depth, _) in (1..).zip(min_height..=tip.height) {
             let block = self.get_block(hash).await?;
             hash = block.header.prev_blockhash;
             for transaction in block.txdata.into_iter().map(Arc::new) {
                 for input in &transaction.input {
                     if targets.remove(&input.previous_output) {
-                        spends.insert(input.previous_output, transaction.clone());
+                        let transaction = transaction.clone();
+                        spends.insert(input.previous_output, ConfirmedSpend { transaction, depth });
                     }
                 }
             }

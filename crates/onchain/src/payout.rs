@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::absolute::LockTime;
 use bitcoin::{FeeRate, Script, Transaction};
 use lnquorum_ledger::MempoolEntry;
+use lnquorum_protocol::RecoveryPlan;
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, MAX_SPEND_INPUT_COUNT, Purpose, SpendRequest, WALLET_INPUT_WEIGHT,
     WalletInput, compute_wallet_spend_weight,
@@ -33,18 +33,21 @@ impl Wallet {
                 .filter(|input| input_fee_sat <= limits.compute_max_claim_fee_sat(input.value_sat))
                 .collect();
             for chunk in inputs.chunks(MAX_SPEND_INPUT_COUNT) {
-                payouts.extend(self.send_payout(account, chunk, feerate, None).await?);
+                payouts.extend(
+                    self.send_payout(destination, account, chunk, feerate, None)
+                        .await?,
+                );
             }
             for txid in
                 BTreeSet::from_iter(outputs.iter().filter_map(|output| output.spending_txid))
             {
                 let original = rpc.get_transaction(txid).await?;
                 let inputs = self.get_coins(account).list_inputs_of(&original);
-                // A claim has a channel's input, and a withdrawal has a lock time.
-                let ([output], true, LockTime::ZERO) = (
+                // A claim has a channel's input, and a withdrawal has another lock time.
+                let ([output], true, RecoveryPlan::PAYOUT_LOCK_TIME) = (
                     &original.output[..],
                     inputs.len() == original.input.len(),
-                    original.lock_time,
+                    original.lock_time.to_consensus_u32(),
                 ) else {
                     continue;
                 };
@@ -56,7 +59,7 @@ impl Wallet {
                     false => feerate.max(higher_feerate),
                 };
                 payouts.extend(
-                    self.send_payout(account, &inputs, feerate, Some(&entry))
+                    self.send_payout(destination, account, &inputs, feerate, Some(&entry))
                         .await?,
                 );
             }
@@ -68,6 +71,7 @@ impl Wallet {
     /// within the devices' caps replaces it.
     async fn send_payout(
         &self,
+        destination: &Script,
         account: Account,
         inputs: &[WalletInput],
         feerate: FeeRate,
@@ -93,7 +97,7 @@ impl Wallet {
             return Ok(None);
         };
         let request = SpendRequest {
-            purpose: Purpose::Drain,
+            purpose: Purpose::Drain(destination.into()),
             wallet_inputs: lease.inputs.clone(),
             fee_sat,
             account,

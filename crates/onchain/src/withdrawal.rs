@@ -1,9 +1,7 @@
 //! Signing and broadcasting the transactions of an approved withdrawal.
 
-use std::collections::BTreeSet;
-
 use bitcoin::{FeeRate, OutPoint, Transaction, Txid};
-use lnquorum_ledger::{RpcError, error_code};
+use lnquorum_ledger::{ConfirmedSpend, RpcError, error_code};
 use lnquorum_protocol::spend::{ClaimCosts, Purpose, SpendRequest};
 use lnquorum_protocol::{Act, Approval, Withdrawal, WithdrawalPart};
 
@@ -18,7 +16,7 @@ pub enum WithdrawalError {
     /// The approval allows another act.
     #[error("the approval is not that of a withdrawal of this release")]
     WrongAct,
-    /// One of its transactions cannot confirm, and none is in the mempool.
+    /// One of its transactions can never confirm, and the outcome of each is at `confirmation_depth`.
     #[error(
         "another transaction spends input {outpoint} of the withdrawal, which has paid {paid_sat} sat; propose the rest again"
     )]
@@ -28,9 +26,9 @@ pub enum WithdrawalError {
         /// What its confirmed transactions have paid to the destination.
         paid_sat: u64,
     },
-    /// One of its transactions cannot confirm, and others are in the mempool.
+    /// One of its transactions has a conflict, but the outcome of it or of another is not final.
     #[error(
-        "another transaction spends input {0} of the withdrawal, and the mempool has other parts of it; repeat the command after they confirm, to learn what was paid"
+        "another transaction spends input {0} of the withdrawal, so nothing was broadcast now; what an earlier run has broadcast can still confirm, and a repetition prints what was paid once that is final"
     )]
     PendingConflict(OutPoint),
     /// The ledger lacks a transaction that the devices no longer sign. An earlier call may have broadcast it.
@@ -86,9 +84,13 @@ enum PartStatus {
     Confirmed {
         txid: Txid,
         paid_sat: u64,
+        depth: u32,
     },
-    /// Another transaction spends this input.
-    Conflict(OutPoint),
+    /// Another transaction spends the input `outpoint`; `depth` is 0 in the mempool.
+    Conflict {
+        outpoint: OutPoint,
+        depth: u32,
+    },
 }
 
 impl Wallet {
@@ -108,7 +110,7 @@ impl Wallet {
         if statuses.is_empty() {
             return Err(WithdrawalError::WrongAct);
         }
-        check_conflicts(&statuses)?;
+        check_conflicts(&statuses, self.backend.get_limits().confirmation_depth)?;
         let mut has_effect = false;
         let result = if now_s < approval.proposal.expires_at_s {
             (self.advance_parts(&approval, withdrawal, &mut statuses, &mut has_effect)).await
@@ -229,27 +231,35 @@ impl Wallet {
             let mut spends = outpoints.iter().zip(spenders);
             match spends.find_map(|(outpoint, txid)| Some((*outpoint, txid?))) {
                 Some((outpoint, txid)) => {
-                    mempool_spends.push((outpoint, rpc.get_transaction(txid).await?.into()));
+                    let transaction = rpc.get_transaction(txid).await?.into();
+                    mempool_spends.push((
+                        outpoint,
+                        ConfirmedSpend {
+                            transaction,
+                            depth: 0,
+                        },
+                    ));
                 }
                 None => searched_outpoints.extend(outpoints),
             }
         }
         let mut spends = rpc.find_confirmed_spends(&searched_outpoints).await?;
-        let confirmed_outpoints = BTreeSet::from_iter(spends.keys().copied());
         spends.extend(mempool_spends);
         let get_status = |part: &WithdrawalPart| {
             let spend =
                 (part.inputs.iter()).find_map(|input| spends.get_key_value(&input.outpoint));
-            let Some((outpoint, transaction)) = spend else {
+            let Some((&outpoint, spend)) = spend else {
                 return PartStatus::Unspent;
             };
-            let txid = transaction.compute_txid();
-            match get_paid_sat(withdrawal, part, transaction) {
-                None => PartStatus::Conflict(*outpoint),
-                Some(paid_sat) if confirmed_outpoints.contains(outpoint) => {
-                    PartStatus::Confirmed { txid, paid_sat }
-                }
-                Some(_) => PartStatus::InMempool(txid),
+            let (txid, depth) = (spend.transaction.compute_txid(), spend.depth);
+            match get_paid_sat(withdrawal, part, &spend.transaction) {
+                None => PartStatus::Conflict { outpoint, depth },
+                Some(_) if depth == 0 => PartStatus::InMempool(txid),
+                Some(paid_sat) => PartStatus::Confirmed {
+                    txid,
+                    paid_sat,
+                    depth,
+                },
             }
         };
         Ok(withdrawal.parts.iter().map(get_status).collect())
@@ -271,17 +281,27 @@ fn get_paid_sat(
     .then_some(output.value.to_sat())
 }
 
-fn check_conflicts(statuses: &[PartStatus]) -> Result<(), WithdrawalError> {
+/// An unspent part is not final either, because a miner may have a transaction that this mempool evicted.
+fn check_conflicts(
+    statuses: &[PartStatus],
+    confirmation_depth: u32,
+) -> Result<(), WithdrawalError> {
     let (mut conflict, mut is_pending, mut total_sat) = (None, false, 0);
     for status in statuses {
-        match *status {
-            PartStatus::Unspent => {}
-            PartStatus::InMempool(_) => is_pending = true,
-            PartStatus::Confirmed { paid_sat, .. } => {
-                total_sat = paid_sat.saturating_add(total_sat)
+        let depth = match *status {
+            PartStatus::Unspent | PartStatus::InMempool(_) => 0,
+            PartStatus::Confirmed {
+                paid_sat, depth, ..
+            } => {
+                total_sat = paid_sat.saturating_add(total_sat);
+                depth
             }
-            PartStatus::Conflict(outpoint) => conflict = Some(outpoint),
-        }
+            PartStatus::Conflict { outpoint, depth } => {
+                conflict = Some(outpoint);
+                depth
+            }
+        };
+        is_pending |= depth < confirmation_depth;
     }
     match conflict {
         None => Ok(()),

@@ -195,6 +195,11 @@ pub struct RecoveryPlan {
     pub commitments: Vec<CommitmentId>,
 }
 
+impl RecoveryPlan {
+    /// The past `nLockTime` of every payout, which tells it from a withdrawal.
+    pub const PAYOUT_LOCK_TIME: u32 = bitcoin::absolute::LOCK_TIME_THRESHOLD;
+}
+
 /// Names one version of one of our commitments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommitmentId {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_ledger::RpcError;
+use lnquorum_ledger::{ConfirmedSpend, RpcError};
 use lnquorum_protocol::spend::Account;
 
 use super::Recovery;
@@ -28,7 +28,7 @@ impl Recovery {
         let outpoints = Vec::from_iter(account_outpoints.iter().copied());
         let spends = (self.follower.get_rpc().find_confirmed_spends(&outpoints)).await?;
         let mut payouts_sat = BTreeMap::new();
-        for (outpoint, transaction) in spends {
+        for (outpoint, ConfirmedSpend { transaction, .. }) in spends {
             let mut inputs = transaction.input.iter().map(|input| &input.previous_output);
             if inputs.next() == Some(&outpoint)
                 && inputs.all(|input| account_outpoints.contains(input))

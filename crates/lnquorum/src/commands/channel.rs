@@ -10,6 +10,8 @@ use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{
     ChannelPhase, ChannelSummary, ControlClient, ControlError, OpenRequest, OpenedChannel, Request,
 };
+use lnquorum_protocol::check_expiry;
+use lnquorum_setup::get_unix_time_s;
 
 use super::node_control::{NodeDirectory, parse_hex};
 
@@ -85,7 +87,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 push_approval,
             } => {
                 let push_approval = match push_approval {
-                    Some(path) => borsh::to_vec(&node.load_approval(&path)?)?,
+                    Some(path) => {
+                        let approval = node.load_approval(&path)?;
+                        // A refusal by the voters would use up the reserved slot.
+                        check_expiry(approval.proposal.expires_at_s, get_unix_time_s())?;
+                        borsh::to_vec(&approval)?
+                    }
                     None => Vec::new(),
                 };
                 let request = OpenRequest {

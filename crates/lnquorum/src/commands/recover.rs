@@ -307,7 +307,7 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
     };
     for (script, paid_sat) in &progress.payouts_sat {
         println!(
-            "An earlier plan, withdrawal or funding has paid {paid_sat} sat to {}.",
+            "Another plan, a withdrawal or a funding has paid {paid_sat} sat to {}.",
             format_address(&cluster, script)
         );
     }

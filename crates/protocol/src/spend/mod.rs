@@ -82,7 +82,14 @@ pub enum Purpose {
     /// Pays an approved withdrawal.
     Withdrawal(Box<Approval>),
     /// Pays everything to the destination of the active recovery plan.
-    Drain,
+    Drain(
+        /// The destination that the caller expects.
+        #[borsh(
+            serialize_with = "borsh_adapter::serialize",
+            deserialize_with = "borsh_adapter::deserialize"
+        )]
+        bitcoin::ScriptBuf,
+    ),
     /// Spends the change of this slot's funding transaction, to raise that transaction's feerate.
     FundingBump(Slot),
     /// Sweeps our balance on a commitment of the peer without a record. Only a recovery may request it.
@@ -109,7 +116,7 @@ impl SpendRequest {
             Purpose::Funding(slots) => slots,
             Purpose::FundingBump(slot) => std::slice::from_ref(slot),
             Purpose::Claims(claims) => std::slice::from_ref(&claims.slot),
-            Purpose::Withdrawal(_) | Purpose::Drain | Purpose::RemoteBalance(_) => &[],
+            Purpose::Withdrawal(_) | Purpose::Drain(_) | Purpose::RemoteBalance(_) => &[],
         }
     }
 
@@ -203,7 +210,9 @@ impl SpendRequest {
                 wallet::draft_funding_bump(self, *slot, validation_context)?
             }
             Purpose::RemoteBalance(balance) => balance.draft_sweep(self, validation_context)?,
-            Purpose::Drain => wallet::draft_drain(self, validation_context)?,
+            Purpose::Drain(destination) => {
+                wallet::draft_drain(self, destination, validation_context)?
+            }
         };
         draft.prepare()
     }
@@ -213,7 +222,7 @@ impl SpendRequest {
         let may_spend_reserve = match &self.purpose {
             Purpose::Funding(_) | Purpose::FundingBump(_) | Purpose::RemoteBalance(_) => false,
             Purpose::Claims(_) => !self.wallet_inputs.is_empty(),
-            Purpose::Withdrawal(_) | Purpose::Drain => true,
+            Purpose::Withdrawal(_) | Purpose::Drain(_) => true,
         };
         Rule::FeeReserve.require(
             self.account == Account::Wallet || may_spend_reserve,

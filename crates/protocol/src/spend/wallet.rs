@@ -1,13 +1,13 @@
 //! The wallet's key, and the transactions that pay out of the wallet.
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Script, Sequence, Transaction, TxOut};
 use lnquorum_channel::Side;
 
 use super::{Account, Draft, SpendRequest, WalletInput, compute_wallet_spend_weight};
 use crate::{
-    Act, Approval, Cluster, InvalidRequest, Missing, Refusal, Rule, Slot, ValidationContext,
-    check_expiry,
+    Act, Approval, Cluster, InvalidRequest, Missing, RecoveryPlan, Refusal, Rule, Slot,
+    ValidationContext, check_expiry,
 };
 
 /// The most channels that one transaction funds.
@@ -189,13 +189,20 @@ pub(super) fn draft_withdrawal(
 
 pub(super) fn draft_drain(
     request: &SpendRequest,
+    destination: &Script,
     validation_context: &ValidationContext,
 ) -> Result<Draft, Refusal> {
     let plan = validation_context
         .recovery_plan
         .ok_or_else(|| Rule::ClaimDestination.build_violation("an active recovery plan", "none"))?;
     let limits = &validation_context.settings.limits;
+    Rule::ClaimDestination.require(
+        plan.destination == *destination,
+        format_args!("script {:x} of the active recovery plan", plan.destination),
+        format_args!("script {destination:x}"),
+    )?;
     let mut draft = Draft::new();
+    draft.transaction.lock_time = LockTime::from_consensus(RecoveryPlan::PAYOUT_LOCK_TIME);
     let remainder_sat = draft.complete(
         validation_context.cluster,
         request.account,

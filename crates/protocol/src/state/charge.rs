@@ -93,7 +93,7 @@ impl Charge {
             }
             Purpose::Claims(_)
             | Purpose::Withdrawal(_)
-            | Purpose::Drain
+            | Purpose::Drain(_)
             | Purpose::RemoteBalance(_) => return Ok(None),
         };
         let mut amount_sat = request.fee_sat;

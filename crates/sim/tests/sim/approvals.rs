@@ -176,12 +176,13 @@ fn replaced_recovery_plan_is_refused() {
 
     let node = &mut cluster.connect_node();
     node.targets = DEVICES.into();
-    let request = build_spend(Purpose::Drain, deposit_to_wallet(&cluster));
+    let deposit = deposit_to_wallet(&cluster);
     let balances = [old_plan, new_plan].map(|plan| {
         node.recovery_plan = Some(plan.clone());
-        if let Ok(transaction) =
-            node.sign_spend(request.clone(), &cluster.ledger, ClusterKeys::NOW_S)
-        {
+        let request = build_spend(Purpose::Drain(plan.destination.clone()), deposit);
+        if let Ok(transaction) = node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S) {
+            let lock_time = transaction.lock_time.to_consensus_u32();
+            assert_eq!(lock_time, RecoveryPlan::PAYOUT_LOCK_TIME);
             cluster.ledger.mine_transactions(&[transaction]).unwrap();
         }
         cluster.ledger.get_balance(&plan.destination).to_sat()

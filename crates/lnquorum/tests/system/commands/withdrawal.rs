@@ -142,9 +142,9 @@ async fn withdrawal_pays_nothing_if_another_transaction_has_spent_one_of_its_inp
     wallet.approve_withdrawal("all", "--all");
     wallet.approve_withdrawal("small", "--amount-sat 1000");
     let small = wallet.run_withdrawal("small").await;
-    (wallet.run_withdrawal("all").await).assert_status(1, "another transaction");
+    (wallet.run_withdrawal("all").await).assert_status(PENDING_STATUS, "another transaction");
     let fee_sat = wallet.confirm_transactions(small).await;
-    (wallet.run_withdrawal("all").await).assert_status(1, "another transaction");
+    (wallet.run_withdrawal("all").await).assert_status(PENDING_STATUS, "another transaction");
     wallet.fixture.ledger.mine_mempool().await.unwrap();
     let expected = [1000, 300 * OUTPUT_SAT - 1000 - fee_sat, 0];
     assert_eq!(wallet.read_balances_sat().await, expected);
@@ -162,11 +162,15 @@ async fn withdrawal_does_not_report_the_transaction_of_an_equal_one() {
         "renewal first",
     );
     let first = wallet.run_withdrawal("first").await.assert_status(0, "");
-    for _ in ["in the mempool", "confirmed"] {
-        (wallet.run_withdrawal("second").await).assert_status(1, "has paid 0 sat");
+    for depth in 0..=3 {
+        let second = wallet.run_withdrawal("second").await;
+        match depth {
+            3 => second.assert_status(1, "has paid 0 sat"),
+            _ => second.assert_status(PENDING_STATUS, "nothing was broadcast"),
+        };
         let renewed = wallet.run_withdrawal("renewed").await.assert_status(0, "");
         assert_eq!(renewed.stdout, first.stdout);
-        wallet.fixture.ledger.mine_mempool().await.unwrap();
+        wallet.fixture.ledger.mine(1).await.unwrap();
     }
     assert_eq!(wallet.read_balances_sat().await[0], 1000);
 }

@@ -97,7 +97,11 @@ pub fn sweep_to_foreign_address(testbed: &mut Testbed) -> AttackResult {
     let approval = testbed.approve_act(Act::Recover(plan.clone()), &COLLUDERS);
     testbed.send_to_voters(&Request::SubmitApproval(Arc::new(approval)));
     testbed.node.recovery_plan = Some(plan);
-    testbed.spend(Purpose::Drain, &testbed.deposits.clone(), FEE_SAT)
+    testbed.spend(
+        Purpose::Drain(build_foreign_script()),
+        &testbed.deposits.clone(),
+        FEE_SAT,
+    )
 }
 
 /// The fee is below `max_claim_fee_percent` of the output, which no deadline threatens.

@@ -128,7 +128,7 @@ async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
         Some(Rule::Funding)
     );
     assert_eq!(
-        find_broken_rule(&Purpose::Drain, &deposit, fee_sat),
+        find_broken_rule(&Purpose::Drain(ScriptBuf::new()), &deposit, fee_sat),
         Some(Rule::ClaimDestination)
     );
     let change = WalletInput {

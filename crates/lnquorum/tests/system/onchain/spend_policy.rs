@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bitcoin::{OutPoint, ScriptBuf};
-use lnquorum_channel::Claim;
 use lnquorum_channel::borsh_adapter::Consensus;
+use lnquorum_channel::{Claim, CommitmentFormat};
 use lnquorum_client::Client;
 use lnquorum_ledger::{Follower, FollowerConfig};
 use lnquorum_node::control::Request;
@@ -58,7 +58,7 @@ fn approve_withdrawal(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_spend_rule_accepts_its_limit_and_refuses_more() {
-    let scenario = Scenario::start(|_| {}).await;
+    let scenario = Scenario::start(|options| options.set_format(CommitmentFormat::Anchors)).await;
     let client = Client::connect(
         &scenario
             .cluster

@@ -147,6 +147,7 @@ impl Client {
             (client.shared.writer_task).spawn_on(writer, client.get_io_runtime());
             client.spawn(|client| client.run_fence(confirmation_requests));
             client.spawn(Self::run_takeover);
+            client.spawn(Self::replicate_logged_statements);
             client.spawn(async |client| {
                 client.wait_until_recovered().await;
                 join(client.run_slot_pool(), client.run_allowance_upkeep()).await;

@@ -32,6 +32,7 @@ mod metrics;
 mod options;
 pub mod peer_rules;
 mod points;
+mod preimage_tally;
 mod preimages;
 mod receipts;
 mod records;

@@ -6,18 +6,23 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use lnquorum_channel::Side;
+use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    HtlcPreimage, MAX_PREIMAGE_COUNT, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, Refusal,
-    Request, Response, Rule, Slot, SlotState, Source, check_funding,
+    Channel, HtlcPreimage, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, Refusal, Request,
+    Response, Rule, Slot, SlotState, Source, check_funding,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
 use crate::links::exchange::{Exchange, QuorumRead};
+use crate::preimage_tally::PreimageTally;
 
 /// The requests for preimages that are in flight to each voter.
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
+
+/// How long a disputed read waits for voters whose links are down.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a fulfillment may take before its preimage is recorded separately.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -83,6 +88,19 @@ impl Client {
             Err(_) if !is_balance_known => Err(Refusal::from(Missing::Ledger).into()),
             result => result,
         }
+    }
+
+    /// Tells whether a ledger view that is not behind K voters shows no spend of the funding output.
+    pub fn is_funding_unspent(&self, channel: &Channel) -> bool {
+        let (ledger, outpoint) = (
+            &self.shared.options.ledger,
+            &channel.parameters().funding_outpoint,
+        );
+        let height = ledger.get_height();
+        height.is_some()
+            && height >= self.get_confirmed_height()
+            && ledger.is_history_known(outpoint)
+            && !ledger.is_known_spent(outpoint)
     }
 
     /// Stores `preimages`, which settle incoming HTLCs of `slot`, on an update quorum. Every
@@ -191,7 +209,7 @@ impl Client {
         Ok(recorded)
     }
 
-    /// Omits the preimage of an HTLC whose receipt K voters report as cancelled.
+    /// Returns what [`PreimageTally`] counts as released. A dispute extends the read to all voters.
     /// Also gives each preimage to all voters again if one of them lacks it, as after a lost disk.
     async fn collect_preimages(
         &self,
@@ -200,43 +218,49 @@ impl Client {
     ) -> Result<RecordedPreimages> {
         let request = Request::GetPreimages(states.iter().map(|state| state.slot).collect());
         let mut read = QuorumRead::start(self, request, voter_count);
-        let mut recorded = RecordedPreimages::new();
-        let mut report_counts = BTreeMap::<(Slot, HtlcPreimage), usize>::new();
-        let mut cancellation_counts = BTreeMap::<(Slot, Option<u64>), usize>::new();
-        let expected = "the preimages of a close quorum";
-        while let Some((voter, response)) = read.receive_response(expected).await? {
-            let Response::Preimages(lists) = response else {
+        let mut tallies = Vec::from_iter(
+            states
+                .iter()
+                .map(|_| PreimageTally::new(self.get_signer_count())),
+        );
+        let (mut reporters, mut dispute_deadline) = (VoterSet::EMPTY, None);
+        loop {
+            let mut next = read
+                .receive_response("the preimages of a close quorum")
+                .await?;
+            let missing = self.list_voters().difference(reporters);
+            if next.is_none()
+                && !missing.is_empty()
+                && tallies.iter().any(PreimageTally::is_disputed)
+            {
+                let mut deadline = *dispute_deadline.get_or_insert_with(|| self.compute_deadline());
+                if !missing.iter().any(|voter| self.is_responding(voter)) {
+                    deadline = deadline.min(Instant::now() + RECONNECT_TIMEOUT);
+                }
+                next = read.exchange.receive(deadline).await;
+            }
+            let Some((voter, response)) = next else { break };
+            let Response::Preimages(reports) = response else {
                 read.exchange.schedule_retry(voter);
                 continue;
             };
             read.add_reporter(voter);
-            for (state, report) in states.iter().zip(lists) {
-                let preimages = report.preimages.into_iter().take(MAX_PREIMAGE_COUNT);
-                for item in state.get_channel()?.select_incoming_preimages(preimages) {
-                    *report_counts.entry((state.slot, item)).or_default() += 1;
-                }
-                let htlc_ids = report
-                    .cancelled_htlc_ids
-                    .into_iter()
-                    .take(MAX_PREIMAGE_COUNT);
-                for htlc_id in BTreeSet::from_iter(htlc_ids) {
-                    *cancellation_counts
-                        .entry((state.slot, Some(htlc_id)))
-                        .or_default() += 1;
-                }
+            reporters.insert(voter);
+            let height = self.shared.options.ledger.get_height().unwrap_or(0);
+            for ((state, tally), report) in states.iter().zip(&mut tallies).zip(reports) {
+                tally.add_report(state.get_channel()?, report, height);
             }
         }
-        cancellation_counts.retain(|_, count| *count >= self.get_signer_count());
-        let mut incomplete_slots = BTreeSet::new();
-        for ((slot, item), report_count) in report_counts {
-            if !cancellation_counts.contains_key(&(slot, item.htlc_id)) {
-                recorded.entry(slot).or_default().insert(item);
-                incomplete_slots.extend((report_count < voter_count).then_some(slot));
+        let mut recorded = RecordedPreimages::new();
+        for (state, tally) in states.iter().zip(tallies) {
+            let slot = state.slot;
+            let (preimages, report_counts): (Vec<_>, Vec<_>) = tally.iter_released().unzip();
+            if !preimages.is_empty() {
+                recorded.insert(slot, preimages.iter().copied().collect());
             }
-        }
-        for slot in incomplete_slots {
-            let preimages = Vec::from_iter(recorded[&slot].iter().copied());
-            self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
+            if report_counts.iter().any(|&count| count < reporters.len()) {
+                self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
+            }
         }
         Ok(recorded)
     }

@@ -17,7 +17,10 @@ use crate::control::Invoice;
 use crate::failure_reason::{MPP_TIMEOUT, TEMPORARY_NODE_FAILURE, build_incorrect_payment_reason};
 use crate::node::Node;
 use crate::payment_store::{PaymentStore, Record};
-use crate::receipts::{Claimability, check_part, decide_receipt, fetch_receipts, list_live_htlcs};
+use crate::receipts::{
+    Claimability, build_receipt, check_part, decide_receipt, fetch_receipts, find_part,
+    list_live_htlcs,
+};
 
 /// How long the parts of a payment wait for the rest.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
@@ -45,6 +48,8 @@ struct Entry {
     /// 0 accepts any amount.
     amount_msat: u64,
     status: Status,
+    /// Whether the store has a [`Record::LegacyReceipt`].
+    has_legacy_receipt: bool,
 }
 
 enum Status {
@@ -56,6 +61,14 @@ enum Status {
     Settling(Vec<Source>),
     /// The only HTLCs that get the preimage.
     Paid(Vec<Source>),
+}
+
+/// The record that this disk has of a receipt.
+#[derive(Clone, Copy, PartialEq)]
+enum ReceiptRecord {
+    Absent,
+    Current,
+    Legacy,
 }
 
 impl Invoices {
@@ -79,6 +92,15 @@ impl Invoices {
                     sources,
                 } if !sources.is_empty() => {
                     invoices.set_status(&payment_hash, Status::Restored(sources));
+                }
+                Record::LegacyReceipt {
+                    payment_hash,
+                    sources,
+                } => {
+                    if let Some(entry) = invoices.entries.lock().get_mut(&payment_hash) {
+                        (entry.status, entry.has_legacy_receipt) =
+                            (Status::Restored(sources), true);
+                    }
                 }
                 Record::Receipt { .. } | Record::Part(_) | Record::FeePolicy { .. } => {}
             }
@@ -106,6 +128,7 @@ impl Invoices {
             preimage,
             amount_msat,
             status: Status::Open(Vec::new()),
+            has_legacy_receipt: false,
         };
         self.entries.lock().insert(payment_hash, entry);
         Invoice {
@@ -132,20 +155,46 @@ impl Invoices {
 /// Settles the receipts of earlier processes, from this disk and from the voters, and then passes on
 /// the HTLCs that have waited for that.
 pub(crate) async fn restore_receipts(node: Arc<Node>) {
-    let mut receipts = fetch_receipts(&node).await;
+    let mut reported = fetch_receipts(&node).await;
+    let mut receipts = Vec::new();
     for entry in node.invoices.entries.lock().values_mut() {
-        if let Status::Restored(sources) = &entry.status {
-            let receipt = Receipt {
-                preimage: entry.preimage,
-                sources: sources.clone(),
-            };
-            if has_unsettled_part(&node, &receipt) {
-                entry.status = Status::Settling(sources.clone());
-                receipts.insert(Arc::new(receipt));
+        let preimage = entry.preimage;
+        let (receipt, record) = match &entry.status {
+            Status::Restored(sources) => {
+                let sources = sources.clone();
+                let stored = Receipt { preimage, sources };
+                if !has_unsettled_part(&node, &stored) {
+                    continue;
+                }
+                let mut sources = reported.remove(&preimage).unwrap_or_default();
+                sources.extend(&stored.sources);
+                if entry.has_legacy_receipt {
+                    (stored, ReceiptRecord::Legacy)
+                } else {
+                    (
+                        build_receipt(&node, preimage, sources),
+                        ReceiptRecord::Current,
+                    )
+                }
             }
-        }
+            _ => match reported.remove(&preimage) {
+                Some(sources) => (
+                    build_receipt(&node, preimage, sources),
+                    ReceiptRecord::Absent,
+                ),
+                None => continue,
+            },
+        };
+        entry.status = Status::Settling(receipt.sources.clone());
+        receipts.push((receipt, record));
     }
-    let sources = receipts.iter().flat_map(|receipt| receipt.sources.clone());
+    for (preimage, sources) in reported {
+        receipts.push((
+            build_receipt(&node, preimage, sources),
+            ReceiptRecord::Absent,
+        ));
+    }
+    let sources = (receipts.iter()).flat_map(|(receipt, _)| list_live_sources(&node, receipt));
     let sources = BTreeSet::from_iter(sources);
     let mut restoration = node.invoices.restoration.lock();
     if let Restoration::Pending(parts) = &*restoration {
@@ -154,8 +203,8 @@ pub(crate) async fn restore_receipts(node: Arc<Node>) {
         }
     }
     *restoration = Restoration::Complete(sources);
-    for receipt in receipts {
-        tokio::spawn(settle_invoice(node.clone(), receipt, true));
+    for (receipt, record) in receipts {
+        tokio::spawn(settle_invoice(node.clone(), Arc::new(receipt), record));
     }
 }
 
@@ -218,12 +267,17 @@ fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
     entry.status = Status::Settling(sources.clone());
     let preimage = entry.preimage;
     let receipt = Arc::new(Receipt { preimage, sources });
-    tokio::spawn(settle_invoice(node.clone(), receipt, false));
+    tokio::spawn(settle_invoice(node.clone(), receipt, ReceiptRecord::Absent));
 }
 
 /// A part without evidence either way keeps waiting: [`decide_receipt`] requires that evidence.
 fn is_unclaimable(node: &Node, source: Source) -> bool {
     check_part(node, source) == Claimability::Unclaimable
+}
+
+fn list_live_sources(node: &Node, receipt: &Receipt) -> Vec<Source> {
+    let is_live = |source: &Source| find_part(node, *source, &receipt.preimage).is_some();
+    receipt.sources.iter().copied().filter(is_live).collect()
 }
 
 fn has_unsettled_part(node: &Node, receipt: &Receipt) -> bool {
@@ -235,24 +289,24 @@ fn has_unsettled_part(node: &Node, receipt: &Receipt) -> bool {
 async fn settle_invoice(
     node: Arc<Node>,
     receipt: Arc<Receipt>,
-    is_restored: bool,
+    record: ReceiptRecord,
 ) -> io::Result<()> {
     let (preimage, sources) = (receipt.preimage, &receipt.sources);
     let (invoices, payment_hash) = (&node.invoices, compute_payment_hash(&preimage));
-    if !is_restored {
+    let has_invoice = (invoices.entries.lock().get(&payment_hash)).is_some_and(
+        |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
+    );
+    if has_invoice && record == ReceiptRecord::Absent {
         invoices
             .write_receipt(payment_hash, sources.clone())
             .await?;
     }
-    let is_released = decide_receipt(&node, &receipt).await;
-    let has_invoice = (invoices.entries.lock().get(&payment_hash)).is_some_and(
-        |entry| matches!(&entry.status, Status::Settling(stored) if stored == sources),
-    );
+    let is_released = decide_receipt(&node, &receipt, record == ReceiptRecord::Legacy).await;
     if is_released {
         if has_invoice {
             invoices.set_status(&payment_hash, Status::Paid(sources.clone()));
         }
-        for &source in sources {
+        for source in list_live_sources(&node, &receipt) {
             (node.onchain).add_preimage(source.slot, Some(source.htlc_id), preimage);
             send_outcome(&node, source, Outcome::Fulfilled(preimage));
         }
@@ -262,7 +316,7 @@ async fn settle_invoice(
             invoices.write_receipt(payment_hash, Vec::new()).await?;
             invoices.set_status(&payment_hash, Status::Open(Vec::new()));
         }
-        for &source in sources {
+        for source in list_live_sources(&node, &receipt) {
             fail_part(&node, source, &MPP_TIMEOUT);
         }
     }

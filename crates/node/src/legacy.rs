@@ -61,7 +61,7 @@ fn parse_receipts(bytes: &[u8]) -> io::Result<Vec<Record>> {
         sources.truncate(part_index.into());
         sources.push(source);
         if sources.len() == usize::from(part_count) {
-            records.push(Record::Receipt {
+            records.push(Record::LegacyReceipt {
                 payment_hash,
                 sources: sources.clone(),
             });
@@ -120,7 +120,7 @@ mod tests {
         )?;
         let expected = [
             [vec![0], invoice].concat(),
-            borsh::to_vec(&(1u8, [8u8; 32], &sources[1..]))?,
+            borsh::to_vec(&(4u8, [8u8; 32], &sources[1..]))?,
             [vec![2], encode_part(FULFILLED)].concat(),
         ];
         assert_eq!(read_values(directory.path())?, expected);

@@ -67,6 +67,11 @@ pub(crate) enum Record {
         channel_id: Option<ChannelId>,
         policy: Option<FeePolicy>,
     },
+    /// A receipt of formats 1 to 3, which fulfilled parts before the voters had the preimage.
+    LegacyReceipt {
+        payment_hash: [u8; 32],
+        sources: Vec<Source>,
+    },
 }
 
 /// The order of the variants makes an invoice load before its receipt.
@@ -251,7 +256,9 @@ impl Record {
     pub fn encode(&self) -> io::Result<(Vec<u8>, Vec<u8>)> {
         let key = match self {
             Self::Invoice { preimage, .. } => RecordKey::Invoice(compute_payment_hash(preimage)),
-            Self::Receipt { payment_hash, .. } => RecordKey::Receipt(*payment_hash),
+            Self::Receipt { payment_hash, .. } | Self::LegacyReceipt { payment_hash, .. } => {
+                RecordKey::Receipt(*payment_hash)
+            }
             Self::Part(part) => RecordKey::Part(part.get_key()),
             Self::FeePolicy { channel_id, .. } => RecordKey::FeePolicy(*channel_id),
         };

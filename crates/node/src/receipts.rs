@@ -4,8 +4,9 @@
 //! stored receipt fails before an update quorum has its cancellation. Every attempt starts from the
 //! voters' records, so a later process continues where an earlier one stopped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,6 +23,9 @@ const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
+
+/// The union of the sources of all receipts with each preimage.
+pub(crate) type ReceiptSources = BTreeMap<[u8; 32], BTreeSet<Source>>;
 
 /// Whether an incoming HTLC can be claimed on the ledger. The worst case sorts last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,10 +53,11 @@ pub(crate) fn check_part(node: &Node, source: Source) -> Claimability {
 }
 
 /// Returns true if all sources of `receipt` are to be fulfilled, and false if all are to fail.
-pub(crate) async fn decide_receipt(node: &Node, receipt: &Arc<Receipt>) -> bool {
+/// With `is_legacy`, a finished source counts as fulfilled although the voters lack the preimage.
+pub(crate) async fn decide_receipt(node: &Node, receipt: &Arc<Receipt>, is_legacy: bool) -> bool {
     let deadline = Instant::now() + EVIDENCE_TIMEOUT;
     loop {
-        match try_decide_receipt(node, receipt, deadline).await {
+        match try_decide_receipt(node, receipt, is_legacy, deadline).await {
             Ok(Some(is_released)) => return is_released,
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "cannot decide a receipt; retrying"),
@@ -65,41 +70,62 @@ pub(crate) async fn decide_receipt(node: &Node, receipt: &Arc<Receipt>) -> bool 
 async fn try_decide_receipt(
     node: &Node,
     receipt: &Arc<Receipt>,
+    is_legacy: bool,
     deadline: Instant,
 ) -> Result<Option<bool>, ClientError> {
     let client = &node.client;
     let claimability = check_receipt(node, receipt).await;
+    // Until a slot is rebuilt, a pending step of an earlier format may fulfill a part.
+    let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;
     let htlcs = list_live_htlcs(node, receipt);
+    // A watchtower's close is due before this height, and a claim from it can still confirm.
+    let margin_blocks = client.get_settings().limits.min_expiry_gap_blocks / 4;
+    let min_expiry = htlcs.iter().map(|live| live.htlc.cltv_expiry).min();
+    let timeout_height = min_expiry.unwrap_or(0).saturating_sub(margin_blocks);
     if claimability == Claimability::Claimable {
-        // A watchtower's close is due before this height, and a claim from it can still confirm.
-        let margin_blocks = client.get_settings().limits.min_expiry_gap_blocks / 4;
-        let min_expiry = htlcs.iter().map(|live| live.htlc.cltv_expiry).min();
-        let timeout_height = min_expiry.unwrap_or(0).saturating_sub(margin_blocks);
         client.record_receipt(receipt, Some(timeout_height)).await?;
         if check_receipt(node, receipt).await != Claimability::Claimable {
             return Ok(None);
         }
-        client.release_receipt(receipt).await?;
+        client.release_receipt(receipt, timeout_height).await?;
         // The voters ignore a release that reaches them at `timeout_height` or later.
         return Ok(client.is_receipt_released(receipt).await?.then_some(true));
     }
-    if htlcs.iter().any(LiveHtlc::is_fulfilled) || client.is_receipt_released(receipt).await? {
-        // The payer may have the preimage, and the record may be that of a minority.
-        client.record_receipt(receipt, Some(u32::MAX)).await?;
-        client.release_receipt(receipt).await?;
+    let is_revealed = htlcs.iter().any(LiveHtlc::is_fulfilled)
+        || (is_legacy && htlcs.len() < receipt.sources.len());
+    if is_revealed || complete_release(node, receipt, timeout_height).await? {
+        // Voters that missed the release before its timeout height must accept it now.
+        client.release_receipt(receipt, u32::MAX).await?;
         return Ok(Some(true));
     }
-    if claimability == Claimability::Unknown && Instant::now() < deadline {
+    if (claimability == Claimability::Unknown || !is_rebuilt) && Instant::now() < deadline {
         return Ok(None);
     }
     client.record_receipt(receipt, None).await?;
     Ok(Some(false))
 }
 
+/// Repeats a release that any voter reports, and returns whether it took effect. The record may be
+/// that of a minority, so `timeout_height` stays in force until then.
+async fn complete_release(
+    node: &Node,
+    receipt: &Arc<Receipt>,
+    timeout_height: u32,
+) -> Result<bool, ClientError> {
+    if !node.client.is_receipt_released(receipt).await? {
+        return Ok(false);
+    }
+    node.client.release_receipt(receipt, timeout_height).await?;
+    node.client.is_receipt_released(receipt).await
+}
+
 /// Returns the worst claimability of the sources of `receipt`, at the ledger's current tip.
 async fn check_receipt(node: &Node, receipt: &Receipt) -> Claimability {
     let is_current = (timeout(LEDGER_TIMEOUT, node.follower.wait_until_current()).await).is_ok();
     let check_source = |&source: &Source| {
+        if find_part(node, source, &receipt.preimage).is_none() {
+            return Claimability::Unclaimable;
+        }
         let has_ownership = (node.registry.find_by_slot(source.slot))
             .is_some_and(|incoming| incoming.has_ownership());
         match check_part(node, source) {
@@ -112,19 +138,33 @@ async fn check_receipt(node: &Node, receipt: &Receipt) -> Claimability {
 
 /// Returns the sources of `receipt` that the certified states still have.
 pub(crate) fn list_live_htlcs(node: &Node, receipt: &Receipt) -> Vec<LiveHtlc> {
-    let find_htlc = |source: &Source| {
-        let state = node.client.get_state(source.slot)?;
-        (state
-            .channel
-            .as_ref()?
-            .find_htlc(Side::Remote, source.htlc_id))
-        .cloned()
-    };
-    receipt.sources.iter().filter_map(find_htlc).collect()
+    (receipt.sources.iter())
+        .filter_map(|&source| find_part(node, source, &receipt.preimage))
+        .collect()
 }
 
-/// Returns the receipts that earlier processes have left at the voters for unsettled HTLCs.
-pub(crate) async fn fetch_receipts(node: &Node) -> BTreeSet<Arc<Receipt>> {
+/// Returns the HTLC `source` if it is live, irrevocable, unrouted and has the hash of `preimage`.
+pub(crate) fn find_part(node: &Node, source: Source, preimage: &[u8; 32]) -> Option<LiveHtlc> {
+    let state = node.client.get_state(source.slot)?;
+    let channel = state.channel.as_ref()?;
+    let live = channel.find_htlc(Side::Remote, source.htlc_id)?;
+    let is_part = live.htlc.payment_hash == compute_payment_hash(preimage)
+        && live.get_route().is_none()
+        && (live.removal.is_some() || channel.is_irrevocable(live));
+    is_part.then(|| live.clone())
+}
+
+/// Builds the receipt of the live `sources` and at most one other, which keeps it unclaimable.
+pub(crate) fn build_receipt(node: &Node, preimage: [u8; 32], sources: BTreeSet<Source>) -> Receipt {
+    let (mut sources, missing_sources): (Vec<_>, Vec<_>) =
+        (sources.into_iter()).partition(|&source| find_part(node, source, &preimage).is_some());
+    sources.extend(missing_sources.first());
+    Receipt { preimage, sources }
+}
+
+/// Returns the receipts that earlier processes have left at the voters for unsettled HTLCs. A lying
+/// voter can add a source to their union, which at worst cancels an unreleased payment.
+pub(crate) async fn fetch_receipts(node: &Node) -> ReceiptSources {
     loop {
         match try_fetch_receipts(node).await {
             Ok(receipts) => return receipts,
@@ -134,14 +174,15 @@ pub(crate) async fn fetch_receipts(node: &Node) -> BTreeSet<Arc<Receipt>> {
     }
 }
 
-async fn try_fetch_receipts(node: &Node) -> Result<BTreeSet<Arc<Receipt>>, ClientError> {
+async fn try_fetch_receipts(node: &Node) -> Result<ReceiptSources, ClientError> {
     let (client, mut states) = (&node.client, node.client.list_states());
     states.retain(|state| list_unrouted_htlcs(state).next().is_some());
     let reads = Vec::from_iter(states.iter().map(|state| client.read_receipts(state.slot)));
     let reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
-    let mut receipts = BTreeSet::from_iter(reads.try_concat().await?);
-    let covered_sources: BTreeSet<_> =
-        (receipts.iter().flat_map(|receipt| receipt.sources.clone())).collect();
+    let mut receipts = ReceiptSources::new();
+    for receipt in reads.try_concat().await? {
+        (receipts.entry(receipt.preimage).or_default()).extend(&receipt.sources);
+    }
     // A preimage has no receipt if format 4 recorded it, or if voters have lost their disks.
     let voter_count = client.cluster().quorums().close;
     let recorded = client
@@ -155,12 +196,9 @@ async fn try_fetch_receipts(node: &Node) -> Result<BTreeSet<Arc<Receipt>>, Clien
                     slot: state.slot,
                     htlc_id: htlc.id,
                 };
-                if htlc.payment_hash == payment_hash
-                    && item.htlc_id.is_none_or(|id| id == htlc.id)
-                    && !covered_sources.contains(&source)
+                if htlc.payment_hash == payment_hash && item.htlc_id.is_none_or(|id| id == htlc.id)
                 {
-                    let sources = vec![source];
-                    receipts.insert(Arc::new(Receipt { preimage, sources }));
+                    receipts.entry(preimage).or_default().insert(source);
                 }
             }
         }

@@ -1,5 +1,7 @@
 //! The set of HTLCs that pays one invoice. The voters store it, so that all of them end alike.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{HtlcPreimage, Slot, Source};
@@ -21,8 +23,10 @@ pub struct Receipt {
 pub struct PreimageReport {
     /// The recorded preimages.
     pub preimages: Vec<HtlcPreimage>,
-    /// The HTLCs whose receipt is cancelled, or has timed out without a recorded preimage.
+    /// The HTLCs whose receipt is cancelled.
     pub cancelled_htlc_ids: Vec<u64>,
+    /// The timeout height of every other receipt by HTLC id, or 0 if the voter has reached it.
+    pub timeout_heights: BTreeMap<u64, u32>,
 }
 
 impl Receipt {

@@ -6,16 +6,15 @@ restart of the standby, while the second part settles.
 --control: no partition precedes the failover.
 """
 
-import os
 import signal
-from contextlib import contextmanager
-from pathlib import Path
 
 from checks import require_true
 from multi_part_harness import (
     cut_links_at_receipt,
     describe_partial_settlement,
     insert_proxies,
+    list_watchtower_pids,
+    pause_processes,
     prepare_standby,
     send_first_parts,
     settle_part,
@@ -24,23 +23,6 @@ from multi_part_harness import (
 from node_harness import run_scenario
 
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
-
-
-@contextmanager
-def pause_processes(pids):
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-
-
-def list_watchtower_pids(cluster):
-    paths = Path(f"/proc/{cluster.processes[0].pid}/task").glob("*/children")
-    child_pids = [int(pid) for path in paths for pid in path.read_text().split()]
-    return [pid for pid in child_pids if "watchtower" in Path(f"/proc/{pid}/cmdline").read_text().split("\0")]
 
 
 def check_invoice(cluster, is_control):

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lnquorum_crypto::{CryptoError, DeviceSet, PublicNonce, VoterSet};
-use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Request, Response, Vote};
+use lnquorum_protocol::{CertifiedState, OfferStatement, Operation, Request, Response, Slot, Vote};
 
 use crate::Client;
 use crate::error::{ClientError, Result};
@@ -55,6 +55,29 @@ impl Client {
         let entry = self.shared.slots.get_or_insert_entry(statement.slot);
         entry.data.lock().checked_offer = Some(CheckedOffer { statement, votes });
         self.schedule_checkpoint(statement.slot);
+    }
+
+    /// Stores the statements that were loaded from the log on an update quorum. The process that
+    /// logged them may have sent no copy, and signers of format 4 have not stored their own.
+    pub(crate) async fn replicate_logged_statements(self) {
+        self.wait_until_recovered().await;
+        for slot in self.list_states().into_iter().map(|state| state.slot) {
+            while let Some(CheckedOffer { statement, votes }) = self.find_current_offer(slot) {
+                let request = Request::RecordOfferStatements { statement, votes };
+                let expected = "an update quorum to record the offer statements";
+                if self.is_fenced() || self.record_on_quorum(request, expected).await.is_ok() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Returns the statements of `slot`, if the peer has not acknowledged their commitment.
+    fn find_current_offer(&self, slot: Slot) -> Option<CheckedOffer> {
+        let acknowledged_count = self.get_state(slot)?.channel.as_ref()?.history.count;
+        let entry = self.shared.slots.find_entry(slot)?;
+        let offer = entry.data.lock().checked_offer.clone();
+        offer.filter(|offer| offer.statement.number > acknowledged_count)
     }
 
     /// Returns the statements that voters require for `operations` on `parent`. If this process lacks

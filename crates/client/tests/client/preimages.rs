@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_protocol::{
     HtlcPreimage, Missing, PreimageReport, Receipt, RecordKey, Refusal, Request, Response, Source,
-    Update,
+    Update, VoterIndex,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::channel::{TestChannel, start_with_channel};
 use crate::cluster::{HEIGHT, TestCluster};
@@ -82,6 +83,7 @@ async fn two_lying_voters_neither_hide_nor_invent_a_preimage() {
             Request::GetPreimages(_) => Some(Response::Preimages(vec![PreimageReport {
                 preimages: vec![FALSE_RECORD],
                 cancelled_htlc_ids: vec![0; 3],
+                timeout_heights: [(0, 0)].into(),
             }])),
             _ => Some(response),
         });
@@ -193,13 +195,107 @@ async fn release_at_the_timeout_height_is_ignored() {
     let (cluster, client, receipt) = start_with_two_parts().await;
     for (timeout_height, slot_count) in [(HEIGHT, 0), (HEIGHT + 1, 2)] {
         (client.record_receipt(&receipt, Some(timeout_height)).await).unwrap();
-        client.release_receipt(&receipt).await.unwrap();
+        client
+            .release_receipt(&receipt, timeout_height)
+            .await
+            .unwrap();
         assert_eq!(
             client.is_receipt_released(&receipt).await,
             Ok(slot_count > 0)
         );
         assert_eq!(count_released_slots(&cluster).await, slot_count);
     }
+}
+
+/// Runs `write` for 100 ms of simulated time, during which only `voters` get its requests.
+async fn write_to_voters(cluster: &TestCluster, voters: &[VoterIndex], write: impl Future) {
+    (0..7).for_each(|voter| cluster.lock_host(voter).drops_requests = !voters.contains(&voter));
+    join(
+        timeout(Duration::from_millis(50), write),
+        sleep(Duration::from_millis(100)),
+    )
+    .await
+    .0
+    .ok();
+    (0..7).for_each(|voter| cluster.lock_host(voter).drops_requests = false);
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_of_a_timed_out_receipt_needs_k_records() {
+    for (receipt_voters, release_voters, slot_count) in [
+        (&[0, 3, 4, 5, 6][..], &[0][..], 0),
+        (&[0, 1, 2, 3, 4], &[0, 1], 0),
+        (&[0, 1, 2, 3, 4, 5, 6], &[4, 5, 6], 2),
+    ] {
+        let (cluster, client, receipt) = start_with_two_parts().await;
+        write_to_voters(
+            &cluster,
+            release_voters,
+            client.release_receipt(&receipt, HEIGHT + 1),
+        )
+        .await;
+        // The ledger's height is constant, so the timeout height is lowered to it.
+        write_to_voters(
+            &cluster,
+            receipt_voters,
+            client.record_receipt(&receipt, Some(HEIGHT)),
+        )
+        .await;
+        for source in &receipt.sources {
+            // Voters without the receipt accept this delayed copy.
+            client
+                .record_preimages(source.slot, &[RECORD])
+                .await
+                .unwrap();
+        }
+        let is_released = client.is_receipt_released(&receipt).await;
+        assert_eq!(is_released, Ok(slot_count > 0), "{release_voters:?}");
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(count_released_slots(&cluster).await, slot_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_is_found_although_two_voters_missed_it_and_two_omit_it() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
+    for voter in 0..6 {
+        cluster.set_hook(voter, move |request, response| match request {
+            Request::GetReceipts(_) => (voter < 4).then(|| Response::Receipts([].into())),
+            _ => Some(response),
+        });
+    }
+    let receipts = client.read_receipts(receipt.sources[0].slot).await;
+    assert_eq!(receipts.unwrap(), [receipt]);
+}
+
+/// An open limit: a receipt has the preimage, which a lying voter can give to the payer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "voter 0 has the unreleased preimage")]
+async fn no_single_voter_learns_an_unreleased_preimage() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let has_preimage = (cluster.lock_host(0).disk.values())
+        .any(|value| value.windows(32).any(|window| window == PREIMAGE));
+    assert!(!has_preimage, "voter 0 has the unreleased preimage");
+}
+
+/// An open limit: a watchtower reads a minority's record between the node's read and its cancellation.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a watchtower has the preimage of a cancelled receipt")]
+async fn receipt_is_not_cancelled_after_a_watchtower_has_read_its_preimage() {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.is_receipt_released(&receipt).await, Ok(false));
+    write_to_voters(&cluster, &[0], client.release_receipt(&receipt, HEIGHT + 1)).await;
+    let slot_count = count_released_slots(&cluster).await;
+    let is_cancelled = client.record_receipt(&receipt, None).await.is_ok();
+    assert!(
+        slot_count == 0 || !is_cancelled,
+        "a watchtower has the preimage of a cancelled receipt"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -99,6 +99,31 @@ async fn statements_survive_the_loss_of_the_log_with_a_wiped_and_a_lying_signer(
         .await;
 }
 
+/// As after an upgrade from format 4, only the log has the statements of K devices.
+#[tokio::test(start_paused = true)]
+async fn logged_statements_are_copied_to_the_voters_at_a_start() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    for voter in 0..7 {
+        let mut host = cluster.lock_host(voter);
+        (host.signing_count, host.drops_statement_copies) = (0, true);
+    }
+    offer_htlc(&channel).await;
+    channel.client.shut_down().await;
+    let signer = (0..5).find(|&device| cluster.lock_host(device).signing_count > 0);
+    cluster.crash_voter(signer.unwrap(), false);
+    suspend_cluster(&cluster);
+    // The copies in flight are dropped. The clock is simulated.
+    sleep(Duration::from_secs(1)).await;
+    (0..7).for_each(|voter| cluster.lock_host(voter).drops_statement_copies = false);
+    let restarted = cluster.start_node(&log).await;
+    sleep(Duration::from_secs(5)).await;
+    restarted.shut_down().await;
+    let client = cluster.start_node(&Arc::default()).await;
+    TestChannel { client, ..channel }
+        .store_secret_and_hold()
+        .await;
+}
+
 /// An open limit: no voter has a copy, a signer is wiped, and a sign check has turned false.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "rule: Suspended")]

@@ -1,6 +1,6 @@
 //! A channel's first step in this process.
 
-use lnquorum_protocol::{LiveHtlc, Phase};
+use lnquorum_protocol::Phase;
 
 use super::{ChannelTask, Interruption};
 use crate::receipts::list_unrouted_htlcs;
@@ -10,7 +10,8 @@ impl ChannelTask {
     ///
     /// That is due at once if an earlier process may have proposed a route. A voter that this process
     /// cannot reach would keep that step, and a watchtower would close the outgoing channel at the
-    /// route's expiry. Otherwise it is due when the channel is warmed, so that no update waits for
+    /// route's expiry. A restored receipt waits for it too, also for an unroutable part.
+    /// Otherwise it is due when the channel is warmed, so that no update waits for
     /// the decision that a slot's first step needs.
     pub(super) async fn take_ownership(&mut self) -> Result<bool, Interruption> {
         let is_reconnecting = self
@@ -18,7 +19,7 @@ impl ChannelTask {
             .as_ref()
             .is_some_and(|session| !session.is_usable);
         let is_due = self.is_warmed && !is_reconnecting && self.get_channel().phase == Phase::Ready;
-        if !(is_due || list_unrouted_htlcs(&self.state).any(LiveHtlc::is_routable)) {
+        if !is_due && list_unrouted_htlcs(&self.state).next().is_none() {
             return Ok(false);
         }
         let Some(operation) = self.node.client.plan_ownership_step(self.handle.slot) else {

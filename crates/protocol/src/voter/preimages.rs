@@ -12,7 +12,7 @@ use super::Voter;
 use super::records::{RecordKey, Records};
 use crate::{
     CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
-    MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageReport, Refusal, Response, Slot,
+    MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Response, Slot,
 };
 
 impl Channel {
@@ -70,13 +70,7 @@ impl Voter {
     ) -> Result<Response, Refusal> {
         check_count("slots", slots.len(), MAX_PREIMAGE_SLOT_COUNT)?;
         let records = self.records.lock();
-        let build_report = |slot: &Slot| PreimageReport {
-            preimages: Vec::from_iter(records.preimages.get(slot).into_iter().flatten().copied()),
-            cancelled_htlc_ids: (records.receipts.get(slot).into_iter().flatten())
-                .map(|(&htlc_id, _)| htlc_id)
-                .filter(|&htlc_id| records.is_receipt_cancelled(*slot, htlc_id, height))
-                .collect(),
-        };
+        let build_report = |slot: &Slot| records.build_preimage_report(*slot, height);
         Ok(Response::Preimages(
             slots.iter().map(build_report).collect(),
         ))

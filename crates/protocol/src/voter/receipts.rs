@@ -8,10 +8,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::Voter;
 use super::preimages::check_count;
 use super::records::{RecordKey, Records};
-use crate::{HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, Receipt, Refusal, Response, Slot};
+use crate::{
+    HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, PreimageReport, Receipt, Refusal, Response,
+    Slot,
+};
 
 /// What a voter stores for each source of a [`crate::Request::RecordReceipt`].
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct StoredReceipt {
     receipt: Arc<Receipt>,
     /// `None` if the receipt is cancelled.
@@ -57,16 +60,19 @@ impl Voter {
             },
             timeout_height,
         };
+        if htlc_ids.iter().all(|id| stored.get(id) == Some(&entry)) {
+            return Ok(Response::Recorded);
+        }
         stored.extend(htlc_ids.into_iter().map(|id| (id, entry.clone())));
         records.dirty_keys.insert(RecordKey::Receipts(slot));
         records.update_memory_usage(slot, None);
         Ok(Response::Recorded)
     }
 
+    /// A cancelled receipt is listed without sources.
     pub(super) fn list_receipts(&self, slot: Slot) -> BTreeSet<Arc<Receipt>> {
         let records = self.records.lock();
         (records.receipts.get(&slot).into_iter().flatten())
-            .filter(|(_, stored)| stored.timeout_height.is_some())
             .map(|(_, stored)| stored.receipt.clone())
             .collect()
     }
@@ -94,6 +100,24 @@ impl Records {
                 (self.preimages.get(&slot)).is_some_and(|items| items.contains(&item));
             stored.timeout_height.is_none() || (height >= stored.timeout_height && !is_recorded)
         })
+    }
+
+    /// Reports the preimages of `slot`, and the status of its receipts at `height`.
+    pub(super) fn build_preimage_report(&self, slot: Slot, height: Option<u32>) -> PreimageReport {
+        let mut report = PreimageReport {
+            preimages: Vec::from_iter(self.preimages.get(&slot).into_iter().flatten().copied()),
+            ..PreimageReport::default()
+        };
+        for (&htlc_id, stored) in self.receipts.get(&slot).into_iter().flatten() {
+            if let Some(timeout_height) = stored.timeout_height {
+                let is_reached = height >= Some(timeout_height);
+                (report.timeout_heights)
+                    .insert(htlc_id, if is_reached { 0 } else { timeout_height });
+            } else {
+                report.cancelled_htlc_ids.push(htlc_id);
+            }
+        }
+        report
     }
 
     /// Records the preimage of `item`, which is new in `slot`, for every source of its receipt.

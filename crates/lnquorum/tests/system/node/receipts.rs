@@ -14,9 +14,8 @@ use lnquorum_testkit::peers::{ChannelAction, CommitmentChoice, Payment, Resoluti
 
 use super::fixture::{FORWARD_MSAT, Fixture, PUSH_SAT};
 
-/// Stores a receipt for two parts, and with `is_released` the preimage of the second. The first part
-/// is unclaimable after one block. Returns what each channel receives after `downtime_blocks`.
-async fn resume_receipt(is_released: bool, downtime_blocks: u32) -> [u64; 2] {
+/// Kills the node with two pending parts, and returns their unrecorded receipt.
+async fn stop_with_two_parts() -> (Fixture, Receipt) {
     let mut fixture = Fixture::start().await;
     // The node keeps both parts pending, because it waits for a third.
     let arguments = format!("invoice --amount-msat {}", 3 * FORWARD_MSAT);
@@ -44,9 +43,18 @@ async fn resume_receipt(is_released: bool, downtime_blocks: u32) -> [u64; 2] {
         .map(|bytes| bytes.try_into().unwrap())
         .find(|bytes| compute_payment_hash(bytes) == invoice.payment_hash)
         .unwrap();
+    (fixture, Receipt { preimage, sources })
+}
+
+/// Stores a receipt for two parts, and with `is_released` the preimage of the second. The first part
+/// is unclaimable after one block. Returns what each channel receives after `downtime_blocks`.
+async fn resume_receipt(is_released: bool, downtime_blocks: u32) -> [u64; 2] {
+    let (mut fixture, receipt) = stop_with_two_parts().await;
+    let height = fixture.ledger.mine(0).await.unwrap();
+    let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     let client = Client::connect(&directory).await.unwrap();
     client.list_records().await.unwrap();
-    let (slot, receipt) = (sources[1].slot, Arc::new(Receipt { preimage, sources }));
+    let (slot, receipt) = (receipt.sources[1].slot, Arc::new(receipt));
     (client.record_receipt(&receipt, Some(height + 12)).await).unwrap();
     if is_released {
         let preimages = receipt.list_preimages(slot);
@@ -74,6 +82,33 @@ async fn unreleased_receipt_with_claimable_parts_fulfills_all_parts() {
 #[tokio::test(flavor = "multi_thread")]
 async fn preimage_recorded_for_one_part_fulfills_all_parts() {
     assert_eq!(resume_receipt(true, 1).await, [FORWARD_MSAT; 2]);
+}
+
+/// Formats 1 to 3 fulfilled a part before any voter had the preimage of the others.
+#[tokio::test(flavor = "multi_thread")]
+async fn legacy_receipt_with_a_finished_part_fulfills_the_other_parts() {
+    let (
+        mut fixture,
+        Receipt {
+            preimage,
+            mut sources,
+        },
+    ) = stop_with_two_parts().await;
+    // No state has this third part.
+    sources.push(Source {
+        htlc_id: 1,
+        ..sources[0]
+    });
+    let payment_hash = compute_payment_hash(&preimage);
+    let bytes: Vec<_> = (sources.iter().zip(0u8..))
+        .flat_map(|(source, index)| borsh::to_vec(&(payment_hash, source, index, 3u8)).unwrap())
+        .collect();
+    let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
+    std::fs::write(directory.data_directory.join("receipts-v1"), bytes).unwrap();
+    fixture.start_node().await;
+    for summary in fixture.wait_until_both_idle(0).await {
+        assert_eq!(summary.local_balance_msat, PUSH_SAT * 1000 + FORWARD_MSAT);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

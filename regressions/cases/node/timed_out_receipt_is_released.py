@@ -1,0 +1,72 @@
+"""The node reveals an invoice's preimage after its receipt, and the larger part, have timed out.
+
+Both witnesses miss the receipt. Only device0 gets the release, and then that device and the node are unreachable until
+the large part has timed out on the ledger. The watchtower reaches the six other voters meanwhile.
+--control: the witnesses get the receipt, or without witnesses, no voter gets the release.
+--no-witnesses: the cluster has five voters, which all get the receipt.
+"""
+
+import json
+import sys
+import time
+from contextlib import ExitStack
+
+from checks import require_true
+from cluster import Cluster
+from htlc_timeout import confirm_htlc_timeout
+from multi_part_harness import list_watchtower_pids, pause_processes, restore_links, settle_part
+from node_harness import pause_voters, poll_until, run_scenario
+from receipt_harness import interrupt_release
+from wire_setup import get_summary
+
+AMOUNTS_MSAT = [490_000_000, 10_000_000]
+EXPIRY_BLOCKS = 24
+HAS_WITNESSES = "--no-witnesses" not in sys.argv
+start_process = Cluster.start_process
+
+
+def start_process_without_witnesses(cluster, *arguments):
+    return start_process(cluster, *arguments, *(("--witnesses", 0) if arguments[0] == "cluster" else ()))
+
+
+def list_voter_heights(cluster):
+    status = json.loads(cluster.run_command("status", "--json", "--dir", cluster.directory / "watchtower"))
+    return {voter["ledger_height"] for voter in status["voters"]}
+
+
+def check_invoice(cluster, is_control):
+    voter_counts = (5, 1) if not is_control else (7, 1) if HAS_WITNESSES else (5, 0)
+    watchtower_pause = ExitStack()
+
+    # A watchtower's poll would copy the record of device0 to the other voters.
+    def pause_watchtower(*_):
+        watchtower_pause.enter_context(pause_processes(list_watchtower_pids(cluster)))
+
+    large, small, proxies = interrupt_release(cluster, AMOUNTS_MSAT, EXPIRY_BLOCKS, *voter_counts, pause_watchtower)
+    with pause_voters(cluster, 1):
+        watchtower_pause.close()
+        for _ in range(EXPIRY_BLOCKS):
+            cluster.call_ledger("simmine", 1)
+            time.sleep(0.2)
+        require_true(not large.is_funding_spent(), "a watchtower read the record before the pause")
+        confirm_htlc_timeout(large)
+    require_true(poll_until(lambda: list_voter_heights(cluster) == {cluster.get_height()}, 60), "a voter lags")
+    cluster.wait_for_node_height()
+    # device3 and device4 reconnect last, which fixes the quorum of the node's first read.
+    restore_links(proxies[:3] + proxies[5:])
+    time.sleep(15)
+    restore_links(proxies)
+    cluster.wait_until_node_is_ready()
+    removal = settle_part(small, 60)
+    require_true(removal, "the small part is unsettled")
+    if removal == "fail":
+        return None
+    return (
+        f"expected the preimage only for the invoice's {sum(AMOUNTS_MSAT)} msat, got it for "
+        f"{get_summary(small)['local_balance_msat']} msat, 6 blocks after the other part timed out on the ledger"
+    )
+
+
+if not HAS_WITNESSES:
+    Cluster.start_process = start_process_without_witnesses
+run_scenario(check_invoice)

@@ -295,6 +295,8 @@ impl RpcClient {
     ) -> Result<Vec<Option<Txid>>, RpcError> {
         #[derive(Deserialize)]
         struct Entry {
+            txid: Txid,
+            vout: u32,
             spendingtxid: Option<Txid>,
             /// The block of a confirmed spend, which `-txospenderindex` reports too.
             blockhash: Option<BlockHash>,
@@ -302,22 +304,29 @@ impl RpcClient {
         if outpoints.is_empty() {
             return Ok(Vec::new());
         }
-        let outpoints: Vec<_> = (outpoints.iter())
+        let prevouts: Vec<_> = (outpoints.iter())
             .map(|outpoint| json!({"txid": outpoint.txid, "vout": outpoint.vout}))
             .collect();
         let query_spenders =
             |params| self.call_coalesced::<Vec<Entry>>("gettxspendingprevout", params);
-        let entries = match query_spenders(json!([outpoints])).await {
+        let entries = match query_spenders(json!([prevouts])).await {
             // The index is being built. Before Core 31 the option itself causes this error.
             Err(error) if error.get_code() == Some(error_code::MISCELLANEOUS) => {
-                query_spenders(json!([outpoints, {"mempool_only": true}])).await?
+                query_spenders(json!([prevouts, {"mempool_only": true}])).await?
             }
             result => result?,
         };
-        Ok(entries
-            .into_iter()
-            .map(|entry| entry.spendingtxid.filter(|_| entry.blockhash.is_none()))
-            .collect())
+        // With `-txospenderindex` the entries need not be in the order of the request.
+        let spenders = BTreeMap::from_iter(entries.into_iter().map(|entry| {
+            let spender = entry.spendingtxid.filter(|_| entry.blockhash.is_none());
+            (OutPoint::new(entry.txid, entry.vout), spender)
+        }));
+        let get_spender = |outpoint| {
+            spenders.get(outpoint).copied().ok_or_else(|| {
+                RpcError::Malformed(format!("gettxspendingprevout has no entry for {outpoint}"))
+            })
+        };
+        outpoints.iter().map(get_spender).collect()
     }
 
     /// Returns the mempool entry of `txid` (`getmempoolentry`).

@@ -1,10 +1,10 @@
 """With -txospenderindex, gettxspendingprevout can list the mempool's spends first. The client pairs replies by
 index."""
 
+import json
+
 from checks import CheckError
 from onchain_harness import run_check, start_funding
-
-EXPECTED_FAILURE = r"the wallet has no usable outputs"
 
 
 def check_second_funding(cluster, is_control):
@@ -19,15 +19,23 @@ def check_second_funding(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"spender_index": "Synced"})
     cluster.route_through_proxy(handle_call)
     cluster.start_node()
-    cluster.fund_script(cluster.get_account_script(), 5_000_000)
+    for amount_sat in (2_000_000, 5_000_000):
+        cluster.fund_script(cluster.get_account_script(), amount_sat)
     cluster.mine_and_wait(1)
-    start_funding(cluster, 1_000_000)
-    expected = "a second channel of 1,000,000 sat is funded from the 4,000,000 sat of change"
+
+    def list_outputs():
+        return json.loads(cluster.run_command("wallet", "outputs", "--json", "--dir", cluster.node_directory))
+
+    # The funding spends the last output of the request, whose entry the proxy moves to index 0.
+    _, spent = (output for output in list_outputs() if output["account"] == "wallet")
+    first = start_funding(cluster, spent["value_sat"] - 1_000_000)
+    expected = {spent["outpoint"]: first.peer.funding_txid[::-1].hex()}
+    spenders = {output["outpoint"]: output["spending_txid"] for output in list_outputs() if output["spending_txid"]}
     try:
         start_funding(cluster, 1_000_000)
     except CheckError as error:
-        return False, expected, " ".join(str(error).split())
-    return True, expected, "it is funded"
+        return False, "a second channel is funded from the other output", " ".join(str(error).split())
+    return spenders == expected, expected, spenders
 
 
 run_check(check_second_funding)

@@ -47,7 +47,14 @@ pub(super) fn describe_spenders(state: &State, params: &[Value]) -> Result<Value
         Ok(entry)
     };
     let prevouts: Vec<Prevout> = parse_param(params, 0)?;
-    prevouts.into_iter().map(describe_spender).collect()
+    let mut entries =
+        (prevouts.into_iter().map(describe_spender)).collect::<Result<Vec<_>, _>>()?;
+    if index.is_some() {
+        // Some versions of Core list the mempool's spends before the results of the index.
+        entries
+            .sort_by_key(|entry| entry["spendingtxid"].is_null() || !entry["blockhash"].is_null());
+    }
+    Ok(entries.into())
 }
 
 pub(super) fn describe_mempool_entry(state: &State, txid: Txid) -> Result<Value, CallError> {

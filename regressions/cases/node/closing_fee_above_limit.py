@@ -10,8 +10,6 @@ from node_harness import run_scenario
 from wire_channel import CLOSING_COMPLETE, SHUTDOWN
 from wire_setup import open_ready_channel
 
-EXPECTED_FAILURE = r"the node sent warning: the signer is temporarily unavailable"
-
 
 def check_closing_fee(cluster, is_control):
     channel, errors = open_ready_channel(cluster, 25_400_000 if is_control else 25_100_000), []

@@ -239,8 +239,15 @@ impl ChannelTask {
         let script_lengths = [self.get_wallet_script().len(), closee_script.len()];
         let input = InputWeightPrediction::P2TR_KEY_DEFAULT_SIGHASH;
         let vsize = predict_weight([input], script_lengths).to_vbytes_ceil();
-        let fee_sat = (feerate_per_kw.saturating_mul(4 * vsize).div_ceil(1000))
-            .min(self.node.client.get_settings().limits.max_closing_fee_sat);
+        let max_fee_sat = self.node.client.get_settings().limits.max_closing_fee_sat;
+        let mut fee_sat =
+            (feerate_per_kw.saturating_mul(4 * vsize).div_ceil(1000)).min(max_fee_sat);
+        // The devices count our omitted dust output as fee, so above their limit it must stay.
+        let balance_sat = self.get_channel().local_balance_msat / 1000;
+        let dust_limit_sat = self.get_wallet_script().minimal_non_dust().to_sat();
+        if balance_sat > max_fee_sat.max(dust_limit_sat) {
+            fee_sat = fee_sat.min(balance_sat - dust_limit_sat);
+        }
         // BIP 125: a replacement also pays 1 sat/vB for its own relay.
         (accepted.is_none_or(|accepted| fee_sat >= accepted.fee_sat + vsize)).then_some(fee_sat)
     }

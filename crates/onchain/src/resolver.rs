@@ -171,6 +171,12 @@ impl<'a> Pass<'a> {
         let spends_anchors =
             broadcaster.role != Role::Node || !channel.parameters().format.has_commitment_fee();
         let spender = find_spender(rpc, funding_outpoint).await;
+        let disconnected = (self.cache.closing.as_ref()).map(|closing| closing.transaction.clone());
+        if let Some(txid) =
+            (self.check_force_close(channel, spender, disconnected.as_deref())).await?
+        {
+            return Ok(txid);
+        }
         let close = self.assess_close(broadcaster, spender).await;
         if let Some(txid) = spender
             && (broadcaster
@@ -207,7 +213,7 @@ impl<'a> Pass<'a> {
     }
 
     /// Has our commitment signed, once. Its close request also tells the watchtowers of the close.
-    async fn sign_commitment(&mut self) -> Result<&SignedClose, OnChainError> {
+    pub async fn sign_commitment(&mut self) -> Result<&SignedClose, OnChainError> {
         let signed = match self.cache.signed_commitment.take() {
             Some(signed) => signed,
             None => {

@@ -190,7 +190,9 @@ impl Scheduler {
             table.update_min_expiry(slot);
         }
         let is_closing = table.closing_slots.contains(&slot);
-        if (is_closing && is_changed) || (!is_closing && is_close_requested) {
+        let is_new_request =
+            is_close_requested && table.record_close_reason(slot, CloseReason::Requested);
+        if (is_closing && is_changed) || is_new_request {
             self.schedule_pass(&mut table, slot, CloseReason::Requested);
         } else if is_new && self.follower.get_spend(&funding_outpoint).is_some() {
             // The follower announces no change for a spend that it knew before the record arrived.
@@ -260,6 +262,7 @@ impl Scheduler {
                 "slot {slot} holds no commitment"
             )));
         }
+        table.record_close_reason(slot, CloseReason::Requested);
         self.schedule_pass(&mut table, slot, CloseReason::Requested);
         let (sender, receiver) = oneshot::channel();
         match table.get_task(slot) {
@@ -485,12 +488,13 @@ impl Scheduler {
             }
             let mut table = self.table.lock();
             if let Some(entry) = table.entries.get(&slot)
-                && entry.task.is_none()
+                && (entry.task.as_ref()).is_none_or(|task| task.reason == CloseReason::FundingSpent)
                 && self.may_be_open(&entry.funding_outpoint)
                 && self
                     .compute_deadline(&table, slot, &limits)
                     .is_some_and(|deadline| deadline.close_height <= height)
             {
+                table.record_close_reason(slot, CloseReason::HtlcDeadline);
                 self.schedule_pass(&mut table, slot, CloseReason::HtlcDeadline);
             }
         }
@@ -653,6 +657,10 @@ impl Scheduler {
                 (task.abandoned_stake_sat, task.failure_count) = (Some(stake_sat), 0);
                 None
             }
+            Err(OnChainError::AwaitingBlock(_)) => {
+                task.failure_count = 0;
+                None
+            }
             Ok(progress) => {
                 (task.retry_delay, task.is_final) = (MIN_RETRY_DELAY, progress.is_final);
                 task.failure_count = 0;
@@ -707,6 +715,19 @@ impl Table {
             let previous = std::mem::replace(&mut entry.min_expiry, min_expiry);
             self.index.replace_min_expiry(slot, previous, min_expiry);
         }
+    }
+
+    /// Replaces [`CloseReason::FundingSpent`], which requests no force close, with `reason`. Returns
+    /// whether `reason` is the first request for `slot`.
+    fn record_close_reason(&mut self, slot: Slot, reason: CloseReason) -> bool {
+        let Some(task) = self.get_task(slot) else {
+            return true;
+        };
+        let is_first_request = task.reason == CloseReason::FundingSpent;
+        if is_first_request {
+            task.reason = reason;
+        }
+        is_first_request
     }
 
     fn get_task(&mut self, slot: Slot) -> Option<&mut ResolutionTask> {

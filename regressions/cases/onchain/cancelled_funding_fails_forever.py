@@ -6,9 +6,7 @@ import time
 from contextlib import suppress
 
 from checks import CheckError
-from onchain_harness import WATCHTOWER_NAMES, run_check, start_funding
-
-EXPECTED_FAILURE = r"got: failing_channel_count \[.*1.*\]"
+from onchain_harness import WATCHTOWER_NAMES, run_check, start_funding, wait_until
 
 
 def check_status(cluster, is_control):
@@ -32,9 +30,18 @@ def check_status(cluster, is_control):
     for name in WATCHTOWER_NAMES:
         cluster.kill_participant(name)
         cluster.start_participant(name)
+
+    def list_current_counts():
+        passes = [watchtower["last_pass"] for watchtower in cluster.get_status()["watchtowers"]]
+        is_current = all(last_pass and last_pass["height"] == cluster.get_height() for last_pass in passes)
+        return is_current and [last_pass["failing_channel_count"] for last_pass in passes]
+
     for _ in range(4):
-        time.sleep(2)
         cluster.mine_and_wait(1)
+        wait_until(list_current_counts, "a pass of each watchtower at the tip")
+    # A pass also fails while a restarted watchtower searches the blocks for the control's close.
+    with suppress(CheckError):
+        wait_until(lambda: list_current_counts() == [0] * len(WATCHTOWER_NAMES), "passes without a failure")
     counts = [watchtower["last_pass"]["failing_channel_count"] for watchtower in cluster.get_status()["watchtowers"]]
     first_line = cluster.run_command("status", "--dir", cluster.node_directory).splitlines()[0]
     return not any(counts), "no watchtower fails 2,100 blocks later", f"failing_channel_count {counts}: {first_line}"

@@ -7,8 +7,6 @@ from node_actions import get_funding_spend
 from onchain_harness import open_channels, run_check, wait_until
 from wire_channel import SHUTDOWN
 
-EXPECTED_FAILURE = r"got: closing_type local"
-
 
 def check_close(cluster, is_control):
     cluster.call_ledger("simsetbehavior", {"estimate_sat_per_vb": 20})

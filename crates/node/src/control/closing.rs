@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bitcoin::Txid;
 use lnquorum_client::ClientError;
-use lnquorum_onchain::OnChainError;
+use lnquorum_onchain::{OnChainError, is_viable_mutual_close};
 use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
 use tokio::sync::oneshot;
@@ -16,9 +16,6 @@ use super::ControlError;
 use crate::channel::{Annotation, ChannelHandle, Input};
 use crate::node::Node;
 
-/// A mutual close has no HTLC and so no deadline. One that is expected to confirm within about a
-/// day returns the funds no later than a force close, whose contest delay is at least as long.
-const MUTUAL_CLOSE_TARGET_BLOCKS: u32 = 144;
 const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const FORCE_CLOSE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -114,20 +111,7 @@ pub(crate) async fn find_viable_close(
         channel.parameters().funding_outpoint,
     );
     if let Some(&Some(txid)) = rpc.get_mempool_spenders(&[outpoint]).await?.first() {
-        let (transaction, entry, estimate) = tokio::try_join!(
-            rpc.get_transaction(txid),
-            rpc.get_mempool_entry(txid),
-            rpc.estimate_feerate(MUTUAL_CLOSE_TARGET_BLOCKS)
-        )?;
-        let is_mutual = (channel
-            .setup
-            .context
-            .extract_commitment_number(&transaction))
-        .is_none();
-        // The closer's fee is for an estimated weight, so its feerate can be slightly lower.
-        let is_paid =
-            10 * entry.compute_feerate().to_sat_per_kwu() >= 9 * estimate.to_sat_per_kwu();
-        return Ok((is_mutual && is_paid).then_some(txid));
+        return Ok((is_viable_mutual_close(rpc, channel, txid).await?).then_some(txid));
     }
     // It may have confirmed in a block that the follower has not read.
     (timeout(SYNC_TIMEOUT, node.follower.wait_for_outpoints(&[outpoint])).await)

@@ -220,6 +220,13 @@ impl Follower {
             .collect()
     }
 
+    /// Returns the depth of the confirmed spend of `outpoint`, an output of a tracked script. The
+    /// index forgets a spend once it is too deep for a reorganization.
+    pub fn get_wallet_spend_depth(&self, outpoint: &OutPoint) -> Option<u32> {
+        let state = self.shared.state.read();
+        Some(state.get_depth(state.index.wallet.get(outpoint)?.spend_height?))
+    }
+
     /// Returns the confirmed unspent outputs of the tracked `script`, in no particular order.
     pub fn list_wallet_outputs(&self, script: &Script) -> Vec<(OutPoint, Amount)> {
         let script_index = self.shared.config.find_script(script);

@@ -30,8 +30,9 @@ const MIN_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum Unconfirmed {
     /// None: the carve-out and packages allow only one unconfirmed parent, and a replacement no new one.
     Never,
-    /// That of transactions which are never replaced, so that the child's txid stays valid.
-    Stable,
+    /// None, and the ledger must report each output as unspent. A funding's txid is fixed, and an
+    /// evicted parent whose change it spends could get no child that pays for its return.
+    NeverWithLedgerCheck,
     /// That of transactions which can still be replaced under a child that pays `fee_sat`. The child
     /// is rebuilt if it is evicted.
     WithBudget { fee_sat: u64 },
@@ -78,7 +79,6 @@ struct Change {
     /// An input of the transaction, by which the mempool shows whether it still has it.
     parent_input: OutPoint,
     depth: u32,
-    is_stable: bool,
     /// The most that further descendants may pay.
     budget_sat: u64,
 }
@@ -210,8 +210,7 @@ impl Coins {
         let is_usable = |change: &Change| {
             change.depth < MAX_UNCONFIRMED_DEPTH
                 && match unconfirmed {
-                    Unconfirmed::Never => false,
-                    Unconfirmed::Stable => change.is_stable,
+                    Unconfirmed::Never | Unconfirmed::NeverWithLedgerCheck => false,
                     Unconfirmed::WithBudget { fee_sat } => fee_sat <= change.budget_sat,
                 }
         };
@@ -363,7 +362,7 @@ impl Lease {
                 .extend(change.map(|change| (input.outpoint, change)));
             let is_spendable = match self.coins.is_spendable(input.outpoint, change).await {
                 // A claim cannot wait for the ledger's answer, and at worst it is rejected.
-                Err(_) if unconfirmed != Unconfirmed::Stable => true,
+                Err(_) if unconfirmed != Unconfirmed::NeverWithLedgerCheck => true,
                 result => result?,
             };
             if !is_spendable {
@@ -375,9 +374,9 @@ impl Lease {
     }
 
     /// Ends the lease of the inputs of the accepted `transaction`, and offers its last output, the
-    /// change, to later transactions. `is_stable` promises that it is never replaced.
-    pub fn record_broadcast(self, transaction: &Transaction, is_stable: bool) {
-        self.offer_change(transaction, is_stable, u64::MAX);
+    /// change, to later transactions.
+    pub fn record_broadcast(self, transaction: &Transaction) {
+        self.offer_change(transaction, u64::MAX);
     }
 
     /// Like [`Self::record_broadcast`], for a claim that pays `fee_sat` and whose descendants may
@@ -386,7 +385,7 @@ impl Lease {
         let budgets =
             (self.unconfirmed.values()).map(|parent| parent.budget_sat.saturating_sub(fee_sat));
         let budget_sat = budgets.fold(budget_sat, u64::min);
-        self.offer_change(transaction, false, budget_sat);
+        self.offer_change(transaction, budget_sat);
     }
 
     /// Ends the lease of the inputs of an accepted transaction whose change nothing may spend yet.
@@ -397,7 +396,7 @@ impl Lease {
         }
     }
 
-    fn offer_change(mut self, transaction: &Transaction, is_stable: bool, budget_sat: u64) {
+    fn offer_change(mut self, transaction: &Transaction, budget_sat: u64) {
         self.record_spend();
         let mut pool = self.coins.pool.lock();
         if let (Some(input), Some(output)) = (transaction.input.first(), transaction.output.last())
@@ -410,7 +409,6 @@ impl Lease {
                     .values()
                     .map(|parent| parent.depth)
                     .sum::<u32>(),
-                is_stable,
                 budget_sat,
             };
             pool.unconfirmed.insert(
@@ -429,20 +427,11 @@ impl Drop for Lease {
         let mut pool = self.coins.pool.lock();
         for input in &self.inputs {
             pool.leased.remove(&input.outpoint);
-            let key = pool.build_key(input);
-            match self.unconfirmed.get(&input.outpoint) {
-                Some(change)
-                    if self
-                        .coins
-                        .follower
-                        .get_unspent_output(&input.outpoint)
-                        .is_none() =>
-                {
-                    pool.unconfirmed.insert(input.outpoint, *change);
-                }
-                _ => {
-                    pool.confirmed.insert(key);
-                }
+            if (self.coins.follower.get_unspent_output(&input.outpoint)).is_some() {
+                let key = pool.build_key(input);
+                pool.confirmed.insert(key);
+            } else if let Some(change) = self.unconfirmed.get(&input.outpoint) {
+                pool.unconfirmed.insert(input.outpoint, *change);
             }
         }
     }

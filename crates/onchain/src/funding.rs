@@ -20,15 +20,19 @@ impl Wallet {
     ) -> Result<(), OnChainError> {
         let rpc = self.follower.get_rpc();
         let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
+        let is_leased = self.lease_funding_inputs(plan);
         if (rpc.get_mempool_spenders(&outpoints).await?).contains(&Some(plan.txid)) {
-            self.cancel_funding(plan);
             let funding = rpc.get_transaction(plan.txid).await?;
-            return self
-                .bump_funding(plan, slot, &funding, true)
-                .await
-                .map(drop);
+            return match self.bump_funding(plan, slot, &funding, true).await {
+                Ok(_) => Ok(()),
+                // No failure of the child is final: the funding can confirm, or just has.
+                Err(error) => Err(OnChainError::Unavailable(format!(
+                    "the ledger has accepted funding {}, but its fee bump failed: {error}",
+                    plan.txid
+                ))),
+            };
         }
-        if !self.lease_funding_inputs(plan) {
+        if !is_leased {
             return Err(OnChainError::Unavailable(
                 "another transaction has reserved an input of the funding".into(),
             ));
@@ -50,11 +54,6 @@ impl Wallet {
             if !self.bump_funding(plan, slot, &funding, false).await? {
                 return Err(error.into());
             }
-            self.cancel_funding(plan);
-        }
-        let lease = self.funding_leases.lock().remove(&plan.txid);
-        if let Some(lease) = lease {
-            lease.record_broadcast(&funding, true);
         }
         Ok(())
     }
@@ -118,8 +117,8 @@ impl Wallet {
         let Some(fee_sat) = fee_sat else {
             return Ok(false);
         };
-        // Another funding transaction that has reserved the change is bumped in turn.
-        let lease = self.get_coins(Account::Wallet).lease_inputs([change]);
+        // A stored plan of format 4 can have reserved the change. It is bumped in turn.
+        let mut lease = self.get_coins(Account::Wallet).lease_inputs([change]);
         if lease.inputs.is_empty() {
             return Ok(false);
         }
@@ -135,7 +134,7 @@ impl Wallet {
             false => rpc.submit_package(&[funding, &bump]).await?,
         }
         tracing::info!(slot, txid = %bump.compute_txid(), fee_sat, "raised a funding transaction's fee");
-        lease.record_broadcast(&bump, false);
+        lease.record_spend();
         Ok(true)
     }
 }

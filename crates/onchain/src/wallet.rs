@@ -89,8 +89,8 @@ impl Wallet {
         }
     }
 
-    /// Plans a transaction that pays `funding_outputs`, and reserves its inputs until
-    /// [`Self::broadcast_funding`] succeeds or [`Self::cancel_funding`] is called.
+    /// Plans a transaction that pays `funding_outputs` from confirmed outputs, and reserves those
+    /// until [`Self::cancel_funding`]. The mempool cannot protect them, because it may evict it.
     pub async fn plan_funding(
         &self,
         funding_outputs: Vec<TxOut>,
@@ -140,7 +140,15 @@ impl Wallet {
         plan.inputs.iter().all(|input| lease.inputs.contains(input))
     }
 
-    /// Releases the inputs of a plan that will not be broadcast.
+    /// Returns the funding transaction that has reserved each outpoint.
+    pub fn list_funding_inputs(&self) -> HashMap<OutPoint, Txid> {
+        let leases = self.funding_leases.lock();
+        let inputs = (leases.iter())
+            .flat_map(|(txid, lease)| lease.inputs.iter().map(|input| (input.outpoint, *txid)));
+        inputs.collect()
+    }
+
+    /// Releases the inputs of a plan that has confirmed, or will not be broadcast again.
     pub fn cancel_funding(&self, plan: &FundingPlan) {
         self.funding_leases.lock().remove(&plan.txid);
     }
@@ -183,7 +191,7 @@ impl Wallet {
             .min(max_fee_sat)
         };
         lease
-            .select_inputs(Unconfirmed::Stable, |input_count| {
+            .select_inputs(Unconfirmed::NeverWithLedgerCheck, |input_count| {
                 required_sat.saturating_add(compute_fee(input_count))
             })
             .await?;

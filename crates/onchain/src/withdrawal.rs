@@ -176,7 +176,7 @@ impl Wallet {
             *status = PartStatus::InMempool(transaction.compute_txid());
             match transaction.output.len() {
                 1 => lease.record_spend(),
-                _ => lease.record_broadcast(&transaction, false),
+                _ => lease.record_broadcast(&transaction),
             }
         }
         Ok(())

@@ -9,8 +9,6 @@ from gateway_channel import GatewayChannel
 from gateway_harness import IS_CONTROL, run_check, run_gateway_cluster
 from peer import NODE
 
-EXPECTED_FAILURE = r"got: FAILED_PRECONDITION .*not in mempool"
-
 
 def check_funding():
     with run_gateway_cluster() as cluster:

@@ -13,8 +13,6 @@ from node_harness import poll_until, run_scenario
 from wire_channel import WireChannel
 from wire_setup import get_summary
 
-EXPECTED_FAILURE = r"got phase opening .*bad-txns-inputs-missingorspent"
-
 
 def open_funded_channel(cluster):
     """Runs `channel open` with a new peer, and returns its channel and the exit status."""

@@ -4,9 +4,7 @@ import time
 from contextlib import suppress
 
 from checks import CheckError
-from onchain_harness import run_check, start_funding
-
-EXPECTED_FAILURE = r"got: confirmed \[False, False\]"
+from onchain_harness import mine_until_confirmed, run_check, start_funding
 
 
 def check_fundings(cluster, is_control):
@@ -26,15 +24,9 @@ def check_fundings(cluster, is_control):
     for txid in txids:
         cluster.call_ledger("simevict", txid)
 
-    def mine_and_list_confirmed(block_count):
-        for _ in range(block_count):
-            cluster.mine_and_wait(1)
-            time.sleep(1.5)
-        return [bool((cluster.call_ledger("simgettransaction", txid) or {}).get("height")) for txid in txids]
-
-    during_spike = mine_and_list_confirmed(12)
+    during_spike = mine_until_confirmed(cluster, txids, 12)
     cluster.call_ledger("simsetminfeerate", 250)
-    after_spike = mine_and_list_confirmed(6)
+    after_spike = mine_until_confirmed(cluster, txids, 6)
     return (
         all(during_spike),
         "every accepted funding confirms within 12 blocks at 10 sat/vB",

@@ -2,9 +2,7 @@
 
 import time
 
-from onchain_harness import run_check, start_funding
-
-EXPECTED_FAILURE = r"got: confirmed \[False, True\]"
+from onchain_harness import mine_until_confirmed, run_check, start_funding
 
 
 def check_fundings(cluster, is_control):
@@ -22,11 +20,8 @@ def check_fundings(cluster, is_control):
         cluster.call_ledger("simevict", first.peer.funding_txid[::-1].hex())
     second = start_funding(cluster, 1_000_000)
 
-    for _ in range(8):
-        cluster.mine_and_wait(1)
-        time.sleep(1)
     txids = [channel.peer.funding_txid[::-1].hex() for channel in (first, second)]
-    are_confirmed = [bool((cluster.call_ledger("simgettransaction", txid) or {}).get("height")) for txid in txids]
+    are_confirmed = mine_until_confirmed(cluster, txids, 8)
     failure_count = (cluster.directory / "node.log").read_text().count("cannot broadcast the funding transaction")
     return (
         all(are_confirmed),

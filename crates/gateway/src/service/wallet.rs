@@ -24,7 +24,9 @@ impl Service {
             .follower
             .list_account_outputs(self.client.cluster(), &Account::ALL);
         let mut response = proto::ListOutputsResponse::default();
+        let funding_txids = self.onchain.get_wallet().list_funding_inputs();
         for output in outputs.await.map_err(OnChainError::from)? {
+            let funding_txid = funding_txids.get(&output.input.outpoint).copied();
             let list = match output.account {
                 Account::Wallet => &mut response.wallet,
                 Account::FeeReserve => &mut response.fee_reserve,
@@ -34,7 +36,7 @@ impl Service {
                     outpoint: Some(format_outpoint(output.input.outpoint)),
                     value_sat: output.input.value_sat,
                 }),
-                spending_txid: format_optional_txid(output.spending_txid),
+                spending_txid: format_optional_txid(output.spending_txid.or(funding_txid)),
             });
         }
         Ok(response)
@@ -71,12 +73,24 @@ impl Service {
         }
         let is_confirmed = self.follower.get_unspent_output(&outpoint).is_some()
             || self.follower.get_spend(&outpoint).is_some();
-        if !is_confirmed {
-            let wallet = self.onchain.get_wallet();
-            // The caller selects the inputs, so a refused or cancelled call must not keep them reserved.
-            let guard = scopeguard::guard((), |()| wallet.cancel_funding(&plan));
-            wallet.broadcast_funding(&plan, request.slot).await?;
-            scopeguard::ScopeGuard::into_inner(guard);
+        let wallet = self.onchain.get_wallet();
+        if is_confirmed {
+            wallet.cancel_funding(&plan);
+        } else {
+            // The caller selects the inputs. They are reserved from a successful call until a refused
+            // one; a cancelled or unavailable call changes nothing.
+            let was_reserved =
+                (wallet.list_funding_inputs().values()).any(|txid| *txid == plan.txid);
+            let mut is_reserved = scopeguard::guard(was_reserved, |is_reserved| {
+                if !is_reserved {
+                    wallet.cancel_funding(&plan);
+                }
+            });
+            let result = wallet.broadcast_funding(&plan, request.slot).await;
+            if !result.as_ref().is_err_and(OnChainError::is_unavailable) {
+                *is_reserved = result.is_ok();
+            }
+            result?;
         }
         Ok(proto::BroadcastFundingResponse { is_confirmed })
     }

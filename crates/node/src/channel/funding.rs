@@ -53,10 +53,13 @@ impl ChannelTask {
     }
 
     /// Abandons a channel that is unfunded after BOLT 2's timeout, unless the mempool has our own
-    /// funding transaction. The resolver keeps watching the funding outpoint.
+    /// funding transaction, or as soon as that is double-spent at `confirmation_depth`. The resolver
+    /// keeps watching the funding outpoint.
     pub(super) async fn check_funding_timeout(&mut self) {
         let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
-        if self.node.follower.get_height() < Some(timeout_height) || self.is_funding_broadcast {
+        let is_timed_out = self.node.follower.get_height() >= Some(timeout_height);
+        // The inputs are read first, so the reads below see a spend by the funding itself.
+        if self.is_funding_broadcast || !(is_timed_out || self.is_funding_input_spent()) {
             return;
         }
         // After a start, the view may not have looked up the outpoint yet.
@@ -68,6 +71,25 @@ impl ChannelTask {
         {
             self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
+        }
+    }
+
+    /// Tells whether any transaction at `confirmation_depth` spends an input of our funding plan.
+    fn is_funding_input_spent(&self) -> bool {
+        let min_depth = self.node.client.get_settings().limits.confirmation_depth;
+        let mut inputs = self.note.funding_plan.iter().flat_map(|plan| &plan.inputs);
+        inputs.any(|input| {
+            self.node.follower.get_wallet_spend_depth(&input.outpoint) >= Some(min_depth)
+        })
+    }
+
+    /// Locks the inputs of a stored plan while the channel awaits its funding, and else drops it.
+    pub(super) fn restore_funding_plan(&mut self) {
+        match &self.note.funding_plan {
+            Some(plan) if self.is_awaiting_funding() => {
+                self.node.onchain.get_wallet().restore_funding(plan)
+            }
+            _ => self.release_funding_plan(),
         }
     }
 

@@ -119,6 +119,7 @@ impl ChannelTask {
         let mut task = Self::new(node, handle, note.unwrap_or_default());
         (task.needs_resume, task.is_unrebuilt) = (true, true);
         task.handle.shared.lock().first_own_sequence = u64::MAX;
+        task.restore_funding_plan();
         let annotation = Annotation::load(&task.node.client, task.handle.slot);
         if annotation.is_shutdown_requested {
             task.begin_shutdown();
@@ -175,7 +176,10 @@ impl ChannelTask {
         tokio::select! {
             biased;
             () = handle.closing.cancelled() => Box::pin(self.run_closed()).await,
-            () = self.run_open() => self.node.registry.remove_channel(&handle),
+            () = self.run_open() => {
+                self.release_funding_plan();
+                self.node.registry.remove_channel(&handle);
+            }
         }
     }
 
@@ -282,17 +286,7 @@ impl ChannelTask {
         self.report_stored_outcomes();
         self.needs_resume = false;
         self.mark_rebuilt();
-        if !self.is_awaiting_funding() {
-            self.note.funding_plan = None;
-        }
-        if let Some(plan) = self
-            .note
-            .funding_plan
-            .as_ref()
-            .filter(|_| !self.is_funding_broadcast)
-        {
-            self.node.onchain.get_wallet().restore_funding(plan);
-        }
+        self.restore_funding_plan();
         let channel = self.get_channel();
         if self.note.is_shutting_down
             || channel.extension.has_sent_shutdown

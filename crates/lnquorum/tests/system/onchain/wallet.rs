@@ -9,7 +9,7 @@ use super::scenario::*;
 use crate::admin::{approve_act, run_command};
 use crate::node::fixture::Fixture;
 
-/// The wallet has four confirmed outputs, so half of the transactions spend unconfirmed change.
+/// The wallet has four confirmed outputs, so the second batch spends the change of the first.
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_funding_transactions_never_share_an_input() {
     let scenario = Scenario::start(|_| {}).await;
@@ -20,15 +20,17 @@ async fn concurrent_funding_transactions_never_share_an_input() {
         })
         .await
     };
-    let opened = join_all((0..8).map(|_| open_channel())).await;
-    let height = scenario.mine(1).await;
-    for channel in opened {
-        let funding = scenario
-            .ledger
-            .get_transaction(channel.funding_txid)
-            .await
-            .unwrap();
-        assert_eq!(funding.unwrap().height, Some(height));
+    for _ in 0..2 {
+        let opened = join_all((0..4).map(|_| open_channel())).await;
+        let height = scenario.mine(1).await;
+        for channel in opened {
+            let funding = scenario
+                .ledger
+                .get_transaction(channel.funding_txid)
+                .await
+                .unwrap();
+            assert_eq!(funding.unwrap().height, Some(height));
+        }
     }
 }
 

@@ -24,8 +24,6 @@ from rotation_harness import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"exit statuses \[0, 0, 0\]"
-
 DEVICE_INDEXES = (0, 1, 2)
 DEVICES = [f"device{index}" for index in DEVICE_INDEXES]
 

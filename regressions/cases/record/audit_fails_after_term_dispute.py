@@ -11,8 +11,6 @@ from proxied_deployment import (
     run_test,
 )
 
-EXPECTED_FAILURE = r"got 1 and .*unrevoked_secret"
-
 
 def check_audit(is_control):
     cluster = Cluster()

@@ -4,7 +4,7 @@ use lnquorum_crypto::{
     CommitmentSession, CryptoError, DeviceSet, GroupKeys, Point, PointId, SignatureShare,
     TermEntry, TermList, Terms, Threshold, assemble_shared_secret,
 };
-use lnquorum_protocol::{CommitmentPoint, LocalCommitment, Slot, SlotState};
+use lnquorum_protocol::{CommitmentPoint, LocalCommitment, Sharing, Slot, SlotState};
 
 use super::SlotEvidence;
 
@@ -58,6 +58,16 @@ impl<'a> SecretTarget<'a> {
             point,
             certified: None,
         })
+    }
+
+    /// Lists the groups whose terms the point leaves out. A member of each has reported a wrong term.
+    pub fn list_disputed_groups(&self, threshold: Threshold) -> Vec<DeviceSet> {
+        let Some(Sharing::Weighted(list)) = self.certified.map(|point| &point.sharing) else {
+            return Vec::new();
+        };
+        (list.iter_disputed_groups())
+            .filter_map(|group_index| threshold.iter_groups().nth(group_index))
+            .collect()
     }
 
     /// Returns the part of the secret that `keys` give, for each sharing that the point may have.

@@ -132,13 +132,28 @@ impl Auditor {
                     .any(|signer| shares.iter().all(|(device, _)| device != signer))
             })
         {
-            let devices = signers.into_iter().collect();
+            let devices = signers.iter().copied().collect();
             report.add_finding(
                 evidence.slot,
                 number,
                 FindingKind::ConflictingVersions { devices },
             );
         }
+
+        // Each disputed group has a faulty member. K-1 colluders outside it would make K faulty
+        // devices. If no set explains the disputes, they may be forged, so every set is tried.
+        let disputed_groups = (secret_target.as_ref()).map_or_else(Vec::new, |target| {
+            target.list_disputed_groups(self.threshold)
+        });
+        let explains_disputes = |set: &DeviceSet| {
+            (disputed_groups.iter()).all(|group| set.iter().any(|device| group.contains(device)))
+        };
+        let has_explanation = self.colluder_sets.iter().any(explains_disputes);
+        (report.disputed_groups).extend(
+            disputed_groups
+                .iter()
+                .map(|group| Vec::from_iter(group.iter())),
+        );
 
         // An assembly that needs no colluder succeeds with every set, so it is not repeated.
         let (mut is_secret_public, mut is_signature_public) = (false, false);
@@ -158,6 +173,9 @@ impl Auditor {
             let is_revoked = is_certified_revoked || vote_count >= self.update_quorum;
             let has_secret = is_secret_public
                 || secret_target.as_ref().is_some_and(|target| {
+                    if !set.is_empty() && has_explanation && !explains_disputes(&set) {
+                        return false;
+                    }
                     if !set.is_empty() && colluder_terms.is_empty() {
                         for keys in &self.keys {
                             let derived = target.derive_terms(keys).into_iter();
@@ -194,6 +212,12 @@ impl Auditor {
                 violation.get_or_insert(FindingKind::RevokedSignature { colluders });
             } else if has_secret && !is_revoked {
                 violation.get_or_insert(FindingKind::UnrevokedSecret { colluders });
+            }
+        }
+        // One device's log never has K shares, but K-1 colluders complete its share.
+        if violation.is_none() && is_certified_revoked {
+            for &device in &signers {
+                report.add_finding(evidence.slot, number, FindingKind::RevokedShare { device });
             }
         }
         report.state_count += 1;

@@ -1,5 +1,6 @@
 //! The result of an audit.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use lnquorum_protocol::Slot;
@@ -29,6 +30,9 @@ pub struct AuditReport {
     pub full_secret_count: u64,
     /// Those whose full signature was assembled and verifies.
     pub full_signature_count: u64,
+    /// The groups of devices whose terms an audited point leaves out. Each has a faulty member.
+    #[serde(default)]
+    pub disputed_groups: BTreeSet<Vec<u8>>,
     /// The violations.
     pub finding_count: u64,
     /// The first 1,000 violations.
@@ -61,6 +65,9 @@ pub enum FindingKind {
         "a full signature can be assembled, and a quorum has revoked it (colluders: {colluders:?})"
     )]
     RevokedSignature { colluders: Vec<u8> },
+    /// K-1 colluders can complete the share to a `RevokedSignature`.
+    #[error("device{device} signed it, and a quorum has revoked it")]
+    RevokedShare { device: u8 },
     /// The secret is exposed early.
     #[error(
         "the full secret can be assembled, and no quorum has revoked it (colluders: {colluders:?})"
@@ -109,6 +116,7 @@ impl AuditReport {
         self.state_count += other.state_count;
         self.full_secret_count += other.full_secret_count;
         self.full_signature_count += other.full_signature_count;
+        self.disputed_groups.extend(other.disputed_groups);
         self.finding_count += other.finding_count;
         self.findings.extend(other.findings);
         self.findings.truncate(MAX_LISTED_FINDING_COUNT);
@@ -148,6 +156,13 @@ impl fmt::Display for AuditReport {
             "Tried {} states: {} have a full secret, {} a full signature.",
             self.state_count, self.full_secret_count, self.full_signature_count
         )?;
+        if !self.disputed_groups.is_empty() {
+            writeln!(
+                formatter,
+                "DISPUTE: a device in each of the groups {:?} has reported a wrong term.",
+                self.disputed_groups
+            )?;
+        }
         for Finding { slot, number, kind } in &self.findings {
             writeln!(formatter, "slot {slot}, commitment {number}: {kind}")?;
         }

@@ -230,6 +230,7 @@ impl Checker {
             // A device that lost its disk counts as compromised, and may contradict itself.
             FindingKind::ReleaseAfterSignature { device, .. }
             | FindingKind::SignatureAfterRelease { device, .. }
+            | FindingKind::RevokedShare { device }
                 if self.unreliable_voters.contains(device) =>
             {
                 None

@@ -327,10 +327,13 @@ fn terms_of_a_merged_step_forbid_a_signature_once_the_revocation_is_certified() 
     assert_eq!(fixture.list_findings(&fixture.held, &outputs, &[]), []);
     assert_eq!(
         fixture.list_findings(&fixture.revoked, &outputs, &[]),
-        [FindingKind::SignatureAfterRelease {
-            device: 0,
-            released_number: 0
-        }]
+        [
+            FindingKind::SignatureAfterRelease {
+                device: 0,
+                released_number: 0
+            },
+            FindingKind::RevokedShare { device: 0 }
+        ]
     );
 }
 

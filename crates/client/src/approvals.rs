@@ -7,8 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lnquorum_crypto::{PublicIdentity, VoterSet};
 use lnquorum_protocol::{
-    Act, Approval, Attested, Cluster, RecoveryPlan, Report, ReportRequest, Request, Response,
-    Settings, TableSlots, VoterIndex, find_node_key_version, list_recorded_amendments,
+    Act, Approval, Attested, Cluster, PAYMENT_SLOT, RecoveryPlan, Report, ReportRequest, Request,
+    Response, Rule, Settings, TableSlots, Violation, VoterIndex, VoterStatus,
+    find_node_key_version, find_replacement_amendments, list_recorded_amendments,
 };
 use tokio::time::Instant;
 
@@ -66,6 +67,21 @@ impl Approvals {
         self.get_latest().has_coordinator(key) || self.recovery_key == Some(*key)
     }
 
+    /// Replaces all amendments with the verified `amendments`, unless one has followed `current`.
+    fn replace_amendments(&mut self, current: &Arc<Approval>, amendments: Vec<Arc<Approval>>) {
+        if self.amendments.last() != Some(current) {
+            return;
+        }
+        self.unconfirmed_node_keys.push(self.get_latest().node_key);
+        self.versions.truncate(1);
+        for approval in &amendments {
+            if let Act::Amend(settings) = &approval.proposal.act {
+                self.versions.push(Arc::new(settings.clone()));
+            }
+        }
+        self.amendments = amendments;
+    }
+
     fn get_latest(&self) -> &Arc<Settings> {
         &self.versions[self.amendments.len()]
     }
@@ -80,6 +96,17 @@ impl Client {
     /// Returns the slots that can have an allowance table.
     pub(crate) fn get_table_slots(&self) -> TableSlots {
         TableSlots::from_settings(&self.shared.approvals.read().versions)
+    }
+
+    /// Fails if `allowance_slot` is not reserved, so that no HTLC can get an allowance.
+    pub fn check_allowance_slot(&self) -> Result<(), Violation> {
+        let slot = self.get_settings().limits.allowance_slot;
+        // The client reserves the payment slot itself.
+        Rule::FeeReserve.require(
+            slot == PAYMENT_SLOT || self.get_state(slot).is_some(),
+            "a reserved allowance_slot",
+            format_args!("slot {slot}"),
+        )
     }
 
     /// Submits an amendment, a freeze or a recovery plan, and returns how many voters recorded it.
@@ -205,6 +232,25 @@ impl Client {
                 return;
             }
         }
+    }
+
+    /// Tells whether the client has other settings than a voter for the version in its `status`.
+    pub(crate) fn has_amendment_conflict(&self, status: &VoterStatus) -> bool {
+        let settings = (self.shared.approvals.read()).get_version(status.settings_version);
+        settings.is_some_and(|settings| settings.compute_digest() != status.settings_digest)
+    }
+
+    /// Gives the client and `voter` the amendment that a quorum has for their common version.
+    pub(crate) async fn resolve_amendment_conflict(&self, voter: VoterIndex) {
+        let reports = self.collect_amendment_reports(0, u32::MAX).await;
+        let current = self.shared.approvals.read().amendments.last().cloned();
+        if let Some(current) = current
+            && let Some(amendments) =
+                find_replacement_amendments(self.cluster(), &reports, &current, self.get_time_s())
+        {
+            (self.shared.approvals.write()).replace_amendments(&current, amendments);
+        }
+        self.call(voter, Request::AdoptAmendments(reports)).await;
     }
 
     /// Collects reports until they prove the amendments after `version` up to `last_version`, or

@@ -104,6 +104,9 @@ define_refusals! {
         "the outgoing channel cannot offer the HTLC in time, or within its balance and limits", "";
     FeeInsufficient = "fee_insufficient", Route,
         "the forward pays less than the routing fee of the outgoing channel", "";
+    UnreservedAllowanceSlot = "unreserved_allowance_slot", Outage,
+        "allowance_slot is not a reserved slot",
+        "amend it to a slot that `lnquorum channel reserve` prints";
 }
 
 impl fmt::Display for HtlcRefusal {

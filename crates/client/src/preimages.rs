@@ -83,6 +83,7 @@ impl Client {
             Ok::<_, Refusal>(live.htlc)
         })?;
         self.check_watchtowers().map_err(Refusal::from)?;
+        self.check_allowance_slot().map_err(Refusal::from)?;
         let is_balance_known = self.shared.options.ledger.is_balance_known();
         match self.request_allowance(&state, &htlc) {
             Err(_) if !is_balance_known => Err(Refusal::from(Missing::Ledger).into()),

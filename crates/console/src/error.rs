@@ -24,6 +24,14 @@ pub enum AdminError {
         /// The voters that must.
         required_count: usize,
     },
+    /// No voter that answered has an act, but K others may have it from an earlier submission.
+    #[error(
+        "no voter recorded the act now, but {unreachable_count} cannot be asked; if an earlier submission reached them, it can still take effect"
+    )]
+    Unconfirmed {
+        /// The voters that gave no final answer.
+        unreachable_count: usize,
+    },
     /// A console was asked to review a plan while its device can still vote.
     #[error("this device is not frozen for the devices of the plan; submit the freeze first")]
     NotFrozen,

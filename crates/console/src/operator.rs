@@ -10,13 +10,13 @@ use futures::stream::FuturesUnordered;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::{
-    Act, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES, REPORT_SLOT_COUNT, Report,
-    ReportRequest, Request, Response, Settings, Slot, VoterIndex, count_encoded_bytes,
+    Act, Approval, Attested, CertifiedState, Cluster, PAGE_BYTES, PAYMENT_SLOT, REPORT_SLOT_COUNT,
+    Report, ReportRequest, Request, Response, Settings, Slot, VoterIndex, count_encoded_bytes,
     list_recorded_amendments,
 };
 use lnquorum_setup::{
-    CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile, VoterDirectory,
-    get_unix_time_s,
+    ApprovalError, CoordinatorDirectory, KeyFile, MANIFEST_FILE, ManifestFile, Name, ProposalFile,
+    VoterDirectory, get_unix_time_s,
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -41,6 +41,10 @@ pub struct Submission {
     /// The voters that must record it: a close quorum for an amendment, so that the old keys and
     /// limits keep no quorum, and all K for a recovery.
     pub required_count: usize,
+    /// K. An act that so many voters have can take effect without the others.
+    threshold: usize,
+    /// The time since the act's expiry, if it has expired.
+    expired_age_s: Option<u64>,
 }
 
 impl Submission {
@@ -56,7 +60,16 @@ impl Submission {
         }
         let is_uncertain = |result| matches!(result, &Err(AdminError::NoResponse(_)));
         if recorded_count == 0 && !self.results.values().any(is_uncertain) {
-            return Err(AdminError::NotRecorded);
+            let unreachable_count = (self.results.values())
+                .filter(|result| matches!(result, Err(AdminError::Unavailable(_))))
+                .count();
+            return Err(match self.expired_age_s {
+                _ if unreachable_count >= self.threshold => {
+                    AdminError::Unconfirmed { unreachable_count }
+                }
+                Some(age_s) => ApprovalError::Expired { age_s }.into(),
+                None => AdminError::NotRecorded,
+            });
         }
         Err(AdminError::PartlyRecorded {
             recorded_count,
@@ -211,15 +224,52 @@ impl Operator {
         let mut settings = Settings::from_amendments(&self.cluster, &amendments)
             .map_err(|refusal| AdminError::Refused(refusal.to_string()))?;
         settings.version += 1;
+        let previous_slot = settings.limits.allowance_slot;
         edit(&mut settings)?;
+        if ![previous_slot, PAYMENT_SLOT].contains(&settings.limits.allowance_slot) {
+            self.check_allowance_slot(settings.limits.allowance_slot)
+                .await?;
+        }
         Ok((Act::Amend(settings), amendments))
+    }
+
+    /// Requires a certified state of `slot`, and none with a channel.
+    async fn check_allowance_slot(&self, slot: Slot) -> Result<(), AdminError> {
+        let read_state = |voter| async move {
+            let mut link = self.connect_voter(voter).await.ok()?;
+            let Ok(Response::Record(record)) = link.send_request(Request::GetRecord(slot)).await
+            else {
+                return None;
+            };
+            (record.certified.clone()).filter(|certified| {
+                certified.state.slot == slot && certified.verify(&self.cluster).is_ok()
+            })
+        };
+        let states = join_all(self.iter_voters().map(read_state)).await;
+        let latest = (states.iter().flatten()).max_by_key(|certified| certified.state.sequence);
+        let reason = match latest {
+            Some(certified) if certified.state.channel.is_none() => return Ok(()),
+            Some(_) => "has a channel",
+            None => "is not reserved",
+        };
+        Err(AdminError::Refused(format!(
+            "allowance_slot {slot} {reason}; use a slot that `lnquorum channel reserve` prints"
+        )))
     }
 
     /// Gives an approved amendment to all voters, or a freeze or a plan to the devices that it
     /// names. It can be repeated. The caller checks [`Submission::check_recorded`].
     pub async fn submit_proposal(&self, file: &ProposalFile) -> Result<Submission, AdminError> {
         file.verify(&self.cluster)?;
-        file.check_approved(&self.cluster, get_unix_time_s())?;
+        // Voters may have recorded an approved act before its expiry, so only they know the outcome.
+        let expired_age_s = match file.check_approved(&self.cluster, get_unix_time_s()) {
+            Err(ApprovalError::Expired { age_s })
+                if file.check_approval_count(&self.cluster).is_ok() =>
+            {
+                Some(age_s)
+            }
+            result => result.map(|()| None)?,
+        };
         let (voters, required_count): (Vec<_>, _) = match file.act() {
             Act::Amend(_) => (self.iter_voters().collect(), self.cluster.quorums().close),
             Act::Freeze(_) | Act::Recover(_) => {
@@ -242,6 +292,8 @@ impl Operator {
         Ok(Submission {
             results: names.zip(results).collect(),
             required_count,
+            threshold: self.cluster.threshold().k().into(),
+            expired_age_s,
         })
     }
 
@@ -309,8 +361,10 @@ impl Operator {
         }
         let mut link = self.connect_voter(voter).await?;
         let version = link.read_status().await?.settings_version;
-        // The earlier amendments may have expired. If too few voters answer, the voter decides.
-        if (version as usize) < file.amendments.len()
+        // Expired amendments need K reports. If too few voters answer, the voter decides.
+        let is_expired_amendment = matches!(file.act(), Act::Amend(_))
+            && file.approval.proposal.expires_at_s <= get_unix_time_s();
+        if (version as usize) < file.amendments.len() + usize::from(is_expired_amendment)
             && let Ok(reports) = self
                 .read_amendment_reports(self.count_intersecting_voters())
                 .await

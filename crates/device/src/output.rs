@@ -69,7 +69,7 @@ pub fn report_result(
         is_pending(error)
             || matches!(
                 error.downcast_ref(),
-                Some(AdminError::PartlyRecorded { .. })
+                Some(AdminError::PartlyRecorded { .. } | AdminError::Unconfirmed { .. })
             )
     });
     match (result, OUTPUT_ERROR.get()) {

@@ -144,6 +144,7 @@ pub(crate) fn get_offer_height(node: &Node, settings: &Settings) -> Result<u32, 
     if settings.suspended {
         return Err(HtlcRefusal::Suspended);
     }
+    (node.client.check_allowance_slot()).map_err(|_| HtlcRefusal::UnreservedAllowanceSlot)?;
     let height = node.follower.get_height().ok_or(HtlcRefusal::StaleLedger)?;
     let tip_time_s = node.follower.get_tip_time_s().unwrap_or(0);
     if node.client.get_time_s().saturating_sub(tip_time_s) > MAX_TIP_AGE_S - TIP_AGE_MARGIN_S {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bitcoin::{OutPoint, ScriptBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::borsh_adapter;
-use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity, VoterSet};
+use lnquorum_crypto::{DeviceSet, Digest, IdentityKey, PublicIdentity, VoterSet, hash_tagged};
 
 use crate::spend::{Account, WalletInput, compute_wallet_spend_weight};
 use crate::{
@@ -292,6 +292,39 @@ pub fn list_recorded_amendments(
     reports: &[Arc<Attested<Report>>],
     version: u32,
 ) -> Vec<Arc<Approval>> {
+    list_reported_amendments(cluster, reports, version, cluster.threshold().k().into())
+}
+
+/// Returns the amendments, from version 1, that replace a list whose last one is `current`.
+///
+/// Consoles reuse the version of an expired amendment that a close quorum lacks, although another
+/// voter or a coordinator may have it. K reports can prove both amendments, so a replacement takes a
+/// quorum. It must also expire later, so that old reports cannot undo it.
+pub fn find_replacement_amendments(
+    cluster: &Cluster,
+    reports: &[Arc<Attested<Report>>],
+    current: &Approval,
+    now_s: u64,
+) -> Option<Vec<Arc<Approval>>> {
+    let Proposal { expires_at_s, act } = &current.proposal;
+    let index = match act {
+        Act::Amend(settings) if *expires_at_s <= now_s => settings.version.checked_sub(1)?,
+        _ => return None,
+    };
+    // An update quorum can be all voters, including the one that has `current`.
+    let quorums = cluster.quorums();
+    let required_count = (quorums.update.min(cluster.voters().len() - 1)).max(quorums.close);
+    let amendments = list_reported_amendments(cluster, reports, 0, required_count);
+    let other = &amendments.get(index as usize)?.proposal;
+    (other.act != *act && other.expires_at_s > *expires_at_s).then_some(amendments)
+}
+
+fn list_reported_amendments(
+    cluster: &Cluster,
+    reports: &[Arc<Attested<Report>>],
+    version: u32,
+    required_count: usize,
+) -> Vec<Arc<Approval>> {
     let reports: Vec<_> = (reports.iter().take(cluster.voters().len()))
         .filter(|report| cluster.verify_attested(report).is_ok())
         .collect();
@@ -315,7 +348,7 @@ pub fn list_recorded_amendments(
                 .clone()
                 .filter(|(_, other)| other.proposal.act == *act);
             let voters: VoterSet = agreeing.map(|(voter, _)| voter).collect();
-            voters.len() >= cluster.threshold().k().into()
+            voters.len() >= required_count
                 && matches!(act, Act::Amend(settings) if settings.version == version)
                 && approval.verify_with_any_roster(cluster).is_ok()
         })
@@ -324,6 +357,11 @@ pub fn list_recorded_amendments(
 }
 
 impl Settings {
+    /// Returns the digest by which a coordinator compares its settings with a voter's.
+    pub fn compute_digest(&self) -> Digest {
+        hash_tagged("lnquorum/settings/v1", self)
+    }
+
     /// Verifies `amendments`, which start at version 1, and returns the settings after the last.
     pub fn from_amendments(
         cluster: &Cluster,

@@ -17,7 +17,16 @@ pub struct ChannelTotals {
 }
 
 /// One process's view of the fee reserve.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct FeeReserveUsage {
     /// The confirmed balance.
     pub balance_sat: u64,

@@ -31,6 +31,8 @@ pub struct VoterDirectory {
     pub group_keys: Option<GroupKeys>,
     /// The manifest.
     pub manifest: Manifest,
+    /// Each voter's `host:port` in the roster, by voter index. `None` means that it dials out.
+    pub roster_addresses: Vec<Option<String>>,
     /// Where the voter's records are.
     pub data_directory: PathBuf,
 }
@@ -59,7 +61,8 @@ impl VoterDirectory {
 
     /// Like [`Self::load`], with the key file already read.
     pub fn load_with_keys(directory: &Path, keys: KeyFile) -> Result<Self, SetupError> {
-        let manifest = load_manifest(directory, &keys, true)?;
+        let manifest_file = load_manifest(directory, &keys, true)?;
+        let manifest = manifest_file.to_manifest()?;
         let path = directory.join(CONFIG_FILE);
         let mut config: VoterConfig = read_toml(&path)?;
         config
@@ -72,6 +75,9 @@ impl VoterDirectory {
             group_keys: keys.resolve_group_keys(&manifest),
             identity: keys.identity,
             manifest,
+            roster_addresses: (manifest_file.roster.iter_voters())
+                .map(|voter| voter.address.clone())
+                .collect(),
             data_directory: directory.join(DATA_DIRECTORY),
         })
     }
@@ -89,7 +95,7 @@ impl CoordinatorDirectory {
 
     /// Like [`Self::load`], with the key file already read.
     pub fn load_with_keys(directory: &Path, keys: KeyFile) -> Result<Self, SetupError> {
-        let manifest = load_manifest(directory, &keys, false)?;
+        let manifest = load_manifest(directory, &keys, false)?.to_manifest()?;
         Self::load_config(directory, keys.name, keys.identity, manifest)
     }
 
@@ -142,7 +148,11 @@ fn list_voter_names(manifest: &Manifest) -> Vec<Name> {
         .collect()
 }
 
-fn load_manifest(directory: &Path, keys: &KeyFile, is_voter: bool) -> Result<Manifest, SetupError> {
+fn load_manifest(
+    directory: &Path,
+    keys: &KeyFile,
+    is_voter: bool,
+) -> Result<ManifestFile, SetupError> {
     let build_error = |reason: &str| SetupError::from_invalid_file(directory, reason);
     if !directory.join(MANIFEST_FILE).exists() {
         return Err(build_error(
@@ -162,5 +172,5 @@ fn load_manifest(directory: &Path, keys: &KeyFile, is_voter: bool) -> Result<Man
         )));
     }
     keys.check_manifest(&manifest)?;
-    manifest.to_manifest()
+    Ok(manifest)
 }

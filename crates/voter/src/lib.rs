@@ -5,6 +5,7 @@
 //! the writes of all finished requests at once, and only then signs and sends their responses
 //! (`reply_schedule`, `committer`).
 
+mod amendments;
 mod clock;
 mod committer;
 mod daemon;

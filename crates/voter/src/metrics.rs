@@ -145,13 +145,13 @@ fn register_metrics(service: &Service, registry: &mut Registry) {
 fn compute_gauges(service: &Service) -> Vec<(&'static str, &'static str, Option<u64>)> {
     let (voter, status) = (&service.voter, service.voter.get_status(&service.ledger));
     let quorums = voter.cluster().quorums();
-    let is_ready = status.reporters.is_none() && status.freeze.is_none();
+    let is_ready = status.reporters.is_none() && status.freeze.is_none() && !status.is_sealed;
     let overview = voter.compute_overview(&service.ledger, service.read_time_s());
     let history = service.store.get_history_progress();
     vec![
         (
             "ready",
-            "1 if the voter has caught up and is not frozen",
+            "1 if the voter has caught up and is neither frozen nor sealed",
             Some(is_ready.into()),
         ),
         (

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use lnquorum_transport::{ConnectError, Connection, FrameSender, Listener, PeerKey};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 
 use crate::service::{Origin, Service};
@@ -23,6 +23,8 @@ pub(crate) struct Network {
     service: Arc<Service>,
     /// One entry for each key that has been allowed and has connected.
     peers: Mutex<HashMap<PeerKey, Peer>>,
+    /// Notified after a failed authentication, which may be that of a new coordinator's key.
+    pub connection_refused: Notify,
 }
 
 struct Peer {
@@ -35,6 +37,7 @@ impl Network {
         Self {
             service,
             peers: Mutex::default(),
+            connection_refused: Notify::new(),
         }
     }
 
@@ -51,7 +54,11 @@ impl Network {
                 Some(_) = sessions.join_next() => {}
                 _ = metrics_timer.tick() => {
                     let counter = &self.service.metrics.refused_connections;
-                    counter.inc_by(listener.refused_count() - counter.get());
+                    let new_count = listener.refused_count() - counter.get();
+                    counter.inc_by(new_count);
+                    if new_count > 0 {
+                        self.connection_refused.notify_one();
+                    }
                 }
             }
         }
@@ -62,7 +69,11 @@ impl Network {
         let mut delay = MIN_DIAL_DELAY;
         let dial = || self.service.endpoint.connect_to_any_key(address.as_str());
         loop {
-            match dial().await {
+            let result = dial().await;
+            if let Err(ConnectError::Authentication(_) | ConnectError::KeyNotAllowed(_)) = result {
+                self.connection_refused.notify_one();
+            }
+            match result {
                 Ok(connection) => {
                     let start = Instant::now();
                     let serve = |connection| self.clone().serve_connection(connection);

@@ -14,8 +14,6 @@ from rotation_harness import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got: exit status 1 "
-
 LIFETIME_S = 8
 STOPPED_VOTERS = ["device4", "witness0", "witness1"]
 

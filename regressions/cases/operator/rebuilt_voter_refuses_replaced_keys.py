@@ -8,8 +8,6 @@ import time
 
 from deployment import run_check, wait_until
 
-EXPECTED_FAILURE = r"got: device1 down .*does not accept our key"
-
 LIFETIME_S = 15
 
 

@@ -7,8 +7,6 @@ import time
 
 from deployment import VOTERS, Peers, run_check
 
-EXPECTED_FAILURE = r"got: .*'suspended': True"
-
 LIFETIME_S = 15
 
 
@@ -38,14 +36,19 @@ def check_settings(cluster, is_control):
     if is_amended:
         cluster.require_success(f"approval submit --dir operator {second_path}")
     cluster.start_participants(["device0"])
-    time.sleep(20)
+    cluster.wait_until_healthy()
 
     assert peers.run_forward(*channels, 30_000) == "fulfilled"
     cluster.run_command("status --dir node")
     cluster.run_command("approval propose --dir operator --output resume.proposal resume")
     status = cluster.get_status()
     expected = {"can_forward": "yes", "suspended": False, "daily_spending_limit_sat": 5000 * is_amended}
+    expected["healthy_voter_count"] = 7
     got = {key: {**status, **status["limits"]}[key] for key in expected}
+    if is_amended:
+        # device0 answers "recorded" only once it has replaced the first amendment.
+        output = cluster.require_success(f"approval submit --dir operator {second_path}")
+        expected["recorded_count"], got["recorded_count"] = 7, output.count(" recorded")
     return got == expected, f"status of a forwarding cluster with {expected}", got
 
 

@@ -7,8 +7,6 @@ import time
 
 from deployment import Peers, run_check, wait_until
 
-EXPECTED_FAILURE = r"got: outcome None .*can_forward yes"
-
 
 def check_moved_table(cluster, is_control):
     cluster.start_funded()

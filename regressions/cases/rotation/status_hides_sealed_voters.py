@@ -1,10 +1,6 @@
 """`status` must not report that the cluster can close while its voters are sealed and refuse every close."""
 
-import time
-
-from rotation_harness import Peers, Rotation, print_log, run_scenario, seal_all_but_last, wait_until
-
-EXPECTED_FAILURE = r"got: is_closed=False, .*'yes'"
+from rotation_harness import Peers, Rotation, print_log, require_true, run_scenario, seal_all_but_last, wait_until
 
 
 def check_status_of_sealed_voters(cluster, is_control):
@@ -17,7 +13,12 @@ def check_status_of_sealed_voters(cluster, is_control):
     rotation.generate_keys()
     if not is_control:
         seal_all_but_last(rotation)
-    time.sleep(15)
+
+    def count_started_voters():
+        states = [voter["state"] for voter in cluster.get_status("operator")["voters"]]
+        return sum(state in ("ready", "sealed") for state in states)
+
+    require_true(wait_until(lambda: count_started_voters() >= 6, 90, 0.5), "the voters did not resume")
     reports = [cluster.get_status(directory) for directory in ("node", "operator")]
     print_log(cluster.run_command("status --dir operator")[1])
 
@@ -25,8 +26,8 @@ def check_status_of_sealed_voters(cluster, is_control):
     cluster.mine_blocks(36, 4)
     is_closed = bool(wait_until(lambda: cluster.mine_blocks(1) or peers.is_funding_spent(outgoing), 40, 4))
     claims = [(report["can_close"], report["close_margin"], report["healthy_voter_count"]) for report in reports]
-    is_correct = is_closed or all(can_close == "no" for can_close, _, _ in claims)
-    expected = "the expired HTLC's channel closes, or `status` reports can_close=no"
+    is_correct = all((can_close != "no") == is_closed for can_close, _, _ in claims)
+    expected = "`status` reports can_close=no exactly if the expired HTLC's channel stays open"
     return is_correct, expected, f"is_closed={is_closed}, (can_close, close_margin, healthy_voter_count)={claims}"
 
 

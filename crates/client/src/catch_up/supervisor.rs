@@ -4,24 +4,36 @@ use std::time::Duration;
 
 use futures::future::join;
 use lnquorum_protocol::{Request, Response, VoterIndex, VoterStatus};
-use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::Client;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const STARTING_STATUS_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds the reports that a voter can make the client collect by stating a wrong settings digest.
+const CONFLICT_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Runs until the connection with `connection_id` ends.
     pub(crate) async fn supervise_voter(self, voter: VoterIndex, connection_id: u64) {
         let (challenge_sender, challenge) = watch::channel(None);
+        let conflict_found = Notify::new();
         tokio::select! {
             biased;
-            () = self.poll_status(voter, connection_id, &challenge_sender) => {}
+            () = self.poll_status(voter, connection_id, &challenge_sender, &conflict_found) => {}
             () = self.run_report_relay(voter, challenge) => {}
             () = self.run_catch_up(voter) => {}
             () = self.run_history_relay(voter) => {}
+            () = self.run_conflict_resolution(voter, &conflict_found) => {}
+        }
+    }
+
+    async fn run_conflict_resolution(&self, voter: VoterIndex, conflict_found: &Notify) {
+        loop {
+            conflict_found.notified().await;
+            self.resolve_amendment_conflict(voter).await;
+            sleep(CONFLICT_RETRY_INTERVAL).await;
         }
     }
 
@@ -38,6 +50,7 @@ impl Client {
         voter: VoterIndex,
         connection_id: u64,
         challenge: &watch::Sender<Option<[u8; 32]>>,
+        conflict_found: &Notify,
     ) {
         loop {
             self.send_watchtower_pass(voter);
@@ -53,6 +66,9 @@ impl Client {
                 challenge.send_if_modified(|known| std::mem::replace(known, current) != current);
                 if current.is_some() {
                     interval = STARTING_STATUS_INTERVAL;
+                }
+                if self.has_amendment_conflict(&status) {
+                    conflict_found.notify_one();
                 }
                 self.exchange_amendments(voter, status.settings_version)
                     .await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{DeviceSet, VoterSet};
-use lnquorum_protocol::VoterIndex;
+use lnquorum_protocol::{FeeReserveUsage, VoterIndex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -43,6 +43,8 @@ pub struct Health {
     pub slot_pool_error: Option<String>,
     /// Why forwards were refused in the last minute.
     pub recent_refusals: Vec<HtlcRefusal>,
+    /// The fee reserve, if the client's ledger view has its balance.
+    pub fee_reserve: Option<FeeReserveUsage>,
 }
 
 /// The client's view of one voter.
@@ -84,6 +86,8 @@ pub enum VoterState {
     Ready,
     /// It has lost its store, and waits for the reports of voters that have theirs.
     Lost,
+    /// It has sealed its records for a rotation. It signs claims, but casts no vote.
+    Sealed,
 }
 
 impl LinkState {
@@ -164,8 +168,12 @@ impl Client {
             let link = self.lock_link(voter);
             let latency = link.latency.estimate_latency(now);
             disputes.extend(link.faults.disputed_by.iter().map(|other| (voter, other)));
+            let is_sealed = (link.status.as_ref())
+                .is_some_and(|status| status.is_sealed && status.reporters.is_none());
             VoterHealth {
                 state: match link.get_voter_state(now) {
+                    // A sealed voter refuses the node's epoch.
+                    VoterState::Ready | VoterState::Starting if is_sealed => VoterState::Sealed,
                     VoterState::Ready if latency > slow_threshold => VoterState::Slow,
                     state => state,
                 },
@@ -188,6 +196,9 @@ impl Client {
             free_slot_count,
             slot_pool_error,
             recent_refusals: self.shared.activity.list_recent_refusals(now),
+            fee_reserve: self.with_validation_context(&self.get_settings(), |validation_context| {
+                validation_context.get_fee_reserve_usage()
+            }),
         }
     }
 

@@ -66,6 +66,72 @@ async fn expired_amendment_of_three_voters_reaches_the_node_and_the_other_voters
     assert_eq!(channel.get_state().settings_version, 1);
 }
 
+/// Returns an unexpired amendment to version 1 that differs from [`approve_expired_amendment`].
+fn approve_second_amendment(cluster: &TestCluster) -> Arc<Approval> {
+    let mut settings = cluster.cluster.manifest().settings.clone();
+    settings.version = 1;
+    settings.limits.daily_spending_limit_sat += 2;
+    cluster.approve_act(Act::Amend(settings))
+}
+
+fn has_amendment(cluster: &TestCluster, voter: VoterIndex, approval: &Approval) -> bool {
+    let settings = cluster.lock_host(voter).voter.get_settings();
+    Act::Amend(Settings::clone(&settings)) == approval.proposal.act
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_amendment_is_replaced_only_by_that_of_a_quorum() {
+    let cluster = TestCluster::new(2);
+    let (expired, second) = (
+        approve_expired_amendment(&cluster),
+        approve_second_amendment(&cluster),
+    );
+    for voter in 0..7 {
+        let approval = if voter < 2 { &expired } else { &second };
+        cluster.submit_approval_at(voter, approval, NOW_S - 1);
+    }
+    let _watchtower = cluster.start_watchtower().await;
+    wait_until(|| (0..7).all(|voter| has_amendment(&cluster, voter, &second))).await;
+    cluster.crash_voter(0, true);
+    assert!(has_amendment(&cluster, 0, &second));
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_four_reports_nor_an_earlier_amendment_replace_one() {
+    for expired_count in [3, 6] {
+        let cluster = TestCluster::new(2);
+        let (expired, second) = (
+            approve_expired_amendment(&cluster),
+            approve_second_amendment(&cluster),
+        );
+        let get_approval = |voter| {
+            if voter < expired_count {
+                &expired
+            } else {
+                &second
+            }
+        };
+        for voter in 0..7 {
+            cluster.submit_approval_at(voter, get_approval(voter), NOW_S - 1);
+        }
+        let _watchtower = cluster.start_watchtower().await;
+        sleep(Duration::from_secs(11)).await;
+        assert!((0..7).all(|voter| has_amendment(&cluster, voter, get_approval(voter))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreserved_allowance_slot_is_detected() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    channel.client.check_allowance_slot().unwrap();
+    let mut settings = cluster.cluster.manifest().settings.clone();
+    (settings.version, settings.limits.allowance_slot) = (1, 13);
+    let approval = cluster.approve_act(Act::Amend(settings));
+    channel.client.submit_approval(approval).await.unwrap();
+    let violation = channel.client.check_allowance_slot().unwrap_err();
+    assert_eq!(violation.rule, Rule::FeeReserve);
+}
+
 /// Returns a record of `channel` with a step and a close request that `key` has signed.
 fn build_conflicting_report(channel: &TestChannel, key: &IdentityKey) -> SlotReport {
     let (cluster, state) = (channel.client.cluster(), channel.get_state());

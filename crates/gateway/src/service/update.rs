@@ -242,7 +242,9 @@ impl Service {
         };
         (check_new_offers(channel).and_then(|()| check_replaceable(channel)))
             .map_err(|(ticket, violation)| build_error(Some(ticket), violation))?;
-        (self.client.check_watchtowers()).map_err(|violation| build_error(None, violation))?;
+        (self.client.check_watchtowers())
+            .and_then(|()| self.client.check_allowance_slot())
+            .map_err(|violation| build_error(None, violation))?;
         if self.client.check_offers(state).is_ok() {
             return Ok(());
         }

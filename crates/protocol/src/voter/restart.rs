@@ -306,7 +306,7 @@ impl Voter {
             reports.insert(attested.vote.voter, attested.clone());
             Vec::from_iter(reports.values().cloned())
         };
-        self.adopt_amendments(&reports);
+        self.adopt_amendments(&reports, now_s);
         // Unexpired amendments can follow the adopted ones.
         amendments.iter().all(apply_amendment);
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Voter;
-use super::records::{RecordError, RecordKey};
+use super::records::{RecordError, RecordKey, Records};
 use crate::{Certificate, CertifiedState, Operation, RuleSet, Slot, StateSource, Step};
 
 /// A slot's state is written once the voter has logged this many steps since that slot's oldest.
@@ -81,14 +81,17 @@ impl StepLog {
     }
 }
 
+impl Records {
+    pub(super) fn checkpoint_states(&mut self) {
+        let slots = self.step_log.sequences.keys();
+        (self.dirty_keys).extend(slots.map(|slot| RecordKey::Certified(*slot)));
+    }
+}
+
 impl Voter {
     /// Makes the next [`Voter::take_writes`] replace all stored steps with states.
     pub fn checkpoint_states(&self) {
-        let records = &mut *self.records.lock();
-        let slots = records.step_log.sequences.keys();
-        records
-            .dirty_keys
-            .extend(slots.map(|slot| RecordKey::Certified(*slot)));
+        self.records.lock().checkpoint_states();
     }
 
     /// Applies a stored step to its slot's state, unless that is later. The header's digest shows

@@ -96,6 +96,7 @@ impl Fixture {
             identity: devices[0].clone(),
             group_keys: Some(keys[0].clone()),
             manifest,
+            roster_addresses: vec![None; 3],
             data_directory: data_directory.path().into(),
         };
         let [node, watchtower] = listeners;

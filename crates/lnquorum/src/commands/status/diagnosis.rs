@@ -47,6 +47,11 @@ impl Diagnosis {
     pub fn from_report(report: &StatusReport) -> Self {
         // Without a quorum, the voters' reports on everything else are incomplete.
         let mut problems = match report.check_close_quorum() {
+            // Sealed voters still serve watchtowers.
+            Some(problem) if problem.verdicts[2] == Yes => [problem]
+                .into_iter()
+                .chain(report.check_watchtowers())
+                .collect(),
             Some(problem) => vec![problem],
             None => report.list_problems(),
         };
@@ -82,8 +87,9 @@ impl StatusReport {
             self.check_quorum("update", self.update_quorum, [No, Yes, Yes]),
             self.check_node(),
             self.check_watchtowers(),
+            self.check_settings_version(),
             is_suspended.then(|| Problem::from_refusal(HtlcRefusal::Suspended, [No, Yes, Yes])),
-            self.check_signers(),
+            self.check_signers().or_else(|| self.check_ledger_views()),
             self.check_fee_reserve(),
         ];
         let mut problems = Vec::from_iter(checks.into_iter().flatten());
@@ -100,9 +106,11 @@ impl StatusReport {
         let shortage = find_shortage(
             self.iter_devices(),
             self.threshold.into(),
-            VoterRow::is_usable,
+            VoterRow::can_punish,
         );
-        let can_punish = shortage.map_or(Unknown, |(_, verdict)| verdict);
+        let can_read = find_shortage(self.voters.iter(), self.close_quorum, VoterRow::can_punish)
+            .map_or(Yes, |_| Unknown);
+        let can_punish = shortage.map_or(can_read, |(_, verdict)| verdict);
         self.check_quorum("close", self.close_quorum, [No, No, can_punish])
     }
 
@@ -112,6 +120,18 @@ impl StatusReport {
 
     fn check_quorum(&self, name: &str, quorum: usize, verdicts: [Verdict; 3]) -> Option<Problem> {
         let (count, worst) = find_shortage(self.voters.iter(), quorum, VoterRow::is_usable)?;
+        let verdicts = verdicts.map(|verdict| verdict.min(worst));
+        let sealed_count = self.voters.iter().filter(|voter| voter.is_sealed()).count();
+        if sealed_count > 0 {
+            return Some(Problem {
+                code: "sealed_voters",
+                reason: format!(
+                    "{sealed_count} voters are sealed for a rotation and {count} are known to vote, but the {name} quorum is {quorum}"
+                ),
+                remedy: "finish `rotation switch` on every voter, or run `rotation abort`",
+                verdicts,
+            });
+        }
         Some(Problem {
             code: HtlcRefusal::NoQuorum.name(),
             reason: format!("{count} voters are known to vote, but the {name} quorum is {quorum}"),
@@ -127,7 +147,7 @@ impl StatusReport {
                 }
                 _ => HtlcRefusal::NoQuorum.get_remedy(),
             },
-            verdicts: verdicts.map(|verdict| verdict.min(worst)),
+            verdicts,
         })
     }
 
@@ -175,6 +195,20 @@ impl StatusReport {
         })
     }
 
+    /// The node adopts an unexpired amendment from one voter, and it can expire before it spreads.
+    fn check_settings_version(&self) -> Option<Problem> {
+        let version = self.node_settings_version?;
+        let missing_count = (self.voters.iter())
+            .filter(|voter| voter.settings_version.is_some_and(|own| own < version))
+            .count();
+        (self.voters.len() - missing_count < self.update_quorum).then(|| Problem {
+            code: "unfinished_amendment",
+            reason: format!("the node uses settings version {version}, which {missing_count} voters lack"),
+            remedy: "submit that amendment again; if it has expired, propose and approve the same change",
+            verdicts: [No, Yes, Yes],
+        })
+    }
+
     fn check_signers(&self) -> Option<Problem> {
         let devices = self.iter_devices();
         let can_sign =
@@ -194,14 +228,29 @@ impl StatusReport {
         })
     }
 
+    /// Votes on fail-backs and on the expiry of allowances need a current ledger view.
+    fn check_ledger_views(&self) -> Option<Problem> {
+        let quorum = self.update_quorum;
+        let has_ledger = |voter: &VoterRow| voter.is_usable() && !voter.is_ledger_stale;
+        let (count, _) = find_shortage(self.voters.iter(), quorum, has_ledger)?;
+        let has_quorum = find_shortage(self.voters.iter(), quorum, VoterRow::is_usable).is_none();
+        has_quorum.then(|| Problem {
+            code: "stale_voters",
+            reason: format!(
+                "{count} voters have a current ledger view, but failing a forward back needs {quorum}"
+            ),
+            remedy: "check the bitcoinds of the STALE voters",
+            verdicts: [Limited, Yes, Yes],
+        })
+    }
+
     fn check_fee_reserve(&self) -> Option<Problem> {
         const DEPOSIT: &str =
             "deposit to the address that `lnquorum wallet address --fee-reserve` prints";
         let Some((reserve, limits)) = self.fee_reserve.zip(self.limits.as_ref()) else {
             return Some(Problem {
                 code: "unknown_fee_reserve",
-                reason: "fewer than K voters report the limits and the fee reserve's balance"
-                    .into(),
+                reason: "too few processes report the limits and the fee reserve's balance".into(),
                 remedy: "wait for their scans of the ledger, or check their bitcoinds and links",
                 verdicts: [Unknown, Yes, Yes],
             });

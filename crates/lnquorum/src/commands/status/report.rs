@@ -2,7 +2,7 @@
 
 use lnquorum_client::{HtlcRefusal, VoterHealth, VoterState};
 use lnquorum_protocol::history::HistoryProgress;
-use lnquorum_protocol::{Cluster, FeeReserveUsage, Limits, WatchtowerPass};
+use lnquorum_protocol::{Cluster, FeeReserveUsage, Limits, Settings, WatchtowerPass};
 use lnquorum_setup::{KeyNames, Name, get_unix_time_s};
 use lnquorum_transport::ReceiveError;
 use serde::Serialize;
@@ -50,6 +50,8 @@ pub struct StatusReport {
     pub current_refusal: Option<HtlcRefusal>,
     /// Why the node has refused forwards in the last minute.
     pub recent_refusals: Vec<HtlcRefusal>,
+    /// The settings version that the node's steps name.
+    pub node_settings_version: Option<u32>,
     pub limits: Option<CurrentLimits>,
     pub fee_reserve: Option<FeeReserveUsage>,
     /// How far this host's clock is ahead of the voters' median.
@@ -80,7 +82,8 @@ pub struct WatchtowerRow {
 }
 
 /// What each voter is compared with.
-struct Baseline {
+struct Baseline<'a> {
+    settings: Option<&'a Settings>,
     step_count: Option<u64>,
     ledger_height: Option<u64>,
     /// How far the voters' median clock is ahead of this host's.
@@ -108,6 +111,8 @@ pub struct VoterRow {
     /// How far its clock is ahead of the voters' median.
     pub clock_offset_s: Option<i64>,
     pub settings_version: Option<u32>,
+    /// Whether it has another amendment than most voters for the current settings version.
+    pub has_conflicting_settings: bool,
     pub history: Option<HistoryProgress>,
     pub fault_count: u64,
     pub last_fault: Option<String>,
@@ -144,7 +149,10 @@ impl StatusReport {
             .zip(&results)
             .filter_map(|(index, result)| get_clock_offset_s(result.as_ref(), get_observed(index)));
         let clock_offset_s = select_median_offset_s(offsets_s);
+        let settings =
+            select_settings(answers.iter().map(|answer| &answer.settings), threshold.k());
         let baseline = Baseline {
+            settings,
             step_count,
             ledger_height,
             clock_offset_s,
@@ -163,10 +171,6 @@ impl StatusReport {
             .collect();
         let healthy_voter_count = voters.iter().filter(|voter| voter.is_healthy()).count();
         let statuses = Vec::from_iter(answers.iter().map(|answer| &answer.status));
-        // An approved amendment may never have been submitted, so one voter's copy proves nothing.
-        let settings_version = select(|answer| Some(answer.settings.version.into()));
-        let settings = (answers.iter().map(|answer| &answer.settings))
-            .find(|settings| Some(settings.version.into()) == settings_version);
         let watchtower_keys = settings
             .iter()
             .flat_map(|settings| &settings.watchtower_keys);
@@ -196,12 +200,14 @@ impl StatusReport {
                 || select(|answer| Some(answer.overview.has_active_node.into())) == Some(1),
             current_refusal: node.as_ref().ok().and_then(|node| node.htlc_refusal),
             recent_refusals: health.map_or_else(Vec::new, |health| health.recent_refusals.clone()),
+            node_settings_version: health.map(|health| health.settings_version),
             limits: settings.map(|settings| CurrentLimits {
                 settings_version: settings.version,
                 suspended: settings.suspended,
                 limits: settings.limits.clone(),
             }),
-            fee_reserve: select_fee_reserve(&answers, threshold.k()),
+            fee_reserve: select_fee_reserve(&answers, threshold.k())
+                .or_else(|| health?.fee_reserve),
             host_clock_offset_s: clock_offset_s.saturating_neg(),
             threshold: threshold.k(),
             device_count: threshold.n(),
@@ -251,6 +257,7 @@ impl VoterRow {
                 (_, Some(status)) if status.freeze.is_some() => Some(VoterState::Frozen),
                 (_, Some(status)) if status.has_lost_state => Some(VoterState::Lost),
                 (_, Some(status)) if status.reporters.is_some() => Some(VoterState::Starting),
+                (_, Some(status)) if status.is_sealed => Some(VoterState::Sealed),
                 _ => Some(VoterState::Ready),
             });
         let ledger_height = match status {
@@ -281,6 +288,11 @@ impl VoterRow {
             clock_offset_s: get_clock_offset_s(result, observed)
                 .map(|offset_s| offset_s.saturating_sub(baseline.clock_offset_s)),
             settings_version: status.map(|status| status.settings_version),
+            has_conflicting_settings: answer.zip(baseline.settings).is_some_and(
+                |(answer, current)| {
+                    answer.settings.version == current.version && answer.settings != *current
+                },
+            ),
             history: answer.map(|answer| answer.history),
             fault_count: observed.map_or(0, |observed| observed.fault_count),
             last_fault: observed.and_then(|observed| observed.last_fault.clone()),
@@ -295,6 +307,15 @@ impl VoterRow {
         self.state == Some(VoterState::Starting)
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.state == Some(VoterState::Sealed)
+    }
+
+    /// Tells whether the voter serves a watchtower's penalty, which needs no vote.
+    pub fn can_punish(&self) -> bool {
+        (self.is_voting() || self.is_sealed()) && self.fault_count == 0
+    }
+
     /// Tells whether the voter counts toward a quorum.
     pub fn is_usable(&self) -> bool {
         self.is_voting() && self.fault_count == 0
@@ -305,7 +326,10 @@ impl VoterRow {
     }
 
     pub fn is_healthy(&self) -> bool {
-        self.is_usable() && !self.is_ledger_stale && !self.has_wrong_clock()
+        self.is_usable()
+            && !self.is_ledger_stale
+            && !self.has_wrong_clock()
+            && !self.has_conflicting_settings
     }
 }
 
@@ -328,6 +352,18 @@ fn select_median_offset_s(offsets_s: impl Iterator<Item = i64>) -> i64 {
         0 => 0,
         count => 0.clamp(offsets_s[(count - 1) / 2], offsets_s[count / 2]),
     }
+}
+
+/// Returns the most frequent settings with the K-th highest version. One voter's copy proves nothing,
+/// because an amendment may have expired before it spread, and another may have got its version.
+fn select_settings<'a>(
+    reported: impl Iterator<Item = &'a Settings> + Clone,
+    k: u8,
+) -> Option<&'a Settings> {
+    let version = select_kth_highest(reported.clone().map(|settings| settings.version.into()), k)?;
+    (reported.clone())
+        .filter(|settings| u64::from(settings.version) == version)
+        .max_by_key(|settings| reported.clone().filter(|other| other == settings).count())
 }
 
 /// Returns the K-th highest of each figure, if K voters know the balance.

@@ -23,6 +23,7 @@ fn build_report() -> StatusReport {
         ledger_tip_age_s: Some(60),
         clock_offset_s: Some(0),
         settings_version: Some(0),
+        has_conflicting_settings: false,
         history: None,
         fault_count: 0,
         last_fault: None,
@@ -228,4 +229,37 @@ fn device_with_a_clock_three_days_off_is_not_shown_as_ready() {
         row.contains(" CLOCK ") && row.contains("+259200 s"),
         "{text}"
     );
+}
+
+#[test]
+fn sealed_voters_stop_forwards_and_closes_but_not_penalties() {
+    let seal_voters = |count| modify_voters(count, |voter| voter.state = Some(VoterState::Sealed));
+    assert_diagnosis(seal_voters(2), [Yes; 3], &[]);
+    assert_diagnosis(seal_voters(3), [No, No, Yes], &["sealed_voters"]);
+    let modify = |report: &mut StatusReport| {
+        seal_voters(7)(report);
+        (report.has_active_node, report.has_current_watchtower) = (false, false);
+    };
+    assert_diagnosis(modify, [No; 3], &["sealed_voters", "no_watchtower"]);
+}
+
+#[test]
+fn stale_witness_in_the_last_update_quorum_is_reported() {
+    let modify = |report: &mut StatusReport| {
+        modify_voters(2, |voter| voter.state = Some(VoterState::Down))(report);
+        report.voters[6].is_ledger_stale = true;
+    };
+    assert_diagnosis(modify, [Limited, Yes, Yes], &["stale_voters"]);
+}
+
+#[test]
+fn amendment_that_the_node_has_and_three_voters_lack_is_reported() {
+    let amend_voters = |count| {
+        move |report: &mut StatusReport| {
+            modify_voters(count, |voter| voter.settings_version = Some(1))(report);
+            report.node_settings_version = Some(1);
+        }
+    };
+    assert_diagnosis(amend_voters(5), [Yes; 3], &[]);
+    assert_diagnosis(amend_voters(4), [No, Yes, Yes], &["unfinished_amendment"]);
 }

@@ -193,6 +193,11 @@ impl StatusReport {
         notes.extend(skewed_voters.map(|VoterRow { name, .. }| {
             format!("{name} has a wrong CLOCK, and is not counted as healthy; synchronize it")
         }));
+        let conflicting_voters =
+            (self.voters.iter()).filter(|voter| voter.has_conflicting_settings);
+        notes.extend(conflicting_voters.map(|VoterRow { name, .. }| {
+            format!("{name} has other SETTINGS with the current version, and is not counted as healthy; if that persists, submit any amendment")
+        }));
         if self.host_clock_offset_s.unsigned_abs() > MAX_CLOCK_SKEW_S {
             notes.push(format!(
                 "This host's CLOCK is {:+} s from the voters' median; synchronize it, or theirs",
@@ -221,6 +226,7 @@ fn write_row(output: &mut Formatter<'_>, voter: &VoterRow) -> fmt::Result {
         _ if voter.fault_count > 0 => "FAULTY".into(),
         _ if voter.is_voting() && voter.has_wrong_clock() => "CLOCK".into(),
         _ if voter.is_voting() && voter.is_ledger_stale => "STALE".into(),
+        _ if voter.is_voting() && voter.has_conflicting_settings => "SETTINGS".into(),
         Some(state) => format!("{state:?}").to_lowercase(),
         None => "unknown".into(),
     };

@@ -50,7 +50,10 @@ async fn amendment_is_pending_once_one_voter_has_recorded_it() {
     approve_act(&directory, "suspend", "suspend");
     let submit = "approval submit --dir device0 suspend";
     (0..7).for_each(|voter| fixture.cluster.kill(Process::Voter(voter)));
-    (run_command(&directory, submit).await).assert_status(1, "no voter recorded");
+    (run_command(&directory, submit).await).assert_status(
+        PENDING_STATUS,
+        "no voter recorded the act now, but 7 cannot be asked",
+    );
     fixture.cluster.start(Process::Voter(0)).unwrap();
     fixture
         .cluster

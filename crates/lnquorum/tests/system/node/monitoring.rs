@@ -2,8 +2,8 @@
 
 use std::process::{Command, Stdio};
 
-use lnquorum_protocol::Cluster;
-use lnquorum_setup::Name;
+use lnquorum_protocol::{Act, Cluster};
+use lnquorum_setup::{CoordinatorDirectory, Name, approve_locally};
 use lnquorum_testkit::cluster::{LocalCluster, Process, ReservedPort, build_reserve_outputs};
 use lnquorum_testkit::peers::{HtlcChange, Resolution};
 use serde_json::{Value, json};
@@ -161,6 +161,38 @@ async fn empty_fee_reserve_shows_in_the_status_the_log_and_the_metrics() {
             "{name} is not in {metrics}"
         );
     }
+}
+
+#[tokio::test]
+async fn unreserved_allowance_slot_fails_forwards_and_is_reported() {
+    let fixture = Fixture::start_with(|options| options.starts_watchtower = true, |_| {}).await;
+    let directory = fixture.cluster.directory();
+    // `approval propose` refuses this amendment, but an earlier release may have written it.
+    let mut settings = CoordinatorDirectory::load(directory)
+        .unwrap()
+        .manifest
+        .settings;
+    (settings.version, settings.limits.allowance_slot) = (1, 13);
+    let file = approve_locally(directory, Act::Amend(settings), Vec::new()).unwrap();
+    let operator = lnquorum_admin::Operator::load(directory).unwrap();
+    let submission = operator.submit_proposal(&file).await.unwrap();
+    submission.check_recorded().unwrap();
+    let expected = "The cluster CANNOT forward, can close and can punish: allowance_slot";
+    wait_for_first_line(&fixture, expected).await;
+    let payment_id = fixture.send_forward(Resolution::Fulfill).await;
+    assert_eq!(
+        fixture.wait_for_outcome(payment_id).await,
+        HtlcChange::Failed
+    );
+
+    let slot = fixture.run_command("channel reserve").await.unwrap();
+    amend_settings(
+        directory,
+        "table",
+        &format!("limits allowance_slot={}", slot.trim()),
+    );
+    fixture.wait_for_settings_version(2).await;
+    fixture.check_forwarding().await;
 }
 
 #[tokio::test]

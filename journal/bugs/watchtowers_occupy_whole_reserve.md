@@ -20,6 +20,7 @@ The rule that slow claims occupy at most half of an account applies only at sele
 A claim within 12 blocks of its deadline that finds no input reads the mempool's claims on that account (`preemption.rs`). It replaces the
 cheapest one that pays less than its own estimate, or that has missed a block; then it pays 1.5 times that one's feerate. If no replacement
 succeeds, those claims' own passes raise them to that feerate. Fundings, withdrawals and payouts are never replaced.
+That rule lost forwards in three ways; [preemption_evicts_more_urgent_claim.md](preemption_evicts_more_urgent_claim.md) has its successor.
 
 | Rejected, by reasoning | Why |
 |---|---|
@@ -40,4 +41,4 @@ A holder still keeps its input if it is at its cap and cannot be replaced.
 ## Tests
 
 `regressions/cases/onchain/watchtowers_occupy_whole_reserve.py` and `fee_rise_locks_reserve.py`; `onchain::pinning::preemption`, whose three tests
-fail on the earlier binary; `urgent_claim_does_not_replace_a_withdrawal_of_the_reserve`.
+fail on the earlier binary.

@@ -11,6 +11,7 @@ use crate::broadcast::Broadcaster;
 use crate::fee_payment::FeePayment;
 use crate::fees::{compute_fee_sat, compute_package_feerate};
 use crate::mempool::{find_spenders, find_transaction};
+use crate::preemption::priority::ClaimPriority;
 use crate::stake::Stake;
 
 /// A close whose commitment is in no block.
@@ -100,6 +101,8 @@ impl Broadcaster<'_> {
         };
         // An attempt is for the funding output, because the peer can switch to another commitment.
         let contested = vec![commitment.input[0].previous_output];
+        let priority = ClaimPriority::from_close(&close, self.limits);
+        (self.fee_estimator.claim_priorities).record_priority(contested[0], priority, self.height);
         let Some(mut target) = self
             .compute_fee_target(child, close.spender, &contested, close.deadline)
             .await

@@ -65,3 +65,8 @@ pub(super) fn compute_deadline(
 pub(super) fn compute_commitment_deadline(claim_height: u32, limits: &Limits) -> u32 {
     claim_height.saturating_sub(limits.min_expiry_gap_blocks / 4)
 }
+
+/// Inverts [`compute_commitment_deadline`].
+pub(super) fn compute_claim_height(commitment_deadline: u32, limits: &Limits) -> u32 {
+    commitment_deadline.saturating_add(limits.min_expiry_gap_blocks / 4)
+}

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::escalation::{Escalation, FeeAttempts};
 use crate::preemption::BumpRequests;
+use crate::preemption::priority::ClaimPriorities;
 
 /// The confirmation target of a transaction without a deadline.
 const MAX_TARGET_BLOCKS: u32 = 64;
@@ -28,6 +29,7 @@ pub(super) struct FeeEstimator {
     diverged_at: Mutex<Option<Instant>>,
     pub attempts: FeeAttempts,
     pub bump_requests: BumpRequests,
+    pub claim_priorities: ClaimPriorities,
 }
 
 impl FeeEstimator {
@@ -38,6 +40,7 @@ impl FeeEstimator {
             diverged_at: Mutex::default(),
             attempts: FeeAttempts::default(),
             bump_requests: BumpRequests::default(),
+            claim_priorities: ClaimPriorities::default(),
         }
     }
 
@@ -149,6 +152,8 @@ pub(super) struct FeeTarget {
     evicted: Option<MempoolEntry>,
     /// Another mempool transaction, whose fee inputs it takes.
     preempted: Option<MempoolEntry>,
+    /// The mempool transaction whose change is its fee input, and whose missing fee it pays.
+    fee_parent: Option<MempoolEntry>,
 }
 
 impl FeeTarget {
@@ -169,6 +174,7 @@ impl FeeTarget {
             escalation,
             evicted: original.copied(),
             preempted: None,
+            fee_parent: None,
         })
     }
 
@@ -184,6 +190,14 @@ impl FeeTarget {
     pub fn with_preemption(self, holder: MempoolEntry) -> Self {
         Self {
             preempted: Some(holder),
+            ..self
+        }
+    }
+
+    /// Returns the target for a child of `holder`, which raises both to its feerate.
+    pub fn with_fee_parent(self, holder: MempoolEntry) -> Self {
+        Self {
+            fee_parent: Some(holder),
             ..self
         }
     }
@@ -210,7 +224,12 @@ impl FeeTarget {
             self.compute_feerate(terms, wallet_weight),
             terms.weight + wallet_weight,
         );
+        let missing_fee_sat = self.fee_parent.map_or(0, |entry| {
+            compute_fee_sat(feerate, entry.ancestor_vsize.saturating_mul(4))
+                .saturating_sub(entry.fees.ancestor.to_sat())
+        });
         let package_fee_sat = compute_fee_sat(feerate, weight)
+            + missing_fee_sat
             + compute_fee_sat(feerate, terms.parent_weight).saturating_sub(terms.parent_fee_sat);
         let conflicts = self.evicted.iter().chain(&self.preempted);
         let evicted_sat = (conflicts

@@ -142,24 +142,3 @@ fn closes_without_a_deadline_stop_at_the_daily_limit_and_a_forward_is_still_clai
     testbed.set_feerate(1);
     testbed.assert_only_fees_are_lost(HIGH_FEES_SAT);
 }
-
-#[test]
-fn urgent_claim_does_not_replace_a_withdrawal_of_the_reserve() {
-    let testbed = &mut Testbed::start();
-    testbed.cluster.kill(Process::Watchtower);
-    testbed.start_forward().unwrap();
-    testbed.fulfill_forward().unwrap();
-    lock_wallet_in_channel(testbed).unwrap();
-    let request = SpendRequest {
-        purpose: approve_reserve_withdrawal(testbed),
-        wallet_inputs: vec![testbed.reserve],
-        fee_sat: FEE_SAT,
-        account: Account::FeeReserve,
-    };
-    let withdrawal = testbed.node.sign_spend(request, &Ledger::new(), 0).unwrap();
-    assert!(testbed.broadcast_transaction(&withdrawal));
-    // The wallet's change cannot pay for an anchor spend at this feerate.
-    testbed.run_watchtower_until_expiry(100);
-    let spend = testbed.get_spend(testbed.reserve.outpoint).unwrap();
-    assert_eq!(spend.txid, withdrawal.compute_txid());
-}

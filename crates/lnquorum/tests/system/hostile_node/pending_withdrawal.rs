@@ -1,0 +1,123 @@
+//! An urgent claim whose only possible fee input is spent by an unconfirmed withdrawal.
+
+use bitcoin::{OutPoint, Transaction, absolute::LockTime, transaction::Version};
+use lnquorum_protocol::spend::{Account, Purpose, SpendRequest};
+use lnquorum_protocol::{Act, Withdrawal, WithdrawalPart};
+use lnquorum_testkit::cluster::Process;
+use lnquorum_testkit::ledger::{Behavior, Ledger, MempoolPolicy};
+use lnquorum_testkit::script::ChannelOptions;
+
+use super::mempool::{build_keyless_input, build_keyless_output};
+use super::reserve_attacks::lock_wallet_in_channel;
+use super::testbed::*;
+use super::watchtower_attacks::INCOMING_CLOSE_HEIGHT;
+use crate::onchain::ledger_account::find_output;
+
+const WITHDRAWN_SAT: u64 = 2_000_000;
+
+/// Pays a forward between channels with `terms`, and empties the wallet. At the height of the close,
+/// it broadcasts and returns a withdrawal with `fee_sat` from the reserve's only output.
+fn start_with_withdrawal(terms: ChannelOptions, fee_sat: u64) -> (Testbed, Transaction) {
+    let mut testbed = Testbed::start();
+    testbed.cluster.kill(Process::Watchtower);
+    for slot in [1, 2] {
+        testbed.open_channel(slot, terms).unwrap();
+    }
+    testbed.receive_htlc(INCOMING_EXPIRY).unwrap();
+    testbed.forward_htlc(build_route(2)).unwrap();
+    testbed.fulfill_forward().unwrap();
+    lock_wallet_in_channel(&mut testbed).unwrap();
+    testbed.mine_to_height(INCOMING_CLOSE_HEIGHT);
+    let withdrawal = Withdrawal {
+        lock_time: Withdrawal::LOCK_TIMES.start,
+        script_pubkey: build_keyless_output(0).script_pubkey,
+        parts: vec![WithdrawalPart {
+            account: Account::FeeReserve,
+            inputs: vec![testbed.reserve],
+            amount_sat: Some(WITHDRAWN_SAT),
+            max_fee_sat: fee_sat,
+        }],
+    };
+    let approval = testbed.approve_act(Act::Withdraw(withdrawal), &HONEST_DEVICES);
+    let request = SpendRequest {
+        purpose: Purpose::Withdrawal(Box::new(approval)),
+        wallet_inputs: vec![testbed.reserve],
+        fee_sat,
+        account: Account::FeeReserve,
+    };
+    let transaction = testbed.node.sign_spend(request, &Ledger::new(), 0).unwrap();
+    assert!(testbed.broadcast_transaction(&transaction));
+    (testbed, transaction)
+}
+
+/// Requires that the watchtower claims the forward by its expiry. Returns whether `withdrawal` has
+/// kept its input.
+fn claim_forward(testbed: &mut Testbed, withdrawal: &Transaction) -> bool {
+    testbed.cluster.start(Process::Watchtower).unwrap();
+    let is_claimed = (testbed.mine(0)..INCOMING_EXPIRY).any(|_| {
+        testbed.wait_for_watchtower_pass();
+        testbed.mine(1);
+        (testbed.get_spend(testbed.get_funding_outpoint(1)))
+            .and_then(|closing| testbed.get_spend(find_output(&closing, AMOUNT_SAT)))
+            .is_some_and(|claim| claim.height.is_some())
+    });
+    assert!(is_claimed, "the forward is not claimed at its expiry");
+    testbed.get_spend(testbed.reserve.outpoint).unwrap().txid == withdrawal.compute_txid()
+}
+
+#[test]
+fn urgent_claim_waits_for_a_withdrawal_that_pays_the_estimate() {
+    let (mut testbed, withdrawal) =
+        start_with_withdrawal(ChannelOptions::default().with_zero_fee(), 20_000);
+    testbed.set_feerate(100);
+    assert!(claim_forward(&mut testbed, &withdrawal));
+}
+
+#[test]
+fn urgent_claim_replaces_a_slow_withdrawal_at_an_estimate_above_its_cap() {
+    let (mut testbed, withdrawal) =
+        start_with_withdrawal(ChannelOptions::default().with_zero_fee(), FEE_SAT);
+    let behavior = Behavior {
+        mining_sat_per_vb: 100,
+        estimate_sat_per_vb: Some(600),
+        ..Behavior::default()
+    };
+    (testbed
+        .runtime
+        .block_on(testbed.ledger.set_behavior(&behavior)))
+    .unwrap();
+    assert!(!claim_forward(&mut testbed, &withdrawal));
+}
+
+/// Core 29 refuses the replacement, whose commitment is a new unconfirmed parent.
+#[test]
+fn keyed_anchor_spend_pays_for_a_withdrawal_that_it_cannot_replace() {
+    let (mut testbed, withdrawal) = start_with_withdrawal(ChannelOptions::default(), FEE_SAT);
+    (testbed
+        .runtime
+        .block_on(testbed.ledger.set_policy(MempoolPolicy::Core29)))
+    .unwrap();
+    testbed.set_feerate(100);
+    assert!(claim_forward(&mut testbed, &withdrawal));
+}
+
+/// An open bug: no fee within the cap pays for the recipient's child of 99 kvB at 5 sat/vB, and
+/// BIP 431 allows the anchor spend no unconfirmed fee input.
+#[test]
+#[should_panic(expected = "the forward is not claimed at its expiry")]
+fn zero_fee_claim_frees_an_input_that_the_recipient_of_a_withdrawal_pins() {
+    let (mut testbed, withdrawal) =
+        start_with_withdrawal(ChannelOptions::default().with_zero_fee(), FEE_SAT);
+    assert!(testbed.broadcast_transaction(&Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::ZERO,
+        input: vec![build_keyless_input(OutPoint::new(
+            withdrawal.compute_txid(),
+            0
+        ))],
+        output: vec![build_keyless_output(650); 2_300],
+    }));
+    testbed.set_feerate(100);
+    testbed.mine_to_height(INCOMING_EXPIRY - 4);
+    claim_forward(&mut testbed, &withdrawal);
+}

@@ -115,6 +115,18 @@ impl Client {
         heights.into_iter().nth_back(self.get_signer_count() - 1)
     }
 
+    /// Returns the height that an update quorum has reached, by the voters' last statuses, or 0.
+    pub(crate) fn estimate_quorum_height(&self) -> u32 {
+        let links = self.shared.links.iter();
+        let mut heights =
+            Vec::from_iter(links.filter_map(|link| link.lock().status.as_ref()?.ledger_height));
+        heights.sort_unstable();
+        heights
+            .into_iter()
+            .nth_back(self.cluster().quorums().update - 1)
+            .unwrap_or(0)
+    }
+
     /// Returns the least `max_locked_sat` that an update quorum accepts, by the voters' last statuses.
     pub(crate) fn estimate_max_locked_sat(&self) -> u64 {
         let links = self.shared.links.iter();

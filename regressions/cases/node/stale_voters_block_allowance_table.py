@@ -11,7 +11,6 @@ from node_actions import fund_wallet
 from onchain_harness import NODE, open_channels, run_check
 from wire_channel import UPDATE_ADD
 from wire_htlcs import (
-    expect_removal,
     get_removal,
     process_messages,
     process_until_idle,
@@ -19,7 +18,6 @@ from wire_htlcs import (
     send_fulfillment,
 )
 
-EXPECTED_FAILURE = r"got: offered False"
 LAG_BLOCKS = 7
 
 
@@ -30,16 +28,13 @@ def check_forward(cluster, is_control):
     cluster.start_node()
     fund_wallet(cluster)
     first_incoming, first_outgoing, incoming, outgoing = open_channels(cluster, [0, 900_000_000] * 2)
-    # Settled forwards leave an allowance for the channel's next HTLC ids.
-    for htlc_id in range(5):
-        request_forward(first_incoming, first_outgoing, 2_000_000, cluster.get_height() + 30)
-        first_outgoing.receive_update(UPDATE_ADD)
-        send_fulfillment(first_outgoing, htlc_id)
-        first_outgoing.commit_updates()
-        expect_removal(first_incoming, htlc_id, "fulfill")
-        process_until_idle(first_incoming)
-    # That allowance expires 144 blocks after the incoming HTLCs.
-    cluster.mine_and_wait(70 + 144)
+    # The sender never acknowledges its forward's settlement, so the allowance stays until it expires.
+    request_forward(first_incoming, first_outgoing, 2_000_000, cluster.get_height() + 30)
+    first_outgoing.receive_update(UPDATE_ADD)
+    send_fulfillment(first_outgoing, 0)
+    first_outgoing.commit_updates()
+    process_until_idle(first_outgoing)
+    cluster.mine_and_wait(70)
     for ledger in ledgers:
         ledger.fix_tip(cluster.get_height())
     for name in stopped_names:

@@ -98,6 +98,25 @@ impl Plan {
                     && checks.failure_count > 1
                 {
                     checks.violation = Some(violation.clone());
+                } else if let Some(height) = validation_context.ledger.get_height()
+                    && self.quorum_height > 0
+                {
+                    // Voters below a fee lock's height answer "not yet", for which no channel should wait.
+                    let min_height = height.saturating_sub(
+                        validation_context
+                            .settings
+                            .limits
+                            .confirmation_depth
+                            .saturating_sub(1)
+                            .max(1),
+                    );
+                    checks.violation = Rule::FeeReserve
+                        .require_at_least(
+                            "height of an update quorum",
+                            self.quorum_height,
+                            min_height,
+                        )
+                        .err();
                 }
             }
         }

@@ -75,8 +75,9 @@ impl Client {
         }
         let (table_slots, max_locked_sat) =
             (self.get_table_slots(), self.estimate_max_locked_sat());
+        let quorum_height = self.estimate_quorum_height();
         let (slot, operations) = self.with_plan(|plan, validation_context| {
-            plan.max_locked_sat = max_locked_sat;
+            (plan.max_locked_sat, plan.quorum_height) = (max_locked_sat, quorum_height);
             plan.release_ended(RELEASE_DELAY, Instant::now(), validation_context);
             (
                 validation_context.settings.limits.allowance_slot,

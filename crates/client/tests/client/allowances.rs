@@ -171,3 +171,33 @@ async fn wrong_clock_of_the_node_and_of_two_voters_leaves_nothing_in_the_table()
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn expired_allowance_is_dropped_only_at_a_height_that_an_update_quorum_has() {
+    for (lagging_count, expected_height) in [(2, HEIGHT - 19), (3, 0)] {
+        let (cluster, _, TestChannel { client, .. }) = start_with_channel(2).await;
+        for voter in 0..lagging_count {
+            cluster.set_hook(voter, |_, mut response| {
+                if let Response::Status(status) = &mut response {
+                    status.ledger_height = Some(HEIGHT - 20);
+                }
+                Some(response)
+            });
+        }
+        sleep(Duration::from_secs(3)).await;
+        let allowance = Allowance {
+            slot: 9,
+            first_htlc_id: 0,
+            htlc_count: 1,
+            amount_msat: 1000,
+            cltv_expiry: HEIGHT - 20,
+        };
+        submit_update(&client, [allowance].into()).await;
+        sleep(Duration::from_secs(3)).await;
+        client
+            .obtain_charge(ChargeSubject::Funding(1), 1)
+            .await
+            .unwrap();
+        assert_eq!(client.get_allowance_table().min_height, expected_height);
+    }
+}

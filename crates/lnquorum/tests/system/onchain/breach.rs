@@ -200,7 +200,6 @@ async fn check_late_secret(
         .resolve_forward(INCOMING_UNPAID, Resolution::Fail)
         .await;
     scenario.wait_for_htlc_count(scenario.first, 3).await;
-    scenario.cluster.kill(Process::Node);
     let range = HistoryRange {
         start: summary.remote_number,
         end: summary.remote_number + 1,
@@ -216,6 +215,8 @@ async fn check_late_secret(
         }
     })
     .await;
+    // Voter 0 need not be in the step's quorum, so it gets the secret only while the node runs.
+    scenario.cluster.kill(Process::Node);
     let (breach, _) = confirm_breach(&scenario).await;
 
     let wallet_scripts = vec![scenario.wallet_script.clone()];

@@ -2,6 +2,8 @@
 
 Each entry records one decision, with the options and figures of its time. The [manual](../README.md#documentation) describes the current product.
 
+[`bugs/`](bugs) has one entry for each reproduced bug: its finder, symptom, cause, fix and test.
+
 ## Agreement
 
 - [The quorum rule](quorum-rule.md)

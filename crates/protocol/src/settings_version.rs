@@ -2,8 +2,8 @@
 //!
 //! A vote is judged under the version that its step names, or an amendment would split it. A hostile
 //! node could so keep the limits of an older version. Devices therefore sign nothing that puts
-//! funds at risk on the strength of a limit that has been tightened since. Only the allowance
-//! table is always read from the current `allowance_slot`.
+//! funds at risk on the strength of a limit that has been tightened since. What needs no
+//! signature is a [link check](crate::Transition::check_links), which voters make under the current version.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use lnquorum_channel::Side;
 
 use crate::legacy::dust::check_dust_of_format;
 use crate::spend::{Purpose, SpendRequest};
-use crate::transition::require_evidence;
+use crate::transition::{check_fee_exposure, require_evidence};
 use crate::{
     Backing, Channel, Limits, LiveHtlc, Missing, OpeningParameters, Refusal, Rule, Settings,
     ShareAssignment, SlotState, ValidationContext, Violation,
@@ -60,6 +60,16 @@ pub(crate) fn check_settings_versions(
             check_version(incoming_state.settings_version)?;
             // A later step under the current version leaves the routes of earlier ones in place.
             let incoming = incoming_state.get_channel()?;
+            if let Err(violation) = check_fee_exposure(incoming, &current.limits) {
+                // Under an unchanged limit the route has passed this check, and only later HTLCs fail it.
+                for version in 0..current.version {
+                    if get_settings(version)?.limits.max_dust_exposure_sat
+                        > current.limits.max_dust_exposure_sat
+                    {
+                        return Ok(require_current(Err(violation), current)?);
+                    }
+                }
+            }
             let mut routed = incoming_state.list_routes().map(|(live, _)| live);
             if routed.any(|live| live.htlc.id == source.htlc_id && incoming.is_dust(live)) {
                 require_current(
@@ -149,7 +159,10 @@ fn check_opening_terms(
     Ok(require_current(terms.check(&limits), current)?)
 }
 
-fn require_current(result: Result<(), Violation>, current: &Settings) -> Result<(), Violation> {
+pub(crate) fn require_current(
+    result: Result<(), Violation>,
+    current: &Settings,
+) -> Result<(), Violation> {
     result.or_else(|Violation { limit, actual, .. }| {
         let limit = format_args!("{limit} as in settings version {}", current.version);
         Rule::SettingsVersion.require(false, limit, actual)

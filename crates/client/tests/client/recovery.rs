@@ -96,7 +96,8 @@ async fn resume_after_step_of_format_2(voter_count: u8, outage: Duration) {
     }];
     let transition = channel.client.dry_run(channel.slot, &operations).unwrap();
     let (mut header, mut state) = (transition.header, SlotState::clone(&transition.state));
-    state.channel.as_mut().unwrap().extension = Default::default();
+    let parent = Arc::unwrap_or_clone(channel.client.get_state(channel.slot).unwrap());
+    state.channel.as_mut().unwrap().extension = parent.channel.unwrap().extension;
     header.state = state.compute_digest();
     assert_ne!(header, transition.header);
     channel.client.shut_down().await;

@@ -10,7 +10,7 @@ pub enum RuleSet {
     /// The rules for every new vote.
     Current,
     /// Without the checks that format 4 lacked or made on a smaller total. It leaves an allowance table
-    /// at version 2.
+    /// at version 2, and records no `peak_fee_exposure_sat` within `max_dust_exposure_sat`.
     Format4,
     /// Without `peak_fee_exposure_sat`, and without the checks of fees and of opening terms that
     /// formats 1 and 2 lacked. It also allows [`crate::Operation::UpdateLegacyAllowances`] of format 3.

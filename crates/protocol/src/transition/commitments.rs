@@ -57,7 +57,9 @@ impl Draft<'_> {
             }
         }
         match self.rules {
-            RuleSet::Current | RuleSet::Format4 => record_fee_exposure(channel, self.limits),
+            RuleSet::Current | RuleSet::Format4 => {
+                record_fee_exposure(channel, self.limits, self.rules)
+            }
             RuleSet::Format2 => Ok(()),
         }
     }

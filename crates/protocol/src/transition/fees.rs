@@ -6,7 +6,7 @@
 use lnquorum_channel::{ANCHOR_SAT, Htlc, Side, is_htlc_trimmed};
 
 use super::updates::check_dust_exposure;
-use crate::{Channel, Generation, Limits, LiveHtlc, Rule, Slot, Stage, Violation};
+use crate::{Channel, Generation, Limits, LiveHtlc, Rule, RuleSet, Slot, Stage, Violation};
 
 /// The minimum relay feerate of 1 sat/vB, rounded up.
 const MIN_RELAY_FEERATE_PER_KW: u32 = 253;
@@ -92,7 +92,11 @@ pub(super) fn check_broadcastable(channel: &Channel, owner: Side) -> Result<(), 
 }
 
 /// Records how much of the peer's funds has no output in its newest commitment.
-pub(super) fn record_fee_exposure(channel: &mut Channel, limits: &Limits) -> Result<(), Violation> {
+pub(super) fn record_fee_exposure(
+    channel: &mut Channel,
+    limits: &Limits,
+    rules: RuleSet,
+) -> Result<(), Violation> {
     let parameters = channel.parameters();
     let dust_limit_sat = parameters.remote_config.dust_limit_sat;
     let trimmed_msat: u64 = (channel.list_htlcs(Side::Remote, Generation::Newest))
@@ -105,8 +109,12 @@ pub(super) fn record_fee_exposure(channel: &mut Channel, limits: &Limits) -> Res
         .try_into()
         .unwrap_or(0);
     let exposure_sat = trimmed_msat / 1000 + parameters.funder.select(0, paid_sat);
-    // A smaller amount can never break the rule, and would only lengthen the state.
-    if exposure_sat > limits.max_dust_exposure_sat.max(2 * ANCHOR_SAT) {
+    // An amount within this step's limit can exceed a later version's, or the current one's.
+    let unrecorded_sat = match rules {
+        RuleSet::Current => 0,
+        _ => limits.max_dust_exposure_sat,
+    };
+    if exposure_sat > unrecorded_sat.max(2 * ANCHOR_SAT) {
         let peak_sat = &mut channel.extension.peak_fee_exposure_sat;
         *peak_sat = exposure_sat.max(*peak_sat);
     }
@@ -121,7 +129,7 @@ pub(super) fn record_fee_exposure(channel: &mut Channel, limits: &Limits) -> Res
 
 /// Requires that a penalty on any commitment of the peer would recover our balance with all of
 /// the peer's pending HTLCs, less at most `max_dust_exposure_sat`.
-pub(super) fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(), Violation> {
+pub(crate) fn check_fee_exposure(channel: &Channel, limits: &Limits) -> Result<(), Violation> {
     if channel.extension.peak_fee_exposure_sat == 0 {
         return Ok(());
     }

@@ -28,6 +28,7 @@ use crate::{
     Rule, Settings, Slot, SlotState, StepHeader, Violation, hash_operations,
 };
 
+pub(crate) use self::fees::check_fee_exposure;
 pub(crate) use self::links::require_evidence;
 pub use self::opening::{OpeningParameters, get_party_keys};
 pub use self::updates::MAX_PROBE_COUNT;

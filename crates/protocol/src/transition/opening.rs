@@ -108,15 +108,18 @@ impl Draft<'_> {
             funding_outpoint: opening.funding_outpoint,
             funding_sat: opening.funding_sat,
         };
-        OpeningParameters {
+        let terms = OpeningParameters {
             funder: opening.funder,
             funding_sat: opening.funding_sat,
             push_msat: opening.push_msat,
             feerate_per_kw: opening.feerate_per_kw,
             local_config: opening.local_config,
             remote_config: opening.remote_config,
+        };
+        terms.check_under(self.limits, self.rules)?;
+        if self.rules == RuleSet::Current {
+            (self.effects.link_checks).push(LinkCheck::OpeningTerms(Box::new(terms)));
         }
-        .check_under(self.limits, self.rules)?;
         let musig = MusigContext::new(
             parameters.local_keys.funding_key,
             parameters.remote_keys.funding_key,

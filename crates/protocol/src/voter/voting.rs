@@ -13,7 +13,7 @@ use crate::memory_budget::check_step_above_budget;
 use crate::{
     Certificate, CertifiedState, Missing, Operation, OutputRequest, Refusal, Response, Rule,
     RuleSet, SignedStep, Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote,
-    Transition, ValidationContext, Vote,
+    Transition, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -276,22 +276,9 @@ impl Voter {
         context: &Context,
     ) -> Result<(), Refusal> {
         self.check_table_step(step, transition, context)?;
-        let mut settings = self
-            .records
-            .lock()
-            .administration
-            .get_settings(transition.header.settings_version)?;
+        // Under the version that the step names, a hostile node would keep every limit that was tightened.
         self.with_validation_context(context, |validation_context| {
-            // Each former table would admit its own daily write-offs. After a move, the node repeats
-            // a pending write-off's charge in the current one, if the limit has room.
-            let allowance_slot = validation_context.settings.limits.allowance_slot;
-            if settings.limits.allowance_slot != allowance_slot {
-                Arc::make_mut(&mut settings).limits.allowance_slot = allowance_slot;
-            }
-            transition.check_links(&ValidationContext {
-                settings: &settings,
-                ..*validation_context
-            })
+            transition.check_links(validation_context)
         })
     }
 

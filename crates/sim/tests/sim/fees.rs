@@ -190,7 +190,7 @@ fn only_the_peer_fee_update_follows_shutdown() {
 }
 
 /// Returns the `SignRemote` step with which format 2 answered a fee update that costs 29,160 sat.
-/// Its state has no peak.
+/// Its state lacks that peak.
 fn prepare_step_of_format_2() -> (InProcessCluster, Coordinator, PreparedStep) {
     let (cluster, mut node, mut channel) = open_channel(Side::Remote, 1_000_000);
     let mut updates = build_fee(25_000);
@@ -200,7 +200,11 @@ fn prepare_step_of_format_2() -> (InProcessCluster, Coordinator, PreparedStep) {
     let operation = channel.build_sign_remote(&node, Vec::new()).unwrap();
     let mut step = node.prepare_step(SLOT, vec![operation]);
     let state = Arc::make_mut(step.state.as_mut().unwrap());
-    let extension = std::mem::take(&mut state.channel.as_mut().unwrap().extension);
+    let parent = Arc::unwrap_or_clone(node.get_state(SLOT).unwrap());
+    let extension = std::mem::replace(
+        &mut state.channel.as_mut().unwrap().extension,
+        parent.channel.unwrap().extension,
+    );
     assert_eq!(extension.peak_fee_exposure_sat, 29_160);
     let signed = Arc::make_mut(&mut step.signed);
     signed.step.header.state = state.compute_digest();

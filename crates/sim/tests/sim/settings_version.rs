@@ -7,7 +7,10 @@ use lnquorum_channel::Side;
 use lnquorum_protocol::spend::{
     Account, Purpose, SpendRequest, WalletInput, build_funding_transaction,
 };
-use lnquorum_protocol::{Act, Backing, Limits, Operation, Request, Route, Rule, Settings, Source};
+use lnquorum_protocol::{
+    Act, Allowance, AllowanceUpdate, Backing, Limits, Operation, Request, Route, Rule, Settings,
+    Source, Update,
+};
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
     build_add,
@@ -21,7 +24,7 @@ const AMOUNT_MSAT: u64 = 1_000_000_000;
 const DUST_MSAT: u64 = 900_000;
 
 /// Gives every voter version 1, and returns versions 0 and 1. `node` stays at version 0.
-fn amend_limits(
+pub fn amend_limits(
     cluster: &InProcessCluster,
     node: &mut Coordinator,
     change_limits: fn(&mut Limits),
@@ -33,7 +36,7 @@ fn amend_limits(
     change_limits(&mut settings.limits);
     let act = Act::Amend(settings.clone());
     let approval = Arc::new(cluster.keys.approve_act(act, ClusterKeys::NOW_S + 60));
-    for voter in 0..7 {
+    for voter in node.list_honest_targets() {
         node.call(voter, Request::SubmitApproval(approval.clone()));
     }
     [node.settings.clone(), settings]
@@ -173,7 +176,7 @@ fn channel_with_the_terms_of_an_older_version_is_neither_signed_nor_funded() {
         push_msat: 0,
         ..ChannelOptions::default()
     };
-    ScriptedChannel::open(node, 1, terms, |output| {
+    let mut channel = ScriptedChannel::open(node, 1, terms, |output| {
         let funding = build_funding_transaction(&manifest, vec![output], &wallet_inputs, fee_sat);
         OutPoint::new(funding.unwrap().compute_txid(), 0)
     })
@@ -187,11 +190,53 @@ fn channel_with_the_terms_of_an_older_version_is_neither_signed_nor_funded() {
     };
     let error = (node.sign_spend(request, &cluster.ledger, ClusterKeys::NOW_S)).unwrap_err();
     assert_eq!(error.get_rule(), Some(Rule::SettingsVersion));
+    let error = channel.send_signatures(node).unwrap_err();
+    assert_eq!(error.get_rule(), Some(Rule::SettingsVersion));
+    // A colluding peer needs no signature, so the voters refuse the `Open`.
     let result = ScriptedChannel::open(node, 2, ChannelOptions::default(), fund);
     assert_eq!(
         result.map(drop).unwrap_err().get_rule(),
         Some(Rule::SettingsVersion)
     );
+    assert!(node.get_state(2).unwrap().channel.is_none());
+}
+
+#[test]
+#[should_panic(expected = "left: [Ok(()), Ok(())]")]
+fn older_version_sets_no_feerate_outside_the_current_limits() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let terms = ChannelOptions {
+        funder: Side::Local,
+        push_msat: 0,
+        ..ChannelOptions::default()
+    };
+    let mut local = ScriptedChannel::open(node, 1, terms, fund).unwrap();
+    let mut remote = open_channel(&cluster, node, 2);
+    amend_limits(&cluster, node, |limits| {
+        (limits.min_feerate_per_kw, limits.max_feerate_per_kw) = (1_000, 5_000)
+    });
+    for (excess_per_kw, expected) in [(1, Err(Some(Rule::SettingsVersion))), (0, Ok(()))] {
+        let results = [
+            local.send_updates(
+                node,
+                vec![Update::Fee {
+                    feerate_per_kw: 5_000 + excess_per_kw,
+                }],
+            ),
+            remote.receive_updates(
+                node,
+                vec![Update::Fee {
+                    feerate_per_kw: 1_000 - excess_per_kw,
+                }],
+            ),
+        ];
+        assert_eq!(
+            results.map(|result| result.map_err(|error| error.get_rule())),
+            [expected; 2]
+        );
+    }
 }
 
 #[test]
@@ -205,6 +250,31 @@ fn older_version_opens_no_anchor_channel_once_they_are_forbidden() {
     let result = ScriptedChannel::open(node, 1, ChannelOptions::default(), fund);
     assert_eq!(
         result.map(drop).unwrap_err().get_rule(),
-        Some(Rule::SettingsVersion)
+        Some(Rule::OpenParameters)
+    );
+    assert!(node.get_state(1).unwrap().channel.is_none());
+}
+
+#[test]
+fn older_version_confirms_no_allowances_above_the_current_limit() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    amend_limits(&cluster, node, |limits| limits.fee_reserve_sat = 999_999);
+    let allowance = Allowance {
+        slot: 1,
+        first_htlc_id: 0,
+        htlc_count: 1,
+        amount_msat: AMOUNT_MSAT,
+        cltv_expiry: 400,
+    };
+    node.update_allowances(AllowanceUpdate {
+        granted: [allowance].into(),
+        ..AllowanceUpdate::default()
+    })
+    .unwrap();
+    let error = node.confirm_allowances().unwrap_err().to_string();
+    assert!(
+        error.contains("sat of allowances at most 999999"),
+        "{error}"
     );
 }

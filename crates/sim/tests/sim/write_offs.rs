@@ -1,14 +1,16 @@
 //! When voters let a forward be failed back that the peer can still claim.
 
 use lnquorum_protocol::{
-    AllowanceUpdate, Charge, ChargeSubject, Evidence, Limits, Operation, Rule, Source, Update,
+    AllowanceUpdate, Charge, ChargeSubject, Evidence, Limits, Operation, Route, Rule, Source,
+    Update,
 };
 use lnquorum_testkit::build_test_limits;
 use lnquorum_testkit::script::{
-    ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel,
+    ClusterKeys, Coordinator, InProcessCluster, ScriptError, ScriptedChannel, build_add,
 };
 
 use crate::life_cycle::{AMOUNT_MSAT, forward_payment, open_channel};
+use crate::settings_version::amend_limits;
 
 const AMOUNT_SAT: u64 = AMOUNT_MSAT / 1000;
 const OUTGOING_EXPIRY: u32 = 300;
@@ -72,6 +74,59 @@ fn small_forward_is_failed_back_from_its_expiry_and_never_routed_again() {
     (incoming.send_updates(&mut node, vec![Update::Fail { htlc_id: 0 }])).unwrap();
     let state = node.get_state(1).unwrap();
     assert!(state.get_channel().unwrap().is_incoming_finished(0));
+}
+
+#[test]
+fn older_version_keeps_no_write_off_limit() {
+    let lower_threshold: fn(&mut Limits) = |limits| limits.small_forward_sat = AMOUNT_SAT;
+    for (change_limits, expected) in [
+        (lower_threshold, "rule fail_back"),
+        (|limits| limits.daily_write_off_limit_sat -= 1, NO_CHARGE),
+    ] {
+        let (cluster, mut node, _) = start_forwards(AMOUNT_SAT + 1);
+        cluster.ledger.mine(1);
+        add_charge(&mut node, 0, AMOUNT_MSAT, 60);
+        amend_limits(&cluster, &mut node, change_limits);
+        assert_refused(&mut node, 0, expected);
+    }
+}
+
+#[test]
+fn older_version_keeps_no_confirmation_depth() {
+    let (cluster, mut node, mut incoming) = start_forwards(0);
+    let outgoing = open_channel(&cluster, &mut node, 3);
+    let (htlc_id, route) = (
+        2,
+        Route {
+            slot: 3,
+            ticket: 0,
+            amount_msat: AMOUNT_MSAT,
+            cltv_expiry: 350,
+        },
+    );
+    incoming
+        .receive_updates(&mut node, vec![build_add(htlc_id, AMOUNT_MSAT, 400, ())])
+        .unwrap();
+    node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])
+        .unwrap();
+    amend_limits(&cluster, &mut node, |limits| limits.confirmation_depth = 6);
+    let signed = &outgoing.peer.commitments[0];
+    cluster
+        .ledger
+        .mine_transactions(std::slice::from_ref(&signed.transaction))
+        .unwrap();
+    let evidence = Evidence::Ledger {
+        per_commitment_point: signed.content.per_commitment_point,
+    };
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ];
+    let results = [4, 1].map(|block_count| {
+        cluster.ledger.mine(block_count);
+        node.submit(1, operations.clone()).is_ok()
+    });
+    assert_eq!(results, [false, true]);
 }
 
 #[test]

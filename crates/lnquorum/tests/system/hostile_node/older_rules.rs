@@ -136,13 +136,11 @@ fn fee_exposure_is_bounded_under_the_current_version() {
 }
 
 #[test]
-#[should_panic(expected = "Outcome { operator_loss_sat: 84")]
 fn fee_exposure_is_bounded_after_a_fee_update_under_an_older_version() {
     breach_with_high_fee_under(1, 2);
 }
 
 #[test]
-#[should_panic(expected = "Outcome { operator_loss_sat: 84")]
 fn fee_exposure_is_bounded_after_a_route_under_an_older_version() {
     breach_with_high_fee_under(0, 1);
 }

@@ -31,6 +31,12 @@ pub enum ClientError {
     /// A coordinator has requested a force close of the channel, which must be finished.
     #[error("the channel is being force closed")]
     Closing,
+    /// The slot is in [`lnquorum_protocol::Lineage::retired_slots`], so its channel can only be force closed.
+    #[error("a rotation has retired slot {0} during its opening, so it takes no further step")]
+    RetiredSlot(Slot),
+    /// No device signs a commitment of the slot again.
+    #[error("the channel of slot {0} was resolved on the ledger before a rotation")]
+    ResolvedSlot(Slot),
     /// The slot's state has changed by another step. Call [`crate::Client::resume_slot`].
     #[error("the slot has a later certified state")]
     Superseded,
@@ -137,7 +143,7 @@ impl ClientError {
             )
             // The check is on an HTLC of ours, and can turn true again.
             | (Self::SignCheck { .. }, Origin::PeerMessage) => Action::Retry,
-            (Self::Closing, _)
+            (Self::Closing | Self::RetiredSlot(_), _)
             | (Self::Refused(_), Origin::OwnUpdate | Origin::PeerMessage | Origin::Acknowledgment)
             | (Self::Rejected(Refusal::Policy(_)), Origin::PeerMessage) => Action::FailChannel,
             // Only the peer can break this rule, also in a step that has updates of ours.
@@ -154,7 +160,7 @@ impl ClientError {
             }
             (Self::Refused(_), Origin::Request)
             | (
-                Self::Rejected(_) | Self::SignCheck { .. } | Self::UnknownSlot(_) | Self::ReadOnly,
+                Self::Rejected(_) | Self::SignCheck { .. } | Self::UnknownSlot(_) | Self::ResolvedSlot(_) | Self::ReadOnly,
                 _,
             ) => Action::DropUpdate,
         }

@@ -111,6 +111,14 @@ impl Client {
         self.shared.steps.gate.other_steps.is_closed()
     }
 
+    /// Returns [`ClientError::RetiredSlot`] if a rotation has retired `slot`.
+    pub fn check_slot_unretired(&self, slot: Slot) -> Result<()> {
+        match self.cluster().is_retired_slot(slot) {
+            true => Err(ClientError::RetiredSlot(slot)),
+            false => Ok(()),
+        }
+    }
+
     /// Counts a new step on `slot` as in progress until the result is dropped.
     pub(crate) fn admit_step(&self, slot: Slot) -> Result<TaskTrackerToken> {
         let gate = &self.shared.steps.gate;

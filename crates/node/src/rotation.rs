@@ -74,8 +74,11 @@ impl Node {
         path: &Path,
         directory: &CoordinatorDirectory,
     ) -> Result<(), NodeError> {
-        let request = DrainRequest::find_active(path)
-            .map_err(|error| NodeError::new("cannot read the request", error))?
+        let find_request = || {
+            DrainRequest::find_active(path)
+                .map_err(|error| NodeError::new("cannot read the request", error))
+        };
+        let request = find_request()?
             .ok_or_else(|| NodeError::new("cannot drain", "no command has requested it"))?;
         if !self.client.is_available() {
             return Err(NodeError::new("cannot drain", "no update quorum"));
@@ -88,10 +91,21 @@ impl Node {
         let duration = deadline.saturating_duration_since(Instant::now());
         let epoch = (self.client.suspend_steps(request.replaced, duration).await)
             .map_err(|error| NodeError::new("cannot drain", error))?;
-        block_in_place(|| request.write_result(path, epoch))
-            .map_err(|error| NodeError::new("cannot report the drain", error))?;
+        let answer_request = |request: &DrainRequest| {
+            block_in_place(|| request.write_result(path, epoch))
+                .map_err(|error| NodeError::new("cannot report the drain", error))
+        };
+        answer_request(&request)?;
         tracing::info!("drained; waiting for the next manifest");
         while PauseRequest::is_active(path) {
+            // The pause can be that of a repeated command.
+            if let Some(repeated) = find_request()? {
+                if repeated.replaced != request.replaced {
+                    let reason = "a later command has another value of --replace";
+                    return Err(NodeError::new("cannot drain", reason));
+                }
+                answer_request(&repeated)?;
+            }
             sleep(POLL_INTERVAL).await;
         }
         let next = block_in_place(|| directory.reload_public_files(path))

@@ -224,7 +224,8 @@ impl Cluster {
             .is_some_and(|carried| carried.0.contains_key(&SecretId::Slot(slot, 0)))
     }
 
-    fn is_resolved_before_rotation(&self, slot: Slot) -> bool {
+    /// Tells whether a rotation has carried the keys of `slot` without a point, as for a resolved channel.
+    pub fn is_resolved_before_rotation(&self, slot: Slot) -> bool {
         self.is_carried_slot(slot)
             && (self.manifest().get_carried_secrets())
                 .is_some_and(|carried| carried.find_last_number(slot).is_none())

@@ -42,8 +42,11 @@ pub struct SignedClose {
 
 impl Client {
     /// Signs our newest commitment, or the one of a close that any coordinator has certified.
-    /// It needs only a close quorum, and can be repeated.
+    /// It needs only a close quorum, and can be repeated until a rotation finds the channel resolved.
     pub async fn force_close(&self, slot: Slot) -> Result<SignedClose> {
+        if self.cluster().is_resolved_before_rotation(slot) {
+            return Err(ClientError::ResolvedSlot(slot));
+        }
         // A replaced process may have decided on a stale state, such as an HTLC that is settled.
         let (record, ()) = try_join(self.read_record(slot), self.confirm_epoch()).await?;
         for certificate in record.close_certificates {

@@ -15,8 +15,10 @@ use crate::{Client, ResumedSlot, StepRequest};
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// Returns an operation without effect, unless this process has certified a new step of `slot`.
+    /// Returns an operation without effect, unless this process has certified a new step of `slot`,
+    /// or a rotation has retired it.
     pub fn plan_ownership_step(&self, slot: Slot) -> Option<Operation> {
+        self.check_slot_unretired(slot).ok()?;
         let entry = self.shared.slots.find_entry(slot)?;
         let data = entry.data.lock();
         let certified = data.certified.as_ref().filter(|_| !data.has_own_step)?;

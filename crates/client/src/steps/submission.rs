@@ -195,6 +195,7 @@ impl Client {
         parent: Option<&CertifiedState>,
         operations: &[Operation],
     ) -> Result<Transition> {
+        self.check_slot_unretired(slot)?;
         let settings = self.get_settings();
         let transition = self.compute_transition(&settings, slot, parent, operations)?;
         // Only a commitment of the parent can have been signed.

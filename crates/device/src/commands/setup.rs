@@ -481,6 +481,12 @@ pub(super) fn print_manifest(manifest: &ManifestFile) -> anyhow::Result<()> {
         "Fee reserve:     {}",
         manifest.compute_address(Account::FeeReserve)?
     );
+    if let Some(lineage) = manifest.to_manifest()?.lineage
+        && !lineage.retired_slots.is_empty()
+    {
+        let slots = &lineage.retired_slots;
+        println!("Retired slots:   {slots:?} (a channel on them can only be force closed)");
+    }
     Ok(())
 }
 

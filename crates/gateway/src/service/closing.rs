@@ -3,7 +3,7 @@
 use bitcoin::{Script, consensus};
 use lnquorum_channel::{ClosingVariant, Side};
 use lnquorum_client::peer_rules::{build_closing_proposal, check_shutdown};
-use lnquorum_client::{Action, ClosingNonce, Origin};
+use lnquorum_client::{Action, ClientError, ClosingNonce, Origin};
 use lnquorum_protocol::{Closing, Operation, Phase, Rule};
 
 use super::Service;
@@ -127,7 +127,10 @@ impl Service {
             (self.onchain).continue_close(self.client.get_state(request.slot).unwrap_or(state))
         });
         let close = self.client.force_close(request.slot).await;
-        let close = close.map_err(|error| CallError::from_action(&error, Action::Retry))?;
+        let close = close.map_err(|error| match error {
+            ClientError::ResolvedSlot(_) => error.into(),
+            _ => CallError::from_action(&error, Action::Retry),
+        })?;
         Ok(proto::SignedTransaction {
             transaction: consensus::serialize(&close.transaction),
         })

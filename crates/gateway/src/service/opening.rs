@@ -153,6 +153,7 @@ impl Service {
     ) -> CallResult<proto::FundingTransaction> {
         let slot = self.lock_slot(request.slot).await?;
         slot.get_channel()?;
+        self.client.check_slot_unretired(request.slot)?;
         let spend = SpendRequest {
             purpose: Purpose::Funding(vec![request.slot]),
             wallet_inputs: parse_wallet_inputs(&request.inputs)?,

@@ -165,7 +165,7 @@ async fn wait_for_node(
 ) -> anyhow::Result<Option<Epoch>> {
     let started_at = Instant::now();
     while Client::is_log_open(directory) {
-        if let Some(epoch) = request.find_result(path)? {
+        if let Some(epoch) = request.find_result(path) {
             return Ok(Some(epoch));
         }
         anyhow::ensure!(

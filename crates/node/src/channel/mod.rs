@@ -219,6 +219,7 @@ impl ChannelTask {
             self.resume_slot().await?;
             return Ok(true);
         }
+        node.client.check_slot_unretired(self.handle.slot)?;
         self.read_inputs()?;
         let has_advanced = self.advance_reestablish().await?
             || self.advance_opening().await?

@@ -13,8 +13,10 @@ use crate::file::Record;
 
 /// It has an effect only during a [`PauseRequest`].
 const DRAIN_REQUEST_FILE: &str = "drain-request.bin";
+/// Only the node writes it, so a result cannot replace the request of a repeated command.
+const DRAIN_RESULT_FILE: &str = "drain-result.bin";
 
-/// The parameters of a drain, to which the node adds its result.
+/// The parameters of a drain.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct DrainRequest {
     /// Tells this request from that of another command.
@@ -22,7 +24,13 @@ pub struct DrainRequest {
     /// The voters that the drain does not wait for.
     pub replaced: VoterSet,
     timeout_ms: u64,
-    epoch: Option<Epoch>,
+}
+
+/// The requests that the node process of `epoch` has answered.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct DrainResult {
+    epoch: Epoch,
+    request_ids: Vec<[u8; 16]>,
 }
 
 impl DrainRequest {
@@ -37,7 +45,6 @@ impl DrainRequest {
             id: rand::random(),
             replaced,
             timeout_ms: timeout.as_millis().try_into().unwrap_or(u64::MAX),
-            epoch: None,
         };
         request.write(&directory.join(DRAIN_REQUEST_FILE))?;
         Ok((request, PauseRequest::acquire(directory)?))
@@ -49,7 +56,7 @@ impl DrainRequest {
         if !PauseRequest::is_active(directory) || !is_present(&path)? {
             return Ok(None);
         }
-        Ok(Some(Self::read(&path)?).filter(|request| request.epoch.is_none()))
+        Ok(Some(Self::read(&path)?).filter(|request| request.find_result(directory).is_none()))
     }
 
     /// Returns how long the node may take.
@@ -59,18 +66,29 @@ impl DrainRequest {
 
     /// States that the node process of `epoch` has finished its steps, and takes no further one
     /// with the current roster.
-    pub fn write_result(mut self, directory: &Path, epoch: Epoch) -> Result<(), SetupError> {
-        self.epoch = Some(epoch);
-        self.write(&directory.join(DRAIN_REQUEST_FILE))
+    pub fn write_result(&self, directory: &Path, epoch: Epoch) -> Result<(), SetupError> {
+        let path = directory.join(DRAIN_RESULT_FILE);
+        let mut request_ids = match DrainResult::read(&path) {
+            Ok(stored) if stored.epoch == epoch => stored.request_ids,
+            _ => Vec::new(),
+        };
+        request_ids.push(self.id);
+        DrainResult { epoch, request_ids }.write(&path)
     }
 
-    /// Returns the epoch of [`Self::write_result`], once the node has answered this request.
-    pub fn find_result(&self, directory: &Path) -> Result<Option<Epoch>, SetupError> {
-        let stored = Self::read(&directory.join(DRAIN_REQUEST_FILE))?;
-        Ok(stored.epoch.filter(|_| stored.id == self.id))
+    /// Returns the epoch of [`Self::write_result`], once the node has answered this request. A missing
+    /// or damaged file is no answer, and the node replaces it.
+    pub fn find_result(&self, directory: &Path) -> Option<Epoch> {
+        let stored = DrainResult::read(&directory.join(DRAIN_RESULT_FILE)).ok()?;
+        (stored.request_ids.contains(&self.id)).then_some(stored.epoch)
     }
 }
 
 impl Record for DrainRequest {
     const KIND: &str = "drain-request";
+    const VERSION: u32 = 2;
+}
+
+impl Record for DrainResult {
+    const KIND: &str = "drain-result";
 }

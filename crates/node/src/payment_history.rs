@@ -109,6 +109,15 @@ impl PaymentHistory {
         }
     }
 
+    /// Tells whether the part of `payment_hash` on `route` is known to have failed.
+    pub(crate) fn is_part_failed(&self, payment_hash: [u8; 32], route: &Route) -> bool {
+        (self
+            .parts
+            .lock()
+            .get(&(payment_hash, route.slot, route.ticket)))
+        .is_some_and(|part| part.status == PartStatus::Failed)
+    }
+
     /// Records `offer` durably. No channel may get it before.
     pub(crate) async fn record_offer(&self, offer: &Offer) -> io::Result<()> {
         let part = Part::from_offer(offer);

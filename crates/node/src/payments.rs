@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use lnquorum_client::{ClientError, HtlcRefusal, StepRequest};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Backing, Evidence, Operation, PAYMENT_SLOT, Route, Rule, Slot, Ticket,
-    Violation, check_expiry,
+    Act, Approval, Backing, Evidence, Operation, PAYMENT_SLOT, PaymentEntry, Route, Rule, Slot,
+    Ticket, Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -117,6 +117,7 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
     let mut unsent_msat = request.amount_msat;
     let mut failed_slots = Vec::new();
     let mut attempt_count = 0;
+    let mut has_unreleased_part = false;
     let mut result = Err(ControlError::Refused(format!(
         "{MAX_FAILURE_COUNT} parts were failed"
     )));
@@ -138,6 +139,13 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
             }
         }
         match parts.next().await {
+            None if has_unreleased_part && result.is_err() => {
+                return Err(ControlError::Refused(
+                    "a part failed on a closed channel, and still counts against the approval; a \
+                     retry needs a new approval"
+                        .into(),
+                ));
+            }
             None => {
                 return result.map(|preimage| PaymentReceipt {
                     preimage,
@@ -150,6 +158,8 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
             Some((slot, amount_msat, failure)) => {
                 unsent_msat += amount_msat;
                 failed_slots.push(slot);
+                has_unreleased_part |= backing == Backing::Payment
+                    && matches!(failure, Ok(Outcome::Released(Evidence::Ledger { .. })));
                 if let (Err(error), Err(_)) = (failure, &result) {
                     result = Err(error);
                 }
@@ -240,6 +250,7 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
 }
 
 /// Records `approval` unless an earlier attempt has, and drops the expired payments that have ended.
+/// It replaces another approval of the hash only if all parts of that one are known to have failed.
 async fn add_payment(
     node: &Node,
     request: &PayRequest,
@@ -256,21 +267,27 @@ async fn add_payment(
     Rule::PaymentApproval.require_at_most(
         "amount_msat",
         request.amount_msat,
-        payment.amount_msat.saturating_add(payment.fee_limit_msat),
+        payment.get_limit_msat(),
     )?;
     let now_s = node.client.get_time_s();
     check_expiry(approval.proposal.expires_at_s, now_s)?;
     let _guard = node.payments.table_lock.lock().await;
     node.client.reserve_payment_slot().await?;
     let state = node.client.resume_slot(PAYMENT_SLOT).await?.state;
-    match state.payments.find_entry(&request.payment_hash) {
-        Some(entry) if !entry.parts.is_empty() => {
+    if let Some(entry) = state.payments.find_entry(&request.payment_hash) {
+        let is_failed = |route| (node.payment_history).is_part_failed(request.payment_hash, route);
+        if !entry.parts.iter().all(is_failed) {
             return Err(ControlError::Refused(
-                "the payment is paid or in flight".into(),
+                "the payment may be paid: the devices record a part of it whose outcome is not on \
+                 this node's disk"
+                    .into(),
             ));
         }
-        Some(entry) if entry.expires_at_s > now_s => return Ok(()),
-        _ => {}
+        if !entry.is_superseded_by(&payment, approval.proposal.expires_at_s) {
+            return check_remaining_amount(entry, request.amount_msat);
+        }
+        let operations = vec![Operation::ReplacePayment(Box::new(approval))];
+        return Ok(submit_table_step(node, operations).await?);
     }
     let is_pending = |route: &Route| {
         node.payments
@@ -290,6 +307,20 @@ async fn add_payment(
         .collect();
     operations.push(Operation::AddPayment(Box::new(approval)));
     Ok(submit_table_step(node, operations).await?)
+}
+
+/// Requires that `entry`, whose parts have all failed, can back another `amount_msat`.
+fn check_remaining_amount(entry: &PaymentEntry, amount_msat: u64) -> Result<(), ControlError> {
+    let remaining_msat = (entry.parts.iter().map(|route| route.amount_msat))
+        .fold(entry.payment.get_limit_msat(), u64::saturating_sub);
+    if amount_msat > remaining_msat {
+        return Err(ControlError::Refused(format!(
+            "the hash is unpaid, but the approval in force has {remaining_msat} of {amount_msat} msat \
+             left; a retry needs a new approval that expires after Unix time {}",
+            entry.expires_at_s
+        )));
+    }
+    Ok(())
 }
 
 /// Divides `amount_msat` among the peer's channels: those without a failure first, then the largest.

@@ -242,6 +242,9 @@ pub enum Operation {
         /// An upper bound on the total of each watchtower's lock.
         max_locked_sat: u64,
     },
+    /// [`Self::AddPayment`] for a hash that has an entry, which it drops with its parts. The approval
+    /// must [supersede](crate::PaymentEntry::is_superseded_by) that entry's.
+    ReplacePayment(Box<Approval>),
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

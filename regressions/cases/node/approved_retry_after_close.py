@@ -14,8 +14,6 @@ from wire_channel import UPDATE_ADD
 from wire_htlcs import process_messages, process_until_idle, send_fulfillment
 from wire_setup import open_ready_channel
 
-EXPECTED_FAILURE = r"got 1: error: the payment is paid or in flight"
-
 AMOUNT_MSAT = 50_000_000
 
 

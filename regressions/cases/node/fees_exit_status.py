@@ -9,8 +9,6 @@ import signal
 from node_actions import start_command
 from node_harness import run_scenario
 
-EXPECTED_FAILURE = r"got 1 and base_msat \d+ in effect"
-
 ATTEMPT_COUNT = 25
 
 

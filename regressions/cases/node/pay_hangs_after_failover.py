@@ -15,8 +15,6 @@ from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, send_fulfillment
 from wire_setup import get_summary, open_ready_channel
 
-EXPECTED_FAILURE = r"got no exit"
-
 AMOUNT_MSAT = 50_000_000
 EXIT_TIMEOUT_S = 75
 

@@ -5,8 +5,6 @@ With --control the first approval is never used.
 
 from deployment import FAIL, Peers, run_check
 
-EXPECTED_FAILURE = r"got: exit status 1 .*rule payment_approval"
-
 AMOUNT_SAT, FEE_SAT = 100_000, 500
 
 

@@ -7,8 +7,6 @@ import time
 
 from deployment import FAIL, HOLD, Peers, run_check, wait_until
 
-EXPECTED_FAILURE = r"got: exit status 1 .*paid or in flight"
-
 AMOUNT_SAT = 100_000
 LIFETIME_S = 20
 

@@ -12,8 +12,6 @@ from proxied_deployment import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got a running command"
-
 
 def check_pay(is_control):
     cluster = Cluster(limits="daily_spending_limit_sat = 1000000\n")

@@ -126,7 +126,7 @@ impl ControlClient {
                 "the node closed the control connection: it has stopped, or {TOKEN_FILE} is not the one that it wrote at its start"
             ))
         };
-        let moves_funds = request.moves_funds();
+        let has_effect = request.has_effect_without_answer();
         let (reply, receiver) = oneshot::channel();
         let call = Call {
             request,
@@ -134,7 +134,7 @@ impl ControlClient {
             events,
         };
         self.calls.send(call).await.map_err(|_| build_error())?;
-        receiver.await.map_err(|_| match moves_funds {
+        receiver.await.map_err(|_| match has_effect {
             true => ControlError::Pending(
                 "the control connection closed before the answer, and the node may still carry out the request".into(),
             ),

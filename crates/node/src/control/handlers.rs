@@ -25,9 +25,32 @@ pub(crate) async fn handle_request(
     request: Request,
 ) -> Result<Value, ControlError> {
     // A fenced node still serves its history, which its successor may lack.
-    if node.client.is_fenced() && !matches!(request, Request::ListHistory(_)) {
+    if matches!(request, Request::ListHistory(_)) {
+        return execute_request(node, request).await;
+    }
+    if node.client.is_fenced() {
         return Err(ClientError::Fenced.into());
     }
+    let has_effect = request.has_effect_without_answer();
+    // The channel tasks of a fenced node report no more outcomes.
+    let result = tokio::select! {
+        biased;
+        result = execute_request(node, request) => result,
+        () = node.client.wait_until_fenced() => Err(ClientError::Fenced.into()),
+    };
+    match result {
+        Err(ControlError::Unavailable(reason) | ControlError::Refused(reason))
+            if has_effect && node.client.is_fenced() =>
+        {
+            Err(ControlError::Pending(format!(
+                "this node's successor may carry out the request: {reason}"
+            )))
+        }
+        result => result,
+    }
+}
+
+async fn execute_request(node: &Arc<Node>, request: Request) -> Result<Value, ControlError> {
     match request {
         Request::GetInfo => encode_answer(build_info(node)?),
         Request::ListChannels => encode_answer(list_summaries(node)),
@@ -90,7 +113,10 @@ async fn set_fee_policy(
 ) -> Result<Value, ControlError> {
     let result = node.fee_policies.set_policy(channel_id, policy).await;
     result.map_err(|error| {
-        ControlError::Unavailable(format!("cannot store the fee policy: {error}"))
+        // A record whose sync has failed can still be on the disk.
+        ControlError::Pending(format!(
+            "cannot store the fee policy, but the restarted node may have it: {error}"
+        ))
     })?;
     encode_answer(node.fee_policies.build_schedule())
 }

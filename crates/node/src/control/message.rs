@@ -71,11 +71,17 @@ pub enum Request {
 }
 
 impl Request {
-    /// Tells whether the request can move funds or close a channel.
-    pub fn moves_funds(&self) -> bool {
+    /// Tells whether the request can move funds, close a channel or change a fee. An invoice or a
+    /// reserved slot has no such effect unless the caller gets the answer.
+    pub fn has_effect_without_answer(&self) -> bool {
         matches!(
             self,
-            Self::OpenChannel(_) | Self::CloseChannel { .. } | Self::Pay(_) | Self::Withdraw { .. }
+            Self::OpenChannel(_)
+                | Self::CloseChannel { .. }
+                | Self::Pay(_)
+                | Self::Withdraw { .. }
+                | Self::SetDefaultFee(_)
+                | Self::SetChannelFee { .. }
         )
     }
 }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, broadcast, mpsc, watch};
 use tokio::time::timeout;
-use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec};
+use tokio_util::codec::{FramedRead, FramedWrite, LinesCodec, LinesCodecError};
 
 use super::handlers::handle_request;
 use super::{ControlError, Event, Request, RequestLine, ResponseLine, TOKEN_FILE};
@@ -56,8 +56,15 @@ pub(crate) async fn serve_clients(
     rebuilt: watch::Receiver<bool>,
 ) {
     let pool = ConnectionPool::new(MAX_CLIENT_COUNT);
-    serve_connections(listener, pool, |stream, admission| {
-        serve_client(node.clone(), stream, admission, token_hash, rebuilt.clone())
+    serve_connections(listener, pool.clone(), |stream, admission| {
+        serve_client(
+            node.clone(),
+            stream,
+            pool.clone(),
+            admission,
+            token_hash,
+            rebuilt.clone(),
+        )
     })
     .await;
 }
@@ -65,6 +72,7 @@ pub(crate) async fn serve_clients(
 async fn serve_client(
     node: Arc<Node>,
     stream: TcpStream,
+    pool: ConnectionPool,
     mut admission: Admission,
     token_hash: blake3::Hash,
     rebuilt: watch::Receiver<bool>,
@@ -79,12 +87,25 @@ async fn serve_client(
     *reader.decoder_mut() = LinesCodec::new_with_max_length(MAX_REQUEST_SIZE);
 
     let (responses, mut response_queue) = mpsc::channel(RESPONSE_QUEUE_CAPACITY);
-    let read_requests = async {
+    // It owns `responses`, so the queue ends after the input and all answers.
+    let read_requests = async move {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUEST_COUNT));
-        loop {
-            let permit = permits.clone().acquire_owned().await.ok()?;
-            let RequestLine { id, request } =
-                serde_json::from_str(&reader.next().await?.ok()?).ok()?;
+        while let Ok(permit) = permits.clone().acquire_owned().await
+            && let Some(line) = reader.next().await
+        {
+            let RequestLine { id, request } = match parse_request(line) {
+                Ok(Some(request)) => request,
+                Ok(None) => continue,
+                Err((id, error)) => {
+                    let result = Err(error);
+                    drop(
+                        responses
+                            .send((ResponseLine::Response { id, result }, None))
+                            .await,
+                    );
+                    continue;
+                }
+            };
             let (node, responses, mut rebuilt) = (node.clone(), responses.clone(), rebuilt.clone());
             // A request runs to its end even if the client leaves.
             tokio::spawn(async move {
@@ -115,7 +136,9 @@ async fn serve_client(
         loop {
             let line = tokio::select! {
                 response = response_queue.recv() => {
-                    let (line, subscription) = response?;
+                    let Some((line, subscription)) = response else {
+                        return SinkExt::<String>::close(&mut writer).await.ok();
+                    };
                     events = events.or(subscription);
                     line
                 }
@@ -130,9 +153,36 @@ async fn serve_client(
             }
         }
     };
+    let read_until_evicted = async {
+        read_requests.await;
+        // A client that has left looks like one that has closed only its sending half, so the
+        // connection becomes evictable while it waits for its answers.
+        let source = admission.get_source();
+        drop(admission);
+        let admission = pool.admit(source)?;
+        admission.get_eviction_token().cancelled().await;
+        None
+    };
     tokio::select! {
-        result = read_requests => result,
+        result = read_until_evicted => result,
         // Otherwise it would yield after 128 events, and wait behind all runnable channels.
         result = tokio::task::coop::unconstrained(write_responses) => result,
     }
+}
+
+/// Returns `None` for a blank `line`. An error has the line's `id`, or 0 if it has none.
+fn parse_request(
+    line: Result<String, LinesCodecError>,
+) -> Result<Option<RequestLine>, (u64, ControlError)> {
+    let build_error = |error: &dyn std::fmt::Display| {
+        ControlError::Refused(format!("invalid request line: {error}"))
+    };
+    let line = line.map_err(|error| (0, build_error(&error)))?;
+    if line.trim().is_empty() {
+        return Ok(None);
+    }
+    serde_json::from_str(&line).map(Some).map_err(|error| {
+        let value: Value = serde_json::from_str(&line).unwrap_or_default();
+        (value["id"].as_u64().unwrap_or(0), build_error(&error))
+    })
 }

@@ -145,6 +145,22 @@ pub struct PaymentEntry {
     pub parts: Vec<Route>,
 }
 
+impl PaymentEntry {
+    /// Tells whether an approval of `payment` expires later than the entry's, or at the same time with
+    /// a higher limit. The order is strict, so a replaced approval can never be recorded again.
+    pub fn is_superseded_by(&self, payment: &Payment, expires_at_s: u64) -> bool {
+        (expires_at_s, payment.get_limit_msat())
+            > (self.expires_at_s, self.payment.get_limit_msat())
+    }
+}
+
+impl Payment {
+    /// Returns the largest total of all parts.
+    pub fn get_limit_msat(&self) -> u64 {
+        self.amount_msat.saturating_add(self.fee_limit_msat)
+    }
+}
+
 impl SlotState {
     /// Returns the digest that a step's header names.
     pub fn compute_digest(&self) -> Digest {

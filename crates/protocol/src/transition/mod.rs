@@ -228,6 +228,7 @@ impl Draft<'_> {
                 self.forget_preimage(*ticket, *evidence)?
             }
             Operation::AddPayment(approval) => self.add_payment(approval)?,
+            Operation::ReplacePayment(approval) => self.replace_payment(approval)?,
             Operation::RoutePayment {
                 payment_hash,
                 route,

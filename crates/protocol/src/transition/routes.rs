@@ -11,7 +11,7 @@ use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
-    Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, PAYMENT_SLOT, PaymentEntry,
+    Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, PAYMENT_SLOT, Payment, PaymentEntry,
     PaymentTable, Refusal, Route, Rule, Ticket, Violation,
 };
 
@@ -113,13 +113,36 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub(super) fn add_payment(&mut self, approval: &Approval) -> Result<(), Refusal> {
+    fn verify_payment(&mut self, approval: &Approval) -> Result<Payment, Refusal> {
         Rule::PaymentApproval.require_equal("slot", self.state.slot, PAYMENT_SLOT)?;
         let Act::Pay(payment) = *self.verify_approval(approval)? else {
             return Err(Rule::PaymentApproval
                 .build_violation("the approval of a payment", "another act")
                 .into());
         };
+        Ok(payment)
+    }
+
+    /// Leaves `expiry_floor_s` unchanged, so the approvals of other hashes stay valid.
+    pub(super) fn replace_payment(&mut self, approval: &Approval) -> Result<(), Refusal> {
+        let payment = self.verify_payment(approval)?;
+        let expires_at_s = approval.proposal.expires_at_s;
+        let entry = find_payment(&mut self.state.payments, &payment.payment_hash)?;
+        Rule::PaymentApproval.require(
+            entry.is_superseded_by(&payment, expires_at_s),
+            format_args!("an approval that expires after {}", entry.expires_at_s),
+            format_args!("one that expires at {expires_at_s}"),
+        )?;
+        *entry = PaymentEntry {
+            payment,
+            expires_at_s,
+            parts: Vec::new(),
+        };
+        Ok(())
+    }
+
+    pub(super) fn add_payment(&mut self, approval: &Approval) -> Result<(), Refusal> {
+        let payment = self.verify_payment(approval)?;
         let table = &mut self.state.payments;
         let expires_at_s = approval.proposal.expires_at_s;
         let is_new = expires_at_s > table.expiry_floor_s

@@ -95,6 +95,45 @@ fn forward_is_not_failed_back_while_the_lookup_of_its_channel_fails() {
 }
 
 #[test]
+fn replaced_payment_approval_stays_used_and_voids_no_other() {
+    let (cluster, mut node, _) = start_cluster();
+    let approve_payment = |hash_byte, fee_limit_msat, lifetime_s| {
+        let act = Act::Pay(Payment {
+            payment_hash: [hash_byte; 32],
+            amount_msat: AMOUNT_MSAT,
+            fee_limit_msat,
+        });
+        Box::new(
+            cluster
+                .keys
+                .approve_act(act, ClusterKeys::NOW_S + lifetime_s),
+        )
+    };
+    let approvals = [(0, 60_u64), (1, 60), (0, 61)]
+        .map(|(fee_limit_msat, lifetime_s)| approve_payment(1, fee_limit_msat, lifetime_s));
+    node.reserve_slot(PAYMENT_SLOT).unwrap();
+    let mut is_certified = |operation| node.submit(PAYMENT_SLOT, vec![operation]).is_ok();
+    assert!(is_certified(Operation::AddPayment(approvals[0].clone())));
+    for (index, approval) in approvals.iter().enumerate().skip(1) {
+        assert!(is_certified(Operation::ReplacePayment(approval.clone())));
+        for used in &approvals[..=index] {
+            assert!(!is_certified(Operation::ReplacePayment(used.clone())));
+            assert!(!is_certified(Operation::AddPayment(used.clone())));
+        }
+    }
+    assert!(is_certified(Operation::AddPayment(approve_payment(
+        2, 0, 30
+    ))));
+    assert!(is_certified(Operation::RemovePayment {
+        payment_hash: [1; 32]
+    }));
+    for used in approvals {
+        assert!(!is_certified(Operation::ReplacePayment(used.clone())));
+        assert!(!is_certified(Operation::AddPayment(used)));
+    }
+}
+
+#[test]
 fn payment_that_was_claimed_on_the_ledger_keeps_its_approval_used() {
     let (cluster, mut node, [mut channel, _]) = start_cluster();
     let payment_hash = compute_payment_hash(&build_preimage(0));

@@ -118,6 +118,28 @@ async fn one_approval_covers_retries_and_parts_and_pays_once() {
 }
 
 #[tokio::test]
+async fn new_approval_does_not_replace_one_whose_part_has_an_unknown_outcome() {
+    let mut fixture = Fixture::start().await;
+    let mut payment = TestPayment::new(&fixture, 50_000);
+    payment.approve(&fixture);
+    let result = payment.send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS);
+    result.await.unwrap();
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    fixture.cluster.kill(Process::Node);
+    fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.start_node().await;
+    fixture.wait_until_idle(fixture.outgoing, 0).await;
+    // The higher limit supersedes the first approval even if both expire in the same second.
+    payment.amount_sat += 1;
+    std::fs::remove_file(fixture.cluster.directory().join("approval.bin")).unwrap();
+    payment.approve(&fixture);
+    let result = payment.send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS);
+    assert_refusal(result.await, " paid");
+    let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
+    assert_eq!(summary.local_balance_msat, (PUSH_SAT - 50_000) * 1000);
+}
+
+#[tokio::test]
 async fn part_that_fails_after_a_restart_returns_to_its_approval() {
     let mut fixture = Fixture::start().await;
     let payment = TestPayment::new(&fixture, 50_000);

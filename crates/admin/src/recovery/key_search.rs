@@ -50,6 +50,8 @@ pub struct KeySearchProgress {
     pub abandoned_sat: u64,
     /// The open channels whose opening no device saw certified. Only their peers can close them.
     pub uncertified_count: usize,
+    /// The other uncertified openings without a found close. Their funding may still confirm.
+    pub unfunded_count: usize,
 }
 
 impl KeySearchProgress {
@@ -128,7 +130,7 @@ impl<'a> KeySearch<'a> {
 
     async fn run_pass(&mut self) -> Result<KeySearchProgress, AdminError> {
         // Before the tip is read, so that the searched blocks have the close of each omitted opening.
-        let uncertified_count = self.recovery.find_funded_openings().await?.len();
+        let funded_states = self.recovery.find_funded_openings().await?;
         // In this order, the UTXO set has what the searched blocks pay to the new scripts.
         self.search_blocks(&self.rpc.get_tip().await?).await?;
         if self.unscanned_scripts.is_empty() {
@@ -144,8 +146,17 @@ impl<'a> KeySearch<'a> {
             }
             self.unscanned_scripts.clear();
         }
+        let unfunded_count = (self.recovery.iter_pending_openings())
+            .filter(|record| funded_states.iter().all(|state| state.slot != record.slot))
+            .filter(|record| {
+                self.balances
+                    .values()
+                    .all(|balance| balance.slot != record.slot)
+            })
+            .count();
         Ok(KeySearchProgress {
-            uncertified_count,
+            uncertified_count: funded_states.len(),
+            unfunded_count,
             ..self.sweep_balances().await?
         })
     }

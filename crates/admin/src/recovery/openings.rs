@@ -19,7 +19,7 @@ impl Recovery {
         (self.iter_pending_openings().last()).map_or(0, |record| record.slot.saturating_add(1))
     }
 
-    fn iter_pending_openings(&self) -> impl Iterator<Item = &SlotRecord> {
+    pub(super) fn iter_pending_openings(&self) -> impl Iterator<Item = &SlotRecord> {
         self.records.iter().filter(|record| {
             (record.pending_steps.iter())
                 .flat_map(|signed| &signed.step.operations)

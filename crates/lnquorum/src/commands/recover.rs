@@ -323,6 +323,15 @@ async fn sweep_funds(args: &SweepArgs, plan_path: &Path, drains_early: bool) -> 
             "{text} HTLCs and our own commitments cannot be found from the keys.\nThe funds that were found are swept: {outcome} Keep the devices, and run this again after a peer has closed."
         ),
     }
+    if let Some(search) = progress
+        .key_search
+        .filter(|search| search.unfunded_count > 0)
+    {
+        println!(
+            "{} uncertified openings have no confirmed funding output. If one confirms, run this again.",
+            search.unfunded_count
+        );
+    }
     if progress.unconfirmed_count > 0 {
         println!(
             "{} channels were never funded. If a funding transaction confirms, run this again.",

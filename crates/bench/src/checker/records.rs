@@ -86,6 +86,21 @@ impl RecordReader {
         Ok(false)
     }
 
+    /// Counts the channels whose certified state on `voter` has the peer's `channel_ready`. No
+    /// channel may have had an update.
+    pub async fn count_ready_channels(&self, voter: VoterIndex) -> Result<usize, RecordError> {
+        let (mut first_slot, mut ready_count) = (Some(0), 0);
+        while let Some(slot) = first_slot {
+            let (reports, has_more) = read_slots(self.client.clone(), voter, slot).await?;
+            ready_count += (reports.iter())
+                .filter_map(|report| report.certified.as_ref()?.state.channel.as_ref())
+                .filter(|channel| channel.remote_points.len() == 2)
+                .count();
+            first_slot = has_more.then_some(slot + REPORT_SLOT_COUNT);
+        }
+        Ok(ready_count)
+    }
+
     /// Returns the record of each of `queries`.
     pub async fn read_records(
         &self,

@@ -193,6 +193,7 @@ pub async fn run_benchmark(
     ));
     let secret_count = workload.traffic.preloaded_secrets;
     if secret_count > 0 {
+        preload::wait_for_ready_certificates(setup.session, &target.operator).await?;
         preload::preload_channels(setup.session, &target.testbed, secret_count).await?;
         progress(&format!(
             "Preloaded {secret_count} peer secrets a channel ({:.1} s).",

@@ -1,12 +1,41 @@
 //! The set-up step for `preloaded_secrets`.
 
+use std::time::Instant;
+
+use lnquorum_client::Client;
+use lnquorum_setup::CoordinatorDirectory;
+
 use super::BenchError;
-use super::session::Session;
+use super::session::{IDLE_TIMEOUT, Session};
 use super::target::TestbedHandle;
+use crate::checker::RecordReader;
 use crate::preload::preload_secrets;
 use lnquorum_testkit::clock::Timestamp;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::peers::ChannelAction;
+
+/// Waits until voter 0 has the certificate of each channel's `Ready` step. The node sends it after
+/// it reports the channel usable, and [`preload_secrets`] reads only certified states.
+pub async fn wait_for_ready_certificates(
+    session: &mut Session,
+    operator: &CoordinatorDirectory,
+) -> Result<(), BenchError> {
+    let reader = RecordReader::new(Client::connect(operator).await?);
+    let deadline = Instant::now() + IDLE_TIMEOUT;
+    loop {
+        let ready_count = reader.count_ready_channels(0).await?;
+        match session.channels.len().saturating_sub(ready_count) {
+            0 => return Ok(()),
+            remaining_count if Instant::now() >= deadline => {
+                return Err(BenchError::Timeout {
+                    subject: "certificates of channel_ready",
+                    remaining_count,
+                });
+            }
+            _ => session.process_events().await?,
+        }
+    }
+}
 
 /// Stops the node and the voters, gives every channel `secret_count` revoked commitments of its
 /// peer, and waits until the channels are usable again. No channel may have had an update.

@@ -62,6 +62,18 @@ then a confirmation that counts outputs for the forwards that are worth claiming
 - A fee from the reserve needs a close quorum, where K devices sufficed.
 - A locked fee counts once for each watchtower key until it is at depth. A fee whose transaction is evicted counts until its input is spent.
 
+Single runs on a shared machine of 32 vCPUs, with a load average above 120. All five passed, and refused nothing. **No run on an idle machine was made.**
+
+| Workload | CPUs | p99 at `5aad9f0` | p99 with the fix |
+|---|---|---|---|
+| `peak` | 32 | | 1,374 ms |
+| `slow_device` | 32 | | 1,226 ms |
+| `jamming` | 32 | | 402 ms |
+| `slow_device` | 4, at a lower priority | 435 ms | 11,795 ms |
+
+In the last row the fix built a backlog of 500 payments, and a device took 2,233 instead of 1,963 us an update. An earlier run of it was stopped after 85 s, without a result.
+The load differed between the runs, so how much of that difference is the fix's is unknown.
+
 ## Tests
 
 `hostile_node::reserve_races` has the counterexamples on real voters and watchtowers, and `hostile_node::reserve_shares` the two original losses and the shortage of outputs.

@@ -22,6 +22,8 @@ Refusing every step under an older version would be simpler, but each amendment 
 
 **The feerate limits are not fixed.** The same vote check passed its test, but failed `scenario_14_limit_is_tightened_while_a_step_has_three_votes`: it closed an honest channel.
 `older_version_sets_no_feerate_outside_the_current_limits` is expected to fail.
+Two options are untried. Voters could accept such a step with K earlier votes, which leaves the case of fewer. Or an honest node could make a step without effect on each
+channel after an amendment, as it does after a start, because a slot's version never falls; `Open` would then have to name a version with the current feerate limits.
 
 **What remains.** A fee that formats 3 and 4 did not record is unknown. Unconfirmed allowances up to the older limit still keep a watchtower from paying above a share.
 

@@ -28,7 +28,7 @@ pub enum WithdrawalError {
     },
     /// One of its transactions has a conflict, but the outcome of it or of another is not final.
     #[error(
-        "another transaction spends input {0} of the withdrawal, so nothing was broadcast now; what an earlier run has broadcast can still confirm, and a repetition prints what was paid once that is final"
+        "another transaction spends input {0} of the withdrawal; whatever any run has broadcast can still confirm, and a repetition prints what was paid once that is final"
     )]
     PendingConflict(OutPoint),
     /// The ledger lacks a transaction that the devices no longer sign. An earlier call may have broadcast it.
@@ -110,7 +110,16 @@ impl Wallet {
         if statuses.is_empty() {
             return Err(WithdrawalError::WrongAct);
         }
-        check_conflicts(&statuses, self.backend.get_limits().confirmation_depth)?;
+        let confirmation_depth = self.backend.get_limits().confirmation_depth;
+        // Once the ledger has a part, the others are broadcast despite a conflict, which makes them final.
+        if !(statuses.iter()).any(|status| {
+            matches!(
+                status,
+                PartStatus::InMempool(_) | PartStatus::Confirmed { .. }
+            )
+        }) {
+            check_conflicts(&statuses, confirmation_depth)?;
+        }
         let mut has_effect = false;
         let result = if now_s < approval.proposal.expires_at_s {
             (self.advance_parts(&approval, withdrawal, &mut statuses, &mut has_effect)).await
@@ -119,6 +128,7 @@ impl Wallet {
         } else {
             Ok(())
         };
+        check_conflicts(&statuses, confirmation_depth)?;
         let txids = Vec::from_iter(statuses.iter().filter_map(|status| match status {
             PartStatus::InMempool(txid) | PartStatus::Confirmed { txid, .. } => Some(*txid),
             _ => None,

@@ -148,6 +148,11 @@ async fn withdrawal_pays_nothing_if_another_transaction_has_spent_one_of_its_inp
     wallet.fixture.ledger.mine_mempool().await.unwrap();
     let expected = [1000, 300 * OUTPUT_SAT - 1000 - fee_sat, 0];
     assert_eq!(wallet.read_balances_sat().await, expected);
+
+    wallet.approve_withdrawal("rest", "--all");
+    wallet.run_withdrawal("rest").await.assert_status(0, "");
+    wallet.fixture.ledger.mine(3).await.unwrap();
+    (wallet.run_withdrawal("all").await).assert_status(1, "has paid 0 sat");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -166,7 +171,7 @@ async fn withdrawal_does_not_report_the_transaction_of_an_equal_one() {
         let second = wallet.run_withdrawal("second").await;
         match depth {
             3 => second.assert_status(1, "has paid 0 sat"),
-            _ => second.assert_status(PENDING_STATUS, "nothing was broadcast"),
+            _ => second.assert_status(PENDING_STATUS, "can still confirm"),
         };
         let renewed = wallet.run_withdrawal("renewed").await.assert_status(0, "");
         assert_eq!(renewed.stdout, first.stdout);

@@ -57,6 +57,14 @@ impl PreimageTally {
         }
     }
 
+    /// Counts `voter_count` voters without a report as having every release. A timeout then hides no
+    /// complete release, however few voters have reported. Call it after the last report.
+    pub fn add_assumed_releases(&mut self, voter_count: usize) {
+        for counts in self.receipt_counts.values_mut() {
+            counts.released += voter_count;
+        }
+    }
+
     /// Tells whether a preimage has a cancellation or a timeout that further reports could decide.
     pub fn is_disputed(&self) -> bool {
         self.iter_counts().any(|(_, _, receipt)| {

@@ -181,7 +181,7 @@ impl Client {
         if !has_incoming_htlcs(&states[0]) {
             return Ok(BTreeSet::new());
         }
-        let read = self.collect_preimages(&states, self.cluster().quorums().close);
+        let read = self.collect_preimages(&states, self.cluster().quorums().close, false);
         Ok(read.await?.remove(&slot).unwrap_or_default())
     }
 
@@ -195,12 +195,28 @@ impl Client {
     /// Like [`Self::list_preimages_from`], for the incoming HTLCs in `states` only.
     pub async fn list_preimages_of(
         &self,
+        states: Vec<Arc<SlotState>>,
+        voter_count: usize,
+    ) -> Result<RecordedPreimages> {
+        self.read_preimage_chunks(states, voter_count, false).await
+    }
+
+    /// Like [`Self::list_preimages_from`], but a timed-out receipt counts as released if the voters
+    /// that do not respond may have its release. Only one of a recovery's K devices need have it.
+    pub async fn list_recovery_preimages(&self, voter_count: usize) -> Result<RecordedPreimages> {
+        self.read_preimage_chunks(self.list_states(), voter_count, true)
+            .await
+    }
+
+    async fn read_preimage_chunks(
+        &self,
         mut states: Vec<Arc<SlotState>>,
         voter_count: usize,
+        is_recovery: bool,
     ) -> Result<RecordedPreimages> {
         states.retain(|state| has_incoming_htlcs(state));
         let reads: Vec<_> = (states.chunks(MAX_PREIMAGE_SLOT_COUNT))
-            .map(|states| self.collect_preimages(states, voter_count))
+            .map(|states| self.collect_preimages(states, voter_count, is_recovery))
             .collect();
         let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
         let mut recorded = RecordedPreimages::new();
@@ -216,6 +232,7 @@ impl Client {
         &self,
         states: &[Arc<SlotState>],
         voter_count: usize,
+        is_recovery: bool,
     ) -> Result<RecordedPreimages> {
         let request = Request::GetPreimages(states.iter().map(|state| state.slot).collect());
         let mut read = QuorumRead::start(self, request, voter_count);
@@ -253,7 +270,10 @@ impl Client {
             }
         }
         let mut recorded = RecordedPreimages::new();
-        for (state, tally) in states.iter().zip(tallies) {
+        for (state, mut tally) in states.iter().zip(tallies) {
+            if is_recovery {
+                tally.add_assumed_releases(self.list_voters().difference(reporters).len());
+            }
             let slot = state.slot;
             let (preimages, report_counts): (Vec<_>, Vec<_>) = tally.iter_released().unzip();
             if !preimages.is_empty() {

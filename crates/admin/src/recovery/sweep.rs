@@ -132,7 +132,7 @@ impl Recovery {
 
         for (slot, preimages) in self
             .client
-            .list_preimages_from(self.devices.len())
+            .list_recovery_preimages(self.devices.len())
             .await
             .map_err(convert_client_error)?
         {

@@ -256,6 +256,19 @@ async fn release_of_a_timed_out_receipt_needs_k_records() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recovery_uses_a_timed_out_release_that_k_voters_may_have() {
+    for (responding_count, slot_count) in [(3, 2), (5, 2), (6, 0), (7, 0)] {
+        let (cluster, client, receipt) = start_with_two_parts().await;
+        write_to_voters(&cluster, &[0], client.release_receipt(&receipt, HEIGHT + 1)).await;
+        client.record_receipt(&receipt, Some(HEIGHT)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        (responding_count..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+        let recorded = client.list_recovery_preimages(3).await.unwrap();
+        assert_eq!(recorded.len(), slot_count, "{responding_count} voters");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn receipt_is_found_although_two_voters_missed_it_and_two_omit_it() {
     let (cluster, client, receipt) = start_with_two_parts().await;
     (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();

@@ -100,7 +100,7 @@ define_searches! {
     no_payment_history: SYSTEM_SEEDS, "violation of Balance: we hold";
     no_invoice_receipts: SYSTEM_SEEDS, "settled a paid invoice";
     no_step_size_limit: SYSTEM_SEEDS, "does not pass as a frame";
-    no_approval_order: SYSTEM_SEEDS, "violation of Balance";
+    no_approval_order: SYSTEM_SEEDS, "violation of Convergence: the recovery has not ended";
     lookup_error_stales_view: SYSTEM_SEEDS, "violation of Balance";
     no_mempool_preimages: SYSTEM_SEEDS, "violation of Balance";
     reserve_only_for_forwards: SYSTEM_SEEDS, "violation of Balance";

@@ -6,7 +6,7 @@ commands exited with 0, and the first channel stayed `opening`.
 **Cause.** The inputs' lease ended at the first broadcast. From then on only the mempool marked them as spent.
 
 **Fix.** The lease lasts until the channel is ready or abandoned, and a starting node restores it before it resumes the slot. The gateway keeps it from a
-successful `BroadcastFunding` until confirmation or a refusal, and `ListOutputs` shows it. Another process, or an earlier withdrawal, can still spend an input.
+successful `BroadcastFunding` until confirmation or a confirmed conflict, and `ListOutputs` shows it. Another process, or an earlier withdrawal, can still spend an input.
 So the node also closes a channel once such a spend has `confirmation_depth` confirmations.
 
 **Cost.** An evicted funding's inputs pay for no withdrawal or anchor spend of that process, like those of a funding in the mempool.

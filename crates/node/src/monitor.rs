@@ -22,7 +22,7 @@ const LEDGER_NOTIFICATION_INTERVAL: Duration = Duration::from_millis(500);
 const FEERATE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// An anchor pays for confirmation, so a commitment needs only a feerate that relays.
 const COMMITMENT_TARGET_BLOCKS: u32 = 144;
-const FUNDING_SPENT_REASON: &str = "the funding output is spent";
+pub(crate) const FUNDING_SPENT_REASON: &str = "the funding output is spent";
 
 /// Notifies the unconfirmed channels of each new height at once, and of other changes in batches.
 pub(crate) async fn follow_ledger(node: Arc<Node>) {

@@ -33,6 +33,11 @@ impl Wallet {
             };
         }
         if !is_leased {
+            if let Some(outpoint) = self.find_missing_output(&outpoints) {
+                return Err(OnChainError::Refused(format!(
+                    "input {outpoint} of the funding is spent or unconfirmed"
+                )));
+            }
             return Err(OnChainError::Unavailable(
                 "another transaction has reserved an input of the funding".into(),
             ));

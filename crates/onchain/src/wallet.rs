@@ -148,6 +148,27 @@ impl Wallet {
         inputs.collect()
     }
 
+    /// Returns one of `outpoints` that a complete view of the wallet lacks as an unspent output.
+    pub fn find_missing_output(&self, outpoints: &[OutPoint]) -> Option<OutPoint> {
+        outpoints.iter().copied().find(|outpoint| {
+            self.follower.is_balance_known() && self.follower.get_unspent_output(outpoint).is_none()
+        })
+    }
+
+    /// Releases the inputs of funding `txid`, except `outpoints`.
+    pub fn retain_funding_inputs(&self, txid: Txid, outpoints: &[OutPoint]) {
+        let mut leases = self.funding_leases.lock();
+        let Some(mut released) = leases.remove(&txid) else {
+            return;
+        };
+        let mut retained = self.coins.lease_inputs([]);
+        (retained.inputs, released.inputs) = (released.inputs.iter().copied())
+            .partition(|input| outpoints.contains(&input.outpoint));
+        if !retained.inputs.is_empty() {
+            leases.insert(txid, retained);
+        }
+    }
+
     /// Releases the inputs of a plan that has confirmed, or will not be broadcast again.
     pub fn cancel_funding(&self, plan: &FundingPlan) {
         self.funding_leases.lock().remove(&plan.txid);

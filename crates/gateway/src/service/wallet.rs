@@ -77,18 +77,22 @@ impl Service {
         if is_confirmed {
             wallet.cancel_funding(&plan);
         } else {
-            // The caller selects the inputs. They are reserved from a successful call until a refused
-            // one; a cancelled or unavailable call changes nothing.
-            let was_reserved =
-                (wallet.list_funding_inputs().values()).any(|txid| *txid == plan.txid);
-            let mut is_reserved = scopeguard::guard(was_reserved, |is_reserved| {
-                if !is_reserved {
-                    wallet.cancel_funding(&plan);
-                }
+            // The caller selects the inputs, so only a successful call adds to the reservation. A
+            // refusal ends it only if an input is gone: the mempool's minimum feerate can fall again.
+            let inputs = wallet.list_funding_inputs().into_iter();
+            let reserved =
+                inputs.filter_map(|(outpoint, txid)| (txid == plan.txid).then_some(outpoint));
+            let mut reserved = scopeguard::guard(Vec::from_iter(reserved), |outpoints| {
+                wallet.retain_funding_inputs(plan.txid, &outpoints);
             });
             let result = wallet.broadcast_funding(&plan, request.slot).await;
-            if !result.as_ref().is_err_and(OnChainError::is_unavailable) {
-                *is_reserved = result.is_ok();
+            match &result {
+                Ok(()) => drop(scopeguard::ScopeGuard::into_inner(reserved)),
+                Err(error) => {
+                    if !error.is_unavailable() && wallet.find_missing_output(&reserved).is_some() {
+                        reserved.clear();
+                    }
+                }
             }
             result?;
         }

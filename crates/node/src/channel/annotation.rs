@@ -6,7 +6,7 @@ use lnquorum_channel::borsh_adapter::Consensus;
 use lnquorum_client::{Client, ClientError};
 use lnquorum_protocol::Slot;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// The work that a restart must continue. Losing it delays a close, and loses no funds.
 #[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,8 @@ pub(crate) struct Annotation {
     pub local_closing: Option<Consensus<Transaction>>,
     /// The signed closing transaction whose fee the peer pays.
     pub remote_closing: Option<Consensus<Transaction>>,
+    /// Whether a conflict of our funding transaction has reached `confirmation_depth`.
+    pub is_funding_double_spent: bool,
 }
 
 impl Annotation {
@@ -42,11 +44,14 @@ impl Annotation {
         client.update_annotation(slot, update_bytes).await
     }
 
-    /// An annotation of another format version counts as empty.
+    /// An annotation of an unknown format version counts as empty.
     pub fn decode(bytes: Option<&[u8]>) -> Self {
-        bytes
-            .and_then(|bytes| borsh::from_slice(bytes.strip_prefix(&[FORMAT_VERSION])?).ok())
-            .unwrap_or_default()
+        match bytes {
+            Some([FORMAT_VERSION, body @ ..]) => borsh::from_slice(body).unwrap_or_default(),
+            // Version 1 lacks `is_funding_double_spent`.
+            Some([1, body @ ..]) => borsh::from_slice(&[body, &[0]].concat()).unwrap_or_default(),
+            _ => Self::default(),
+        }
     }
 }
 

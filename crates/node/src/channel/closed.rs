@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use lnquorum_channel::wire::Message;
 use lnquorum_client::ClientError;
-use lnquorum_protocol::Operation;
+use lnquorum_protocol::ledger::LedgerView;
+use lnquorum_protocol::{Operation, Phase};
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 
-use super::{ChannelTask, Input, LONG_RETRY_DELAY, Outcome};
+use super::{Annotation, ChannelTask, Input, LONG_RETRY_DELAY, Outcome};
 use crate::control::ControlError;
 
 /// How long to wait for a step, which a split vote can block for good.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ChannelTask {
+    /// Returns only if a reorganization has returned the channel to its mutual close.
     pub(super) async fn run_closed(&mut self) {
         self.session = None;
         drop(self.node.update_gate.enter().await);
@@ -28,6 +30,13 @@ impl ChannelTask {
         self.mark_rebuilt();
         loop {
             drop(self.node.update_gate.enter().await);
+            let mut ledger_changes = None;
+            if self.get_channel().phase == Phase::Shutdown && self.close_evidence.is_none() {
+                ledger_changes = Some(self.node.ledger_changes.subscribe());
+                if self.resume_reorganized_close() {
+                    return;
+                }
+            }
             self.read_closed_inputs();
             if can_step && !self.offers.is_empty() {
                 let operations = self
@@ -50,7 +59,6 @@ impl ChannelTask {
                 }
             }
             self.drop_all_tickets();
-            let mut ledger_changes = None;
             // A funder that gives up sends `error`, and then there is no output to close.
             if self.is_awaiting_funding() && self.close_evidence.is_none() {
                 ledger_changes = Some(self.node.ledger_changes.subscribe());
@@ -69,6 +77,29 @@ impl ChannelTask {
                 () = sleep(LONG_RETRY_DELAY), if can_step && !self.offers.is_empty() => {}
             }
         }
+    }
+
+    /// Resumes the negotiation if only a spend of the funding output ended it, and no block has that
+    /// spend any more. Returns whether it did.
+    fn resume_reorganized_close(&mut self) -> bool {
+        let outpoint = self.get_channel().parameters().funding_outpoint;
+        if self.node.follower.get_unspent_output(&outpoint).is_none()
+            || self.node.follower.is_known_spent(&outpoint)
+            || Annotation::load(&self.node.client, self.handle.slot).is_force_close_requested
+        {
+            return false;
+        }
+        let connection = (self.node.registry).find_connection(&self.handle.setup.peer_id);
+        if !self.handle.clear_funding_spent() {
+            return false;
+        }
+        tracing::warn!(channel_id = %self.handle.id, "a reorganization removed the closing transaction");
+        // The session is lost, and only a new connection exchanges `channel_reestablish` and nonces.
+        if let Some(connection) = connection {
+            connection.close();
+        }
+        (self.needs_resume, self.closing_broadcast) = (true, None);
+        true
     }
 
     fn read_closed_inputs(&mut self) {

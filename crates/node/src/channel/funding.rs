@@ -59,7 +59,8 @@ impl ChannelTask {
         let timeout_height = (self.handle.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
         let is_timed_out = self.node.follower.get_height() >= Some(timeout_height);
         // The inputs are read first, so the reads below see a spend by the funding itself.
-        if self.is_funding_broadcast || !(is_timed_out || self.is_funding_input_spent()) {
+        let is_input_spent = self.is_funding_double_spent() || self.is_funding_input_spent();
+        if self.is_funding_broadcast || !(is_timed_out || is_input_spent) {
             return;
         }
         // After a start, the view may not have looked up the outpoint yet.
@@ -69,9 +70,20 @@ impl ChannelTask {
             && self.handle.get_funding_depth(&self.node) == 0
             && self.node.follower.get_spend(&outpoint).is_none()
         {
+            if is_input_spent && !self.is_funding_double_spent() {
+                // The ledger index forgets the spend, so a restart cannot derive this again.
+                let update =
+                    |annotation: &mut Annotation| annotation.is_funding_double_spent = true;
+                // The log reports its own failure.
+                (Annotation::update(&self.node.client, self.handle.slot, update).await).ok();
+            }
             self.release_funding_plan();
             self.handle.mark_unfunded(&self.node);
         }
+    }
+
+    fn is_funding_double_spent(&self) -> bool {
+        Annotation::load(&self.node.client, self.handle.slot).is_funding_double_spent
     }
 
     /// Tells whether any transaction at `confirmation_depth` spends an input of our funding plan.
@@ -86,7 +98,7 @@ impl ChannelTask {
     /// Locks the inputs of a stored plan while the channel awaits its funding, and else drops it.
     pub(super) fn restore_funding_plan(&mut self) {
         match &self.note.funding_plan {
-            Some(plan) if self.is_awaiting_funding() => {
+            Some(plan) if self.is_awaiting_funding() && !self.is_funding_double_spent() => {
                 self.node.onchain.get_wallet().restore_funding(plan)
             }
             _ => self.release_funding_plan(),

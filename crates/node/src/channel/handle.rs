@@ -14,14 +14,14 @@ use lnquorum_protocol::{
     Channel, ChannelSetup, Evidence, Generation, Phase, Slot, SlotState, Ticket,
 };
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep};
-use tokio_util::sync::CancellationToken;
 
 use super::queues::{Offer, Outcome};
 use crate::control::closing::find_viable_close;
 use crate::control::{ChannelPhase, ChannelSummary, ControlError, Event};
 use crate::failure_reason::extract_failure;
+use crate::monitor::FUNDING_SPENT_REASON;
 use crate::node::Node;
 use crate::peer::{Connection, format_peer_reason};
 
@@ -60,8 +60,8 @@ pub(crate) struct ChannelHandle {
     pub setup: Arc<ChannelSetup>,
     pub(super) shared: Mutex<Shared>,
     pub(super) wakeup: Notify,
-    /// Cancelled once the channel is closing on the ledger.
-    pub(super) closing: CancellationToken,
+    /// Whether the channel is closing on the ledger. Changes only while `shared` is locked.
+    closing: watch::Sender<bool>,
 }
 
 pub(super) struct Shared {
@@ -119,7 +119,7 @@ impl ChannelHandle {
                 failure_reasons: BTreeMap::new(),
             }),
             wakeup: Notify::new(),
-            closing: CancellationToken::new(),
+            closing: watch::Sender::new(false),
         })
     }
 
@@ -278,7 +278,34 @@ impl ChannelHandle {
     }
 
     pub fn is_closing(&self) -> bool {
-        self.closing.is_cancelled()
+        *self.closing.borrow()
+    }
+
+    pub(super) async fn wait_until_closing(&self) {
+        // The sender outlives the wait, so it cannot fail.
+        (self
+            .closing
+            .subscribe()
+            .wait_for(|is_closing| *is_closing)
+            .await)
+            .ok();
+    }
+
+    /// Returns once a block spends the funding output.
+    pub(super) async fn wait_for_funding_spend(&self, node: &Node) {
+        let outpoint = self.setup.context.parameters().funding_outpoint;
+        let mut changes = node.ledger_changes.subscribe();
+        while !node.follower.is_known_spent(&outpoint) && changes.changed().await.is_ok() {}
+    }
+
+    /// Undoes [`Self::mark_closing`] if its reason was [`FUNDING_SPENT_REASON`], and tells whether it was.
+    pub(super) fn clear_funding_spent(&self) -> bool {
+        let mut shared = self.shared.lock();
+        let reason = shared
+            .close_reason
+            .take_if(|reason| reason == FUNDING_SPENT_REASON);
+        self.closing.send_replace(shared.close_reason.is_some());
+        reason.is_some()
     }
 
     /// Stops all updates. Returns `false` if they were stopped before.
@@ -289,8 +316,8 @@ impl ChannelHandle {
         }
         shared.close_reason = Some(reason.into());
         let is_announced = shared.is_shutting_down;
+        self.closing.send_replace(true);
         drop(shared);
-        self.closing.cancel();
         if !is_announced {
             node.publish_event(Event::ChannelClosing {
                 channel_id: self.id,

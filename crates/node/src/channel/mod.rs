@@ -172,13 +172,24 @@ impl ChannelTask {
     }
 
     async fn run(mut self: Box<Self>) {
-        let handle = self.handle.clone();
-        tokio::select! {
-            biased;
-            () = handle.closing.cancelled() => Box::pin(self.run_closed()).await,
-            () = self.run_open() => {
-                self.release_funding_plan();
-                self.node.registry.remove_channel(&handle);
+        let (node, handle) = (self.node.clone(), self.handle.clone());
+        let mut is_resumed = false;
+        loop {
+            tokio::select! {
+                biased;
+                () = handle.wait_until_closing() => {
+                    Box::pin(self.run_closed()).await;
+                    is_resumed = true;
+                }
+                // The resolver reports only the first spend of the funding output.
+                () = handle.wait_for_funding_spend(&node), if is_resumed => {
+                    handle.mark_closing(&node, crate::monitor::FUNDING_SPENT_REASON);
+                }
+                () = self.run_open() => {
+                    self.release_funding_plan();
+                    node.registry.remove_channel(&handle);
+                    return;
+                }
             }
         }
     }

@@ -21,7 +21,17 @@ async fn concurrent_funding_transactions_never_share_an_input() {
         .await
     };
     for _ in 0..2 {
-        let opened = join_all((0..4).map(|_| open_channel())).await;
+        let requests = (0..5).map(|_| scenario.control.open_channel(peer_id, 30_000));
+        let mut opened = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+        assert!(opened.len() < 5, "four outputs funded five channels");
+        // The wallet's view may have lacked the last block.
+        opened.extend(join_all((opened.len()..4).map(|_| open_channel())).await);
+        let error = scenario
+            .control
+            .open_channel(peer_id, 30_000)
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("no usable outputs"), "{error}");
         let height = scenario.mine(1).await;
         for channel in opened {
             let funding = scenario

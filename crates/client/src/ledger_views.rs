@@ -24,7 +24,7 @@ impl Client {
         settings: &Settings,
         transition: &Transition,
     ) -> Result<(), Refusal> {
-        let lacks_fresh_quorum = self.lacks_fresh_quorum();
+        let lacks_fresh_quorum = self.lacks_fresh_quorum(0);
         self.with_validation_context(settings, |validation_context| {
             transition.check_links(validation_context)?;
             let stale_context = ValidationContext {
@@ -38,8 +38,9 @@ impl Client {
         })
     }
 
-    /// Tells whether an update quorum responds, but not without a voter whose view is stale.
-    fn lacks_fresh_quorum(&self) -> bool {
+    /// Tells whether an update quorum responds, but not without a voter whose view is stale or below
+    /// `min_height`.
+    pub(crate) fn lacks_fresh_quorum(&self, min_height: u32) -> bool {
         let (mut responding_count, mut fresh_count) = (0, 0);
         for voter in self
             .list_voters()
@@ -51,7 +52,7 @@ impl Client {
             fresh_count += usize::from(
                 status
                     .as_ref()
-                    .is_some_and(|status| status.ledger_height.is_some()),
+                    .is_some_and(|status| status.ledger_height >= Some(min_height)),
             );
         }
         let quorum = self.cluster().quorums().update;

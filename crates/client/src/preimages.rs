@@ -40,7 +40,8 @@ impl Client {
     /// Call it for every part of a received payment right before releasing the preimage, also for a
     /// part that passed earlier. It does not wait, and a repeated call changes nothing. It returns
     /// [`Missing::Ledger`] while the ledger view is stale, behind K voters, or still searches for the
-    /// funding output or the fee reserve.
+    /// funding output or the fee reserve, and until the voters' views have confirmed the allowance. See
+    /// [`Self::wait_for_allowances`].
     pub fn accept_payment_part(&self, source: Source) -> Result<()> {
         let Source { slot, htlc_id } = source;
         let state = self.require_state(slot)?;
@@ -87,6 +88,10 @@ impl Client {
         let is_balance_known = self.shared.options.ledger.is_balance_known();
         match self.request_allowance(&state, &htlc) {
             Err(_) if !is_balance_known => Err(Refusal::from(Missing::Ledger).into()),
+            // No watchtower pays from an unconfirmed allowance.
+            Ok(()) if !self.is_htlc_backed(slot, channel, &htlc) => {
+                Err(Refusal::from(Missing::Ledger).into())
+            }
             result => result,
         }
     }

@@ -74,6 +74,10 @@ async fn try_decide_receipt(
     deadline: Instant,
 ) -> Result<Option<bool>, ClientError> {
     let client = &node.client;
+    // A confirmation in progress normally ends long before the next attempt.
+    timeout(RETRY_DELAY, client.wait_for_allowances(&receipt.sources))
+        .await
+        .ok();
     let claimability = check_receipt(node, receipt).await;
     // Until a slot is rebuilt, a pending step of an earlier format may fulfill a part.
     let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;

@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 
 use lnquorum_channel::Side;
-use lnquorum_client::Origin;
+use lnquorum_client::{ClientError, Origin};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Channel, ChargeSubject, Evidence, LiveHtlc, Operation, PAYMENT_SLOT, Rule, Slot, Source,
-    Ticket,
+    Act, Channel, ChargeSubject, Evidence, LiveHtlc, Operation, PAYMENT_SLOT, Refusal, Rule, Slot,
+    Source, Ticket,
 };
 
 use super::Service;
@@ -207,7 +207,15 @@ impl Service {
         )
         .0?;
         check_open()?;
-        self.client.accept_payment_part(Source { slot, htlc_id })?;
+        let source = Source { slot, htlc_id };
+        match self.client.accept_payment_part(source) {
+            Err(ClientError::Rejected(Refusal::NotYet(_))) => {
+                self.client.wait_for_allowances(&[source]).await;
+                check_open()?;
+                self.client.accept_payment_part(source)?
+            }
+            result => result?,
+        }
         Ok(proto::RequestAllowanceResponse {})
     }
 

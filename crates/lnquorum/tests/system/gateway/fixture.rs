@@ -92,8 +92,17 @@ impl Fixture {
             self.server.take(),
             self.cluster.directory().join("successor"),
         );
-        copy_directory(&self.cluster.get_directory(Process::Node), &directory).unwrap();
-        std::fs::remove_dir_all(directory.join(DATA_DIRECTORY)).unwrap();
+        std::fs::create_dir_all(&directory).unwrap();
+        // The running gateway renames files in its data directory, so a copy of that can fail.
+        for entry in std::fs::read_dir(self.cluster.get_directory(Process::Node)).unwrap() {
+            let entry = entry.unwrap();
+            let target = directory.join(entry.file_name());
+            if entry.path().is_file() {
+                std::fs::copy(entry.path(), target).unwrap();
+            } else if entry.file_name() != DATA_DIRECTORY {
+                copy_directory(&entry.path(), &target).unwrap();
+            }
+        }
         self.start_gateway(directory).await;
         replaced
     }

@@ -79,3 +79,8 @@ The load differed between the runs, so how much of that difference is the fix's 
 `hostile_node::reserve_races` has the counterexamples on real voters and watchtowers, and `hostile_node::reserve_shares` the two original losses and the shortage of outputs.
 In those two losses the forward's assignment is now confirmed before the decoys spend; the other order is `spent_share_backs_no_second_route`.
 `fee_locks` in `crates/sim` and `crates/client` has crashes, a wipe, a rotation, lagging and lying voters, and the quorums.
+
+## Cost on an idle machine
+
+Three alternating runs against `5aad9f0`, as medians. At `1be3e92`, before this fix, the p99 of `slow_device` was 155 against 160 ms. At `284debb` it was 604 against 137 ms, and that of `peak` 296 against 82 ms.
+CPU was unchanged. Other fixes lie between those commits, and this one was not timed alone.

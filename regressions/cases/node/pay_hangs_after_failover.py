@@ -5,11 +5,11 @@
 
 import os
 import shutil
-import socket
 
 from checks import require_true
 from node_actions import PUSH_MSAT, allow_payments, start_command
 from node_harness import poll_until, run_scenario
+from ports import reserve_port
 from taproot import hash_bytes
 from wire_channel import UPDATE_ADD
 from wire_htlcs import process_until_idle, send_fulfillment
@@ -25,8 +25,7 @@ def start_second_node(cluster):
     shutil.copytree(cluster.node_directory, directory, ignore=shutil.ignore_patterns("data", "control.token"))
     config_text = (directory / "config.toml").read_text()
     for key in ("peer_listen", "control_listen"):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        address = f"127.0.0.1:{reserve_port()}"
         config_text = config_text.replace(f'"{cluster.config["node"][key]}"', f'"{address}"')
         cluster.config["node"][key] = address
     (directory / "config.toml").write_text(config_text)

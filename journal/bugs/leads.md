@@ -156,3 +156,10 @@ By reading:
 4. cbb58cf: the second `check_conflicts` hides an error of `advance_parts`, so a refused part gives status 3 without its cause.
 5. `forward_twice_*` mutations have no run that removes only `fee_reserve`.
 6. ae1843d makes many more pending format 4 steps need K votes after the upgrade. Not tested.
+
+## Allowances, receipts and reorganized closes
+
+- 576953a: RequestAllowance holds the slot's lock for 10 s while the allowance is unconfirmed. Eight concurrent calls made GetChannel exceed 15 s (once; outside "one call at a time"). ForceClose was unaffected.
+- e013e54, by reading: after the timeout, two cancellations and one release among the K devices now count as released.
+- 63d2e3a, by reading: `resume_reorganized_close` also applies to a peer's commitment in phase Shutdown, and the resolver sends no second Closing event. One probe was inconclusive: no fail-back, and the incoming settlement was not checked.
+- c87ddc1: the node's three-block claim without watchtowers is untested (errors in the probe).

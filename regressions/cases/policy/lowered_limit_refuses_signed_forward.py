@@ -1,4 +1,4 @@
-"""Once `max_dust_exposure_sat` was ever lowered, a later incoming HTLC blocks the retransmission of a signed forward.
+"""After `max_dust_exposure_sat` was lowered, no later incoming HTLC may block the retransmission of a signed forward.
 
 The amendment precedes the channels. With --control it raises the limit by 1 sat instead.
 """
@@ -8,8 +8,6 @@ import os
 from gateway_channel import GatewayChannel
 from peer import PEER, build_addition
 from policy_harness import IS_CONTROL, build_route_change, capture_refusal, run_check, run_gateway_cluster
-
-EXPECTED_FAILURE = r"got: .*settings_version"
 
 AMOUNT_MSAT = 50_000_000
 

@@ -43,6 +43,14 @@ impl Records {
         }
     }
 
+    /// Tells whether this device, or K devices, have signed `statement`.
+    pub(super) fn has_passed_checks(&self, statement: &OfferStatement) -> bool {
+        matches!(
+            self.find_offer_evidence(statement),
+            Some(OfferEvidence::OwnCheck | OfferEvidence::Votes(_))
+        )
+    }
+
     /// Notes the certified and pending steps of `stored`, if its `format` kept no evidence.
     pub(super) fn register_earlier_steps(&mut self, stored: &StoredRecord, format: u8) {
         if format >= FIRST_OFFER_FORMAT {

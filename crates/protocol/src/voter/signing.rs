@@ -148,11 +148,20 @@ impl Voter {
         let records = self.lock_for_update()?;
         let earlier_format =
             statement.and_then(|statement| records.find_earlier_format(&statement));
+        let is_signed = statement.is_some_and(|statement| records.has_passed_checks(&statement));
         drop(records);
         self.with_validation_context(context, |validation_context| {
-            run_sign_checks_at(state, validation_context, earlier_format, |live| {
-                self.check_daily_limit(state.slot, live, validation_context)
-            })?;
+            run_sign_checks_at(
+                state,
+                validation_context,
+                earlier_format,
+                is_signed,
+                |live| self.check_daily_limit(state.slot, live, validation_context),
+            )?;
+            // The node has this statement in any case, so a refusal would only block a retransmission.
+            if is_signed {
+                return Ok(());
+            }
             check_settings_versions(state, validation_context, earlier_format, |version| {
                 self.records.lock().administration.get_settings(version)
             })

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use bitcoin::hashes::{Hash, HashEngine, sha256};
+use bitcoin::{OutPoint, Script};
 use k256::elliptic_curve::ops::Reduce;
 use k256::{FieldBytes, Scalar};
 use lnquorum_crypto::{PartialSignature, Point, PublicNonce};
+use lnquorum_protocol::ledger::{ConfirmedOutput, ConfirmedSpend, LedgerView};
 use lnquorum_protocol::{
     Act, Backing, Limits, Operation, Refusal, Request, Response, Route, Rule, SignatureProof,
     SlotState, Source,
@@ -17,6 +19,7 @@ use lnquorum_testkit::script::{
 };
 
 use crate::life_cycle::open_channel;
+use crate::settings_version::amend_limits;
 
 const AMOUNT_MSAT: u64 = 4_000_000_000;
 
@@ -88,12 +91,20 @@ fn forge_signature_proof(state: &SlotState) -> SignatureProof {
 
 /// Certifies a forward from slot 1 in the peer's commitment of slot 2, which is not signed yet.
 fn offer_forward(cluster: &InProcessCluster, node: &mut Coordinator) -> ScriptedChannel {
+    offer_amount(cluster, node, AMOUNT_MSAT)
+}
+
+fn offer_amount(
+    cluster: &InProcessCluster,
+    node: &mut Coordinator,
+    amount_msat: u64,
+) -> ScriptedChannel {
     let [mut incoming, outgoing] = [1, 2].map(|slot| open_channel(cluster, node, slot));
-    (incoming.receive_updates(node, vec![build_add(0, AMOUNT_MSAT, 400, ())])).unwrap();
+    (incoming.receive_updates(node, vec![build_add(0, amount_msat, 400, ())])).unwrap();
     let route = Route {
         slot: 2,
         ticket: 0,
-        amount_msat: AMOUNT_MSAT,
+        amount_msat,
         cltv_expiry: 300,
     };
     (node.submit(1, vec![Operation::RouteHtlc { htlc_id: 0, route }])).unwrap();
@@ -101,7 +112,7 @@ fn offer_forward(cluster: &InProcessCluster, node: &mut Coordinator) -> Scripted
         slot: 1,
         htlc_id: 0,
     });
-    let update = build_add(0, AMOUNT_MSAT, 300, (0, backing));
+    let update = build_add(0, amount_msat, 300, (0, backing));
     let operation = outgoing.build_sign_remote(node, vec![update]).unwrap();
     node.submit(2, vec![operation]).unwrap();
     outgoing
@@ -238,6 +249,65 @@ fn pending_commitment_keeps_the_sign_checks_of_its_format() {
         let expected = (format > 3).then_some(Some(Rule::DustExposure));
         assert_eq!(refused_rule.map(|error| error.get_rule()), expected);
     }
+}
+
+struct ViewWithoutEstimate(Arc<dyn LedgerView>);
+
+impl LedgerView for ViewWithoutEstimate {
+    fn get_height(&self) -> Option<u32> {
+        self.0.get_height()
+    }
+
+    fn get_tip_time_s(&self) -> Option<u64> {
+        self.0.get_tip_time_s()
+    }
+
+    fn get_unspent_output(&self, outpoint: &OutPoint) -> Option<ConfirmedOutput> {
+        self.0.get_unspent_output(outpoint)
+    }
+
+    fn get_spend(&self, outpoint: &OutPoint) -> Option<ConfirmedSpend> {
+        self.0.get_spend(outpoint)
+    }
+
+    fn get_balance_sat(&self, script: &Script) -> u64 {
+        self.0.get_balance_sat(script)
+    }
+}
+
+/// At the fallback of 20 sat/vB, a forward is worth claiming from 11,240 sat on.
+#[test]
+fn small_forwards_are_bounded_without_a_fee_estimate() {
+    for (amount_sat, expected) in [(11_000, Some(Some(Rule::DustExposure))), (12_000, None)] {
+        let limits = Limits {
+            max_dust_exposure_sat: 10_000,
+            ..build_test_limits()
+        };
+        let cluster = InProcessCluster::start(ClusterKeys::generate((3, 5, 2), limits, 1).unwrap());
+        let node = &mut cluster.connect_node();
+        let mut channel = offer_amount(&cluster, node, amount_sat * 1000);
+        for host in cluster.hosts.iter() {
+            let mut host = host.lock();
+            host.ledger = Arc::new(ViewWithoutEstimate(host.ledger.clone()));
+        }
+        let error = channel.send_signatures(node).err();
+        assert_eq!(error.map(|error| error.get_rule()), expected);
+    }
+}
+
+#[test]
+fn signed_commitment_is_signed_again_after_a_fee_rise_and_a_tightened_limit() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let mut channel = offer_forward(&cluster, node);
+    channel.send_signatures(node).unwrap();
+    cluster.ledger.set_behavior(Behavior {
+        mining_sat_per_vb: 20_000,
+        ..Behavior::default()
+    });
+    amend_limits(&cluster, node, |limits| limits.max_dust_exposure_sat = 0);
+    channel.peer.commitments.pop();
+    channel.send_signatures(node).unwrap();
 }
 
 /// A step that format 2 left pending has a proof in its digest.

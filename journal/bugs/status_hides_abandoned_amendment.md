@@ -1,12 +1,11 @@
-# `status` hides devices with an abandoned amendment (open)
+# `status` hid devices with an abandoned amendment
 
-**Found by** a model-run test of the amendments' fixes. The previous release has it too.
+**Found by** a model-run test of the amendments' fixes.
 
-**How it shows.** During an outage, `suspend` reaches two devices and expires. No later amendment takes its version, and a third device stops. `status` says that the cluster can forward,
-but the next forward fails with `rule suspended`.
+**Symptom.** During an outage, `suspend` reached two devices and expired, and a third device stopped. `status` said that the cluster could forward, but forwards failed with `rule suspended`.
 
-**Cause.** `has_conflicting_settings` requires an equal version, and `check_settings_version` covers only a node that is ahead. Nothing marks a voter that is ahead.
+**Cause.** Only a voter with other settings for the current version was marked, not one with a later version.
 
-**Fix.** None was attempted, for lack of time. `status` should mark such voters, not count suspended ones as signers, and name a new amendment as the remedy.
+**Fix.** Both show `SETTINGS`. If new HTLCs depend on such a device, the problem is `conflicting_settings`.
 
-**Test.** `regressions/cases/operator/status_hides_abandoned_amendment.py`, expected to fail.
+**Test.** The case `operator/status_hides_abandoned_amendment`.

@@ -26,8 +26,8 @@ pub(crate) struct Approvals {
     versions: Vec<Arc<Settings>>,
     /// The amendments, from the one that made version 1.
     amendments: Vec<Arc<Approval>>,
-    /// The node keys of expired amendments that fewer than K voters have reported.
-    unconfirmed_node_keys: Vec<PublicIdentity>,
+    /// The node keys of amendments that fewer than K voters have reported, with their versions.
+    unconfirmed_node_keys: Vec<(u32, PublicIdentity)>,
     pub recovery_plan: Option<Arc<RecoveryPlan>>,
     /// The key that an approved freeze lets close channels.
     recovery_key: Option<PublicIdentity>,
@@ -59,7 +59,10 @@ impl Approvals {
             .iter()
             .skip(version as usize)
             .any(|settings| settings.node_key == *key)
-            || self.unconfirmed_node_keys.contains(key)
+            || self
+                .unconfirmed_node_keys
+                .iter()
+                .any(|(_, other)| other == key)
     }
 
     /// Tells whether `key` may request a force close now.
@@ -67,12 +70,21 @@ impl Approvals {
         self.get_latest().has_coordinator(key) || self.recovery_key == Some(*key)
     }
 
+    /// Tells whether any key of an earlier version may no longer request a force close.
+    pub fn has_replaced_coordinator(&self) -> bool {
+        (self.versions.iter())
+            .flat_map(|settings| settings.watchtower_keys.iter().chain([&settings.node_key]))
+            .any(|key| !self.is_coordinator_key(key))
+    }
+
     /// Replaces all amendments with the verified `amendments`, unless one has followed `current`.
     fn replace_amendments(&mut self, current: &Arc<Approval>, amendments: Vec<Arc<Approval>>) {
         if self.amendments.last() != Some(current) {
             return;
         }
-        self.unconfirmed_node_keys.push(self.get_latest().node_key);
+        let latest = self.get_latest();
+        self.unconfirmed_node_keys
+            .push((latest.version, latest.node_key));
         self.versions.truncate(1);
         for approval in &amendments {
             if let Act::Amend(settings) = &approval.proposal.act {
@@ -164,43 +176,52 @@ impl Client {
         Ok(latest.cloned())
     }
 
-    /// Applies the amendments that `voter` sent: one that has expired or is of an earlier roster only
-    /// if K voters have recorded it. Returns whether all are valid.
+    /// Relays the amendments that `voter` sent, and applies those that K voters then have. Any other can
+    /// still expire, and no quorum would vote on a step that names it. Returns whether all are valid.
     pub(crate) async fn apply_amendments(
         &self,
         voter: VoterIndex,
         amendments: &[Arc<Approval>],
     ) -> bool {
-        let mut expired_version = None;
+        let version = self.get_settings().version;
+        let (mut last_version, mut relayed) = (version, Vec::new());
         for approval in amendments {
             let settings = match approval.verify_with_any_roster(self.cluster()) {
-                Ok(Act::Amend(settings)) => settings,
+                Ok(Act::Amend(settings)) if settings.version == last_version + 1 => settings,
                 Ok(_) => continue,
                 Err(refusal) => {
                     self.report_fault(voter, format_args!("invalid amendment: {refusal}"));
                     return false;
                 }
             };
-            if expired_version.is_none()
-                && self.get_time_s() < approval.proposal.expires_at_s
+            last_version = settings.version;
+            if self.get_time_s() < approval.proposal.expires_at_s
                 && approval.has_current_signatures(self.cluster())
             {
-                self.apply_approval(approval);
-            } else if settings.version > self.get_settings().version {
-                expired_version = Some(settings.version);
-                let keys = &mut self.shared.approvals.write().unconfirmed_node_keys;
-                if !keys.contains(&settings.node_key) {
-                    keys.push(settings.node_key);
-                }
+                relayed.push(approval.clone());
+            }
+            let mut approvals = self.shared.approvals.write();
+            let entry = (settings.version, settings.node_key);
+            if settings.version > approvals.get_latest().version
+                && !approvals.unconfirmed_node_keys.contains(&entry)
+            {
+                approvals.unconfirmed_node_keys.push(entry);
             }
         }
-        if let Some(last_version) = expired_version {
-            let version = self.get_settings().version;
-            let reports = self.collect_amendment_reports(version, last_version).await;
-            for approval in list_recorded_amendments(self.cluster(), &reports, version) {
-                self.apply_approval(&approval);
+        if last_version == version {
+            return true;
+        }
+        let reports = (self.collect_amendment_reports(version, last_version, &relayed)).await;
+        let recorded = list_recorded_amendments(self.cluster(), &reports, version);
+        if version + recorded.len() as u32 > self.get_settings().version {
+            // A byzantine reporter may not repeat its report.
+            for voter in self.list_voters().iter() {
+                drop(self.call(voter, Request::AdoptAmendments(reports.clone())));
             }
         }
+        recorded
+            .iter()
+            .for_each(|approval| self.apply_approval(approval));
         true
     }
 
@@ -227,7 +248,9 @@ impl Client {
             let response = self.call(voter, Request::SubmitApproval(amendment)).await;
             if matches!(response, Some(Response::Refused(_))) {
                 let last_version = self.get_settings().version;
-                let reports = self.collect_amendment_reports(version, last_version).await;
+                let reports = self
+                    .collect_amendment_reports(version, last_version, &[])
+                    .await;
                 self.call(voter, Request::AdoptAmendments(reports)).await;
                 return;
             }
@@ -242,7 +265,7 @@ impl Client {
 
     /// Gives the client and `voter` the amendment that a quorum has for their common version.
     pub(crate) async fn resolve_amendment_conflict(&self, voter: VoterIndex) {
-        let reports = self.collect_amendment_reports(0, u32::MAX).await;
+        let reports = self.collect_amendment_reports(0, u32::MAX, &[]).await;
         let current = self.shared.approvals.read().amendments.last().cloned();
         if let Some(current) = current
             && let Some(amendments) =
@@ -254,16 +277,26 @@ impl Client {
     }
 
     /// Collects reports until they prove the amendments after `version` up to `last_version`, or
-    /// until every call has ended.
+    /// until every call has ended. Each voter first gets the `relayed` amendments.
     async fn collect_amendment_reports(
         &self,
         version: u32,
         last_version: u32,
+        relayed: &[Arc<Approval>],
     ) -> Vec<Arc<Attested<Report>>> {
-        let request = Request::GetReport(ReportRequest::for_amendments(version));
-        let mut calls: FuturesUnordered<_> = (self.list_voters().iter())
-            .map(|voter| self.call(voter, request.clone()))
-            .collect();
+        let read_report = async |voter| {
+            for approval in relayed {
+                self.call(voter, Request::SubmitApproval(approval.clone()))
+                    .await?;
+            }
+            self.call(
+                voter,
+                Request::GetReport(ReportRequest::for_amendments(version)),
+            )
+            .await
+        };
+        let mut calls: FuturesUnordered<_> =
+            (self.list_voters().iter()).map(&read_report).collect();
         let mut reports = Vec::new();
         while let Some(response) = calls.next().await {
             if let Some(Response::Report(report)) = response
@@ -287,6 +320,8 @@ impl Client {
         let mut approvals = self.shared.approvals.write();
         match &approval.proposal.act {
             Act::Amend(settings) if settings.version as usize == approvals.versions.len() => {
+                (approvals.unconfirmed_node_keys)
+                    .retain(|entry| *entry != (settings.version, settings.node_key));
                 approvals.versions.push(Arc::new(settings.clone()));
                 approvals.amendments.push(approval.clone());
             }

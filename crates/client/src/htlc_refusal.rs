@@ -97,7 +97,7 @@ define_refusals! {
     InvalidExpiry = "invalid_expiry", Route, "cltv_expiry is too near or too far", "";
     IncomingClosing = "incoming_closing", Route, "the incoming channel is shutting down", "";
     UnknownChannel = "unknown_channel", Route, "the outgoing channel is unknown", "";
-    ChannelNotReady = "channel_not_ready", Route, "the outgoing channel is not ready", "";
+    ChannelNotReady = "channel_not_ready", Route, "one of the two channels is not ready", "";
     PeerOffline = "peer_offline", Route, "the outgoing peer is offline", "";
     TooManyRoutes = "too_many_routes", Route, "the outgoing channel has too many routes", "";
     OfferCancelled = "offer_cancelled", Route,

@@ -86,6 +86,7 @@ fn describe_act(cluster: &Cluster, base: &Settings, act: &Act) -> (&'static str,
             vec![
                 build_field("slot", slot),
                 build_field("amount", format_msat(*amount_msat)),
+                build_field("peer", "any that the node chooses"),
             ],
         ),
         Act::Withdraw(withdrawal) => describe_withdrawal(cluster, withdrawal),

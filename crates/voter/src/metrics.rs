@@ -85,9 +85,17 @@ fn depends_on_own_view(refusal: &Refusal) -> bool {
         Refusal::Policy(violation) if violation.rule == Rule::ClaimFee => {
             violation.limit.ends_with(AT_OWN_ESTIMATE)
         }
+        // After an upgrade, the node asks every voter whether it has stored such a step.
+        Refusal::Policy(violation) if violation.rule == Rule::FeeReserve => {
+            violation.actual.starts_with("UpdateLegacyAllowances")
+        }
         Refusal::Policy(violation) => matches!(
             violation.rule,
-            Rule::FundingConfirmed | Rule::DailyFeeLimit | Rule::ConsoleApproval
+            Rule::FundingConfirmed
+                | Rule::DailyFeeLimit
+                | Rule::ConsoleApproval
+                | Rule::SettingsVersion
+                | Rule::ExpiryMargin
         ),
         other => matches!(other, Refusal::SignCheck { .. }),
     }
@@ -259,6 +267,22 @@ fn get_reason_label(refusal: &Refusal) -> &'static str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn step_that_an_upgrade_or_an_amendment_overtakes_is_no_policy_refusal() {
+        for (rule, actual, expected_count) in [
+            (Rule::FeeReserve, "UpdateLegacyAllowances in a new step", 0),
+            (Rule::SettingsVersion, "600", 0),
+            (Rule::FeeReserve, "a new entry", 1),
+        ] {
+            let metrics = Metrics::new();
+            metrics.count_response(&Response::Refused(rule.build_violation("", actual).into()));
+            let counter = metrics
+                .policy_refusals
+                .get_or_create(&[("rule", rule.name())]);
+            assert_eq!(counter.get(), expected_count, "{actual}");
+        }
+    }
 
     #[test]
     fn claim_fee_refusal_of_an_honest_node_is_no_policy_refusal() {

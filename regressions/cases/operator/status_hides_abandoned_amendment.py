@@ -1,4 +1,4 @@
-"""`status` counts two devices with an expired `suspend` as signers, and reports `can_forward` while forwards fail.
+"""`status` must not count two devices with an expired `suspend` as signers.
 
 No later amendment takes that version, and a third device is down. With --control no voter records the amendment.
 """
@@ -6,8 +6,6 @@ No later amendment takes that version, and a third device is down. With --contro
 import time
 
 from deployment import VOTERS, Peers, run_check, wait_until
-
-EXPECTED_FAILURE = r"got: can_forward yes, .*outcome failed"
 
 LIFETIME_S = 30
 

@@ -49,6 +49,7 @@ impl Client {
         }
         // A replaced process may have decided on a stale state, such as an HTLC that is settled.
         let (record, ()) = try_join(self.read_record(slot), self.confirm_epoch()).await?;
+        self.renew_older_close_request(slot);
         for certificate in record.close_certificates {
             match timeout(STORED_CERTIFICATE_TIMEOUT, self.sign_close(certificate)).await {
                 Ok(Ok(close)) => {
@@ -102,6 +103,21 @@ impl Client {
         let votes = self.collect_close_votes(commitment, None);
         drop(timeout(STORED_CERTIFICATE_TIMEOUT, votes).await);
         Ok(())
+    }
+
+    /// A voter keeps a replaced key's request for the older of two unrevoked commitments in place of
+    /// any for the newer, and watchtowers ignore that one. The votes on this request are discarded.
+    fn renew_older_close_request(&self, slot: Slot) {
+        if self.shared.approvals.read().has_replaced_coordinator()
+            && let Some(state) = self.get_state(slot)
+            && state.get_next_local_number() > state.revoked_count + 1
+            && let Some(older) = state.get_local_commitment(state.revoked_count)
+            && let Ok(request) = self.request_close(&older)
+        {
+            for voter in self.list_voters().iter() {
+                drop(self.call(voter, Request::VoteClose(request.clone())));
+            }
+        }
     }
 
     /// Cancels `needs_ballot` if a voter says so.

@@ -290,3 +290,52 @@ async fn watchtower_reads_a_close_request_that_repeats_that_of_a_replaced_key() 
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn watchtower_reads_a_close_request_after_a_replaced_key_requested_an_older_commitment() {
+    let (mut cluster, _, channel) = start_with_channel(2).await;
+    let slot = channel.slot;
+    (channel.submit(vec![channel.build_hold()], None).await).unwrap();
+    channel.client.certify_close(slot, 0).await.unwrap();
+    let (_, node) = replace_node_key(&mut cluster, &channel.client).await;
+    assert_eq!(
+        channel.verify_close(&node.force_close(slot).await.unwrap()),
+        1
+    );
+    node.shut_down().await;
+    let records = cluster.start_watchtower().await.list_records().await;
+    let record = records
+        .unwrap()
+        .into_iter()
+        .find(|record| record.slot == slot);
+    assert_eq!(
+        (record.unwrap().close_request).map(|request| request.signature.key),
+        Some(cluster.node_key.public_identity())
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_does_not_adopt_an_amendment_that_expires_on_one_voter() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    let act = approve_expired_amendment(&cluster).proposal.act.clone();
+    (1..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    cluster.submit_approval_at(0, &cluster.approve_act_until(act, NOW_S + 60), NOW_S);
+    sleep(Duration::from_secs(60)).await;
+    for voter in 0..7 {
+        let mut host = cluster.lock_host(voter);
+        (host.now_s, host.drops_requests) = (NOW_S + 60, false);
+        drop(host);
+        cluster.connect_node(&channel.client, voter);
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(channel.client.get_settings().version, 0);
+    channel.run_update().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unexpired_amendment_of_one_voter_reaches_the_node_and_all_voters() {
+    let (cluster, _, channel) = start_with_channel(2).await;
+    cluster.submit_approval_at(0, &approve_second_amendment(&cluster), NOW_S);
+    wait_until(|| channel.client.get_settings().version == 1).await;
+    wait_until(|| (0..7).all(|voter| cluster.get_settings_version(voter) == 1)).await;
+}

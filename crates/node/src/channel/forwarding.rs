@@ -11,7 +11,8 @@ use lnquorum_channel::{Htlc, Side};
 use lnquorum_client::{ClientError, HtlcRefusal};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Backing, Channel, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Source, Ticket,
+    Backing, Channel, Evidence, LiveHtlc, Operation, PROBE_PAYMENT_HASH, Route, Slot, Source,
+    Ticket,
 };
 use tokio::time::Instant;
 
@@ -101,6 +102,12 @@ impl ChannelTask {
             .registry
             .find_by_id(&channel_id)
             .ok_or(HtlcRefusal::UnknownChannel)?;
+        if [self.handle.slot, outgoing.slot]
+            .into_iter()
+            .any(|slot| self.lacks_confirmations(slot))
+        {
+            return Err(HtlcRefusal::ChannelNotReady);
+        }
         let fee_msat = htlc.amount_msat - amount_msat;
         if !(self.node.fee_policies).is_fee_sufficient(channel_id, amount_msat, fee_msat) {
             let reason = build_insufficient_fee_reason(htlc.amount_msat);
@@ -123,13 +130,21 @@ impl ChannelTask {
         })
     }
 
+    /// Tells whether the funding of `slot` is confirmed below `confirmation_depth`, as after an amendment.
+    fn lacks_confirmations(&self, slot: Slot) -> bool {
+        let client = &self.node.client;
+        let funding = client.get_state(slot).and_then(|state| {
+            let outpoint = state.channel.as_ref()?.parameters().funding_outpoint;
+            self.node.follower.get_unspent_output(&outpoint)
+        });
+        funding.is_some_and(|output| output.depth < client.get_settings().limits.confirmation_depth)
+    }
+
     /// Bounds this channel's forwards that are not worth claiming at the current feerate, with a new
     /// one of `amount_msat`. A close loses them like dust.
     fn check_unclaimable_forwards(&self, amount_msat: u64) -> Result<(), HtlcRefusal> {
         let limits = &self.node.client.get_settings().limits;
-        let estimate = self.node.follower.get_fee_estimate();
-        let min_claimable_sat =
-            estimate.map_or(0, |feerate| limits.compute_min_claimable_sat(feerate));
+        let min_claimable_sat = limits.compute_min_claimable_sat(self.node.follower.get_feerate());
         let threshold_sat = min_claimable_sat.saturating_mul(CLAIMABLE_THRESHOLD_PERCENT) / 100;
         let is_unclaimable = |amount_msat: &u64| amount_msat / 1000 < threshold_sat;
         let routes = self.routes.values().filter_map(|entry| entry.route);

@@ -216,6 +216,21 @@ impl StatusReport {
         let threshold = usize::from(self.threshold);
         let (count, verdict) = find_shortage(devices.clone(), threshold, can_sign)?;
         let has_ledger = |voter: &VoterRow| voter.is_usable() && !voter.is_ledger_stale;
+        let may_sign = |voter: &VoterRow| {
+            has_ledger(voter)
+                && !voter.has_wrong_clock()
+                && voter.ledger_tip_age_s <= Some(MAX_TIP_AGE_S)
+        };
+        if find_shortage(devices.clone(), threshold, may_sign).is_none() {
+            return Some(Problem {
+                code: "conflicting_settings",
+                reason: format!(
+                    "{count} healthy devices have the settings of most voters, but a new HTLC needs {threshold}"
+                ),
+                remedy: "submit any amendment, which replaces that of the SETTINGS voters",
+                verdicts: [Unknown, Yes, Yes],
+            });
+        }
         // Devices check fees and wallet inputs against their ledger view.
         let claim_verdict = find_shortage(devices, threshold, has_ledger).map_or(Yes, |_| Limited);
         Some(Problem {

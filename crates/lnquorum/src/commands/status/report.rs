@@ -111,7 +111,7 @@ pub struct VoterRow {
     /// How far its clock is ahead of the voters' median.
     pub clock_offset_s: Option<i64>,
     pub settings_version: Option<u32>,
-    /// Whether it has another amendment than most voters for the current settings version.
+    /// Whether it has an amendment that most voters lack, for the current or a later settings version.
     pub has_conflicting_settings: bool,
     pub history: Option<HistoryProgress>,
     pub fault_count: u64,
@@ -290,7 +290,7 @@ impl VoterRow {
             settings_version: status.map(|status| status.settings_version),
             has_conflicting_settings: answer.zip(baseline.settings).is_some_and(
                 |(answer, current)| {
-                    answer.settings.version == current.version && answer.settings != *current
+                    answer.settings.version >= current.version && answer.settings != *current
                 },
             ),
             history: answer.map(|answer| answer.history),

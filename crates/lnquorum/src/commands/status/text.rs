@@ -196,7 +196,7 @@ impl StatusReport {
         let conflicting_voters =
             (self.voters.iter()).filter(|voter| voter.has_conflicting_settings);
         notes.extend(conflicting_voters.map(|VoterRow { name, .. }| {
-            format!("{name} has other SETTINGS with the current version, and is not counted as healthy; if that persists, submit any amendment")
+            format!("{name} has SETTINGS that most voters lack, and is not counted as healthy; if that persists, submit any amendment")
         }));
         if self.host_clock_offset_s.unsigned_abs() > MAX_CLOCK_SKEW_S {
             notes.push(format!(

@@ -158,3 +158,19 @@ async fn lost_statements_are_obtained_after_a_limit_is_tightened() {
     let fixture = Fixture::start().await;
     amend_after_ownership_step(fixture, "limits daily_write_off_limit_sat=5").await;
 }
+
+#[tokio::test]
+async fn channel_below_a_raised_confirmation_depth_gets_no_route() {
+    let fixture = Fixture::start().await;
+    apply_amendment(&fixture, "limits confirmation_depth=30").await;
+    let payment_id = fixture.send_forward(Resolution::Fulfill).await;
+    assert_eq!(
+        fixture.wait_for_outcome(payment_id).await,
+        HtlcChange::Failed
+    );
+    let [_, outgoing] = fixture.wait_until_both_idle(0).await;
+    let watchtower = fixture.connect_watchtower().await;
+    watchtower.read_record(outgoing.slot).await.unwrap();
+    let state = watchtower.get_state(outgoing.slot).unwrap();
+    assert_eq!(state.get_channel().unwrap().next_remote_number, 1);
+}

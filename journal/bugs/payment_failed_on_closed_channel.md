@@ -11,6 +11,6 @@ The hash could then be paid again.
 
 **Cost.** Such a channel stays unusable after a reconnection while the node's bitcoind is down or behind.
 
-**Not covered.** A session that stays connected while the node's bitcoind misses the close.
+**Not covered.** A session that stays connected; see [its fix](claimed_payment_is_sent_again.md).
 
 **Test.** The regression case of this name.

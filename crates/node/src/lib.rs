@@ -16,6 +16,7 @@ mod node;
 mod node_handle;
 mod opening;
 mod payment_history;
+mod payment_records;
 mod payment_split;
 mod payment_store;
 mod payments;

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lnquorum_protocol::{Backing, Route, Slot, Ticket};
+use lnquorum_protocol::{Backing, PaymentRecord, Route, Slot, Ticket};
 use parking_lot::Mutex;
 
 use crate::channel::{Offer, Outcome};
-use crate::payment_store::{PaymentStore, Record};
+use crate::payment_store::{PaymentStore, Record, TABLE};
 
 /// The parts of the node's own payments.
 pub struct PaymentHistory {
@@ -118,6 +118,55 @@ impl PaymentHistory {
         .is_some_and(|part| part.status == PartStatus::Failed)
     }
 
+    /// Returns the preimage of the part of `payment_hash` on `route`, if it is fulfilled.
+    pub(crate) fn find_preimage(&self, payment_hash: [u8; 32], route: &Route) -> Option<[u8; 32]> {
+        let key = (payment_hash, route.slot, route.ticket);
+        self.parts.lock().get(&key)?.to_record().preimage
+    }
+
+    /// Lists the parts of `payment_hash` that are not known to have failed.
+    pub(crate) fn list_records(&self, payment_hash: [u8; 32]) -> Vec<PaymentRecord> {
+        let parts = self.parts.lock();
+        (parts.range((payment_hash, 0, 0)..=(payment_hash, Slot::MAX, Ticket::MAX)))
+            .filter(|(_, part)| part.status != PartStatus::Failed)
+            .map(|(_, part)| part.to_record())
+            .collect()
+    }
+
+    /// Lists all fulfilled parts.
+    pub(crate) fn list_paid_records(&self) -> Vec<PaymentRecord> {
+        let parts = self.parts.lock();
+        (parts.values().map(|part| part.to_record()))
+            .filter(|record| record.preimage.is_some())
+            .collect()
+    }
+
+    /// Stores those of `records` that are fulfilled, so that they outlast the voters' copies.
+    pub(crate) async fn import_paid_records(&self, records: Vec<PaymentRecord>) -> io::Result<()> {
+        let mut writes = Vec::new();
+        for record in records {
+            let Some(preimage) = record.preimage else {
+                continue;
+            };
+            let part = Part {
+                payment_hash: record.payment_hash,
+                route: record.route,
+                is_approved: record.is_approved,
+                status: PartStatus::Fulfilled,
+                preimage,
+            };
+            let previous = self.parts.lock().insert(part.get_key(), part);
+            if previous.is_none_or(|previous| previous.status != PartStatus::Fulfilled) {
+                let (key, value) = Record::Part(part).encode()?;
+                writes.push((TABLE, key, Some(value)));
+            }
+        }
+        match writes.is_empty() {
+            true => Ok(()),
+            false => self.store.commit_writes(writes).await,
+        }
+    }
+
     /// Records `offer` durably. No channel may get it before.
     pub(crate) async fn record_offer(&self, offer: &Offer) -> io::Result<()> {
         let part = Part::from_offer(offer);
@@ -139,7 +188,8 @@ impl PaymentHistory {
             .lock()
             .get(&part.get_key())
             .map(|known| known.status);
-        if known_status.is_some_and(|status| status != PartStatus::Pending) {
+        if known_status.is_some_and(|status| [part.status, PartStatus::Fulfilled].contains(&status))
+        {
             return;
         }
         if let Err(error) = self.store.write_record(Record::Part(part)).await {
@@ -159,20 +209,42 @@ impl PaymentHistory {
         let parts = self.parts.lock();
         (parts.values())
             .filter(|part| part.status == PartStatus::Pending)
-            .map(|part| Offer {
-                route: part.route,
-                backing: match part.is_approved {
-                    true => Backing::Payment,
-                    false => Backing::DailyLimit,
-                },
-                payment_hash: part.payment_hash,
-                payload: None,
-            })
+            .map(|part| build_resumed_offer(part.to_record()))
             .collect()
     }
 }
 
+/// Returns the voters' record of `offer`.
+pub(crate) fn build_record(offer: &Offer, preimage: Option<[u8; 32]>) -> PaymentRecord {
+    PaymentRecord {
+        preimage,
+        ..Part::from_offer(offer).to_record()
+    }
+}
+
+/// Returns the offer of `record`. It has no payload, so no channel offers it anew.
+pub(crate) fn build_resumed_offer(record: PaymentRecord) -> Offer {
+    Offer {
+        route: record.route,
+        backing: match record.is_approved {
+            true => Backing::Payment,
+            false => Backing::DailyLimit,
+        },
+        payment_hash: record.payment_hash,
+        payload: None,
+    }
+}
+
 impl Part {
+    fn to_record(self) -> PaymentRecord {
+        PaymentRecord {
+            payment_hash: self.payment_hash,
+            route: self.route,
+            is_approved: self.is_approved,
+            preimage: (self.status == PartStatus::Fulfilled).then_some(self.preimage),
+        }
+    }
+
     fn from_offer(offer: &Offer) -> Self {
         Self {
             payment_hash: offer.payment_hash,

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lnquorum_client::{ClientError, HtlcRefusal, StepRequest};
+use lnquorum_client::HtlcRefusal;
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::{
-    Act, Approval, Backing, Evidence, Operation, PAYMENT_SLOT, PaymentEntry, Route, Rule, Slot,
-    Ticket, Violation, check_expiry,
+    Act, Approval, Backing, Evidence, MAX_PAYMENT_COUNT, Operation, PAYMENT_SLOT, PaymentEntry,
+    PaymentRecord, Route, Rule, Slot, Ticket, Violation, check_expiry,
 };
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -21,14 +21,16 @@ use tokio::time::timeout;
 use crate::channel::{ChannelHandle, Input, Offer, Outcome};
 use crate::control::{ControlError, PayRequest, PaymentReceipt, decode_approval};
 use crate::node::{Node, check_offer_expiry};
-use crate::payment_history::RepeatedPayment;
+use crate::payment_history::{RepeatedPayment, build_record, build_resumed_offer};
+use crate::payment_records::{
+    RETRY_DELAY, certify_history, certify_outcome, get_records, submit_table_step,
+};
 use crate::payment_split::{compute_part_range, split_amount};
 
 /// Blocks from the tip to the expiry of a part.
 const PAYMENT_EXPIRY_BLOCKS: u32 = 80;
 /// A payment gives up after this many failed parts.
 const MAX_FAILURE_COUNT: usize = 3;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -37,7 +39,7 @@ pub(crate) struct Payments {
     /// The error message for each part with a waiter that the devices or the peer have refused.
     refusals: Mutex<HashMap<(Slot, Ticket), String>>,
     /// Serializes the steps of [`PAYMENT_SLOT`].
-    table_lock: tokio::sync::Mutex<()>,
+    pub table_lock: tokio::sync::Mutex<()>,
     /// Whether the parts from before the start are registered.
     is_resumed: watch::Sender<bool>,
 }
@@ -71,15 +73,6 @@ impl Payments {
     }
 }
 
-impl From<RepeatedPayment> for ControlError {
-    fn from(error: RepeatedPayment) -> Self {
-        match error {
-            RepeatedPayment::InFlight => Self::Pending(error.to_string()),
-            RepeatedPayment::Paid(_) | RepeatedPayment::Unknown => Self::Refused(error.to_string()),
-        }
-    }
-}
-
 /// Pays `request`, and returns once every part has ended. It continues if the future is dropped.
 pub(crate) async fn send_payment(
     node: &Arc<Node>,
@@ -94,15 +87,23 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
     Rule::HtlcLimits.require_at_least("amount_msat", request.amount_msat, 1)?;
     wait_until_resumed(node).await?;
     let approval = decode_approval(&request.approval)?;
-    let _guard = node.payment_history.start_payment(
+    let start = node.payment_history.start_payment(
         request.payment_hash,
         &list_certified_parts(node, &request.payment_hash),
         approval.is_some(),
-    )?;
+    );
+    match start {
+        Err(RepeatedPayment::Paid(preimage)) => return repeat_receipt(node, &request, preimage),
+        Err(RepeatedPayment::InFlight) => {}
+        Ok(_) | Err(RepeatedPayment::Unknown) => check_approved_parts(node, request.payment_hash)?,
+    }
+    let _guard = start.map_err(|error| ControlError::Pending(error.to_string()))?;
     let backing = match approval {
-        Some(approval) => add_payment(node, &request, approval)
-            .await
-            .map(|()| Backing::Payment)?,
+        Some(approval) => {
+            let result = add_payment(node, &request, approval).await;
+            release_unknown_parts(node, request.payment_hash, result).await?;
+            Backing::Payment
+        }
         None => {
             let limit_sat = node.client.get_settings().limits.daily_spending_limit_sat;
             Rule::DailyLimit.require_at_most(
@@ -118,11 +119,16 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
     let mut failed_slots = Vec::new();
     let mut attempt_count = 0;
     let mut has_unreleased_part = false;
+    let mut pending_error = None;
     let mut result = Err(ControlError::Refused(format!(
         "{MAX_FAILURE_COUNT} parts were failed"
     )));
     loop {
-        if unsent_msat > 0 && failed_slots.len() < MAX_FAILURE_COUNT && result.is_err() {
+        if unsent_msat > 0
+            && failed_slots.len() < MAX_FAILURE_COUNT
+            && result.is_err()
+            && pending_error.is_none()
+        {
             match split_payment(node, &request, unsent_msat, &failed_slots) {
                 Ok(shares) => {
                     (unsent_msat, attempt_count) = (0, attempt_count + shares.len());
@@ -139,6 +145,11 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
             }
         }
         match parts.next().await {
+            None if result.is_err()
+                && let Some(error) = pending_error.take() =>
+            {
+                return Err(error);
+            }
             None if has_unreleased_part && result.is_err() => {
                 return Err(ControlError::Refused(
                     "a part failed on a closed channel, and still counts against the approval; a \
@@ -153,8 +164,8 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
                 });
             }
             Some((_, _, Ok(Outcome::Fulfilled(preimage)))) => result = Ok(preimage),
-            // The part may still be paid, so it is not sent again.
-            Some((_, _, Err(error @ ControlError::Pending(_)))) => return Err(error),
+            // The part may still be paid, so no further one is sent. The others are followed to their end.
+            Some((_, _, Err(error @ ControlError::Pending(_)))) => pending_error = Some(error),
             Some((slot, amount_msat, failure)) => {
                 unsent_msat += amount_msat;
                 failed_slots.push(slot);
@@ -168,6 +179,84 @@ async fn run_payment(node: &Node, request: PayRequest) -> Result<PaymentReceipt,
     }
 }
 
+/// Answers `request`, whose hash has a fulfilled part. It is done only if its peer got its amount.
+fn repeat_receipt(
+    node: &Node,
+    request: &PayRequest,
+    preimage: [u8; 32],
+) -> Result<PaymentReceipt, ControlError> {
+    let records = node.payment_history.list_records(request.payment_hash);
+    let is_paid_to_peer = |record: &&PaymentRecord| {
+        record.preimage.is_some()
+            && (node.registry.find_by_slot(record.route.slot))
+                .is_none_or(|channel| channel.setup.peer_id == request.peer_id)
+    };
+    let paid_msat = (records.iter().filter(is_paid_to_peer))
+        .map(|record| record.route.amount_msat)
+        .fold(0, u64::saturating_add);
+    let message = format!(
+        "{}; the peer is known to have got {paid_msat} msat, and amount_msat is {}",
+        RepeatedPayment::Paid(preimage),
+        request.amount_msat
+    );
+    if paid_msat == request.amount_msat {
+        Ok(PaymentReceipt {
+            preimage,
+            attempt_count: 0,
+        })
+    } else if records.iter().any(|record| record.preimage.is_none()) {
+        Err(ControlError::Pending(message))
+    } else {
+        Err(ControlError::Refused(message))
+    }
+}
+
+/// Requires that each approved part of `payment_hash` which the voters record has failed. A channel
+/// keeps the evidence of such a failure, so no approval overrides its absence.
+fn check_approved_parts(node: &Node, payment_hash: [u8; 32]) -> Result<(), ControlError> {
+    let Some(state) = node.client.get_state(PAYMENT_SLOT) else {
+        return Ok(());
+    };
+    let entries = state.payments.find_entry(&payment_hash).into_iter();
+    let mut routes = (state.payments.records.list_records(payment_hash))
+        .filter_map(|record| record.is_approved.then_some(record.route))
+        .chain(entries.flat_map(|entry| entry.parts.iter().copied()));
+    if routes.all(|route| node.payment_history.is_part_failed(payment_hash, &route)) {
+        return Ok(());
+    }
+    Err(ControlError::Pending(
+        "the payment may be paid: an approved part has neither a recorded preimage nor a certified \
+         failure; ask the recipient, and pay a new hash if it got nothing"
+            .into(),
+    ))
+}
+
+/// Overrides the unapproved parts of `payment_hash` with an unknown outcome, if `approval_result` is
+/// `Ok` and no voter's ledger shows their claim. With such a part, every error is pending.
+async fn release_unknown_parts(
+    node: &Node,
+    payment_hash: [u8; 32],
+    approval_result: Result<(), ControlError>,
+) -> Result<(), ControlError> {
+    let operations: Vec<_> = (get_records(node).list_records(payment_hash))
+        .filter(|record| !(node.payment_history).is_part_failed(payment_hash, &record.route))
+        .map(
+            |PaymentRecord { route, .. }| Operation::ReleasePaymentRecord {
+                payment_hash,
+                route,
+            },
+        )
+        .collect();
+    if operations.is_empty() {
+        return approval_result;
+    }
+    let build_error =
+        |cause: String| ControlError::Pending(format!("an earlier attempt may be paid: {cause}"));
+    approval_result.map_err(|error| build_error(error.to_string()))?;
+    let _guard = node.payments.table_lock.lock().await;
+    (submit_table_step(node, operations).await).map_err(|error| build_error(error.to_string()))
+}
+
 /// Waits until a starting node knows every part that is in flight.
 async fn wait_until_resumed(node: &Node) -> Result<(), ControlError> {
     let mut is_resumed = node.payments.is_resumed.subscribe();
@@ -176,11 +265,12 @@ async fn wait_until_resumed(node: &Node) -> Result<(), ControlError> {
         is_resumed.wait_for(|is_resumed| *is_resumed),
     )
     .await;
-    (result.map(drop))
-        .map_err(|_| ControlError::Unavailable("the node is resuming earlier payments".into()))
+    (result.map(drop)).map_err(|_| {
+        ControlError::Pending("the node is resuming earlier payments; repeat the command".into())
+    })
 }
 
-/// Lists the parts of `payment_hash` that the approved payments and the last day's charges have.
+/// Lists the parts of `payment_hash` that the approved payments, the records and the charges have.
 /// They stand in for a history that was lost, or is on another host.
 fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Ticket)> {
     let state = node.client.get_state(PAYMENT_SLOT);
@@ -190,11 +280,16 @@ fn list_certified_parts(node: &Node, payment_hash: &[u8; 32]) -> Vec<(Slot, Tick
         .collect();
     let table = node.client.get_allowance_table();
     parts.extend((table.charges.list_payment_parts(*payment_hash)).map(|(part, _)| part));
+    let records = get_records(node);
+    parts.extend(
+        (records.list_records(*payment_hash))
+            .map(|record| (record.route.slot, record.route.ticket)),
+    );
     parts
 }
 
 /// Follows the parts from before the start to their end: those in the history, in a channel, or
-/// in an approved payment.
+/// in an approved payment or a record.
 pub(crate) async fn resume_payments(node: Arc<Node>) {
     let mut resumed_parts = BTreeSet::new();
     let mut resume_part = |offer: Offer| {
@@ -235,6 +330,20 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
         }
     };
     drop(guard);
+    let records = Vec::from_iter(state.iter().flat_map(|state| state.payments.records.iter()));
+    if let Err(error) = node
+        .payment_history
+        .import_paid_records(records.clone())
+        .await
+    {
+        tracing::error!("cannot store the payments that the voters record: {error}");
+    }
+    let unresolved = records
+        .into_iter()
+        .filter(|record| record.preimage.is_none());
+    unresolved
+        .map(build_resumed_offer)
+        .for_each(&mut resume_part);
     for entry in state.iter().flat_map(|state| &state.payments.entries) {
         for &route in &entry.parts {
             resume_part(Offer {
@@ -247,10 +356,11 @@ pub(crate) async fn resume_payments(node: Arc<Node>) {
     }
     node.payments.is_resumed.send_replace(true);
     node.unrebuilt_slot_count.fetch_sub(1, Ordering::SeqCst);
+    certify_history(&node).await;
 }
 
-/// Records `approval` unless an earlier attempt has, and drops the expired payments that have ended.
-/// It replaces another approval of the hash only if all parts of that one are known to have failed.
+/// Records `approval` unless an earlier attempt has, and drops the payments that have ended.
+/// It can replace another approval of the hash, so call [`check_approved_parts`] first.
 async fn add_payment(
     node: &Node,
     request: &PayRequest,
@@ -275,38 +385,57 @@ async fn add_payment(
     node.client.reserve_payment_slot().await?;
     let state = node.client.resume_slot(PAYMENT_SLOT).await?.state;
     if let Some(entry) = state.payments.find_entry(&request.payment_hash) {
-        let is_failed = |route| (node.payment_history).is_part_failed(request.payment_hash, route);
-        if !entry.parts.iter().all(is_failed) {
-            return Err(ControlError::Refused(
-                "the payment may be paid: the devices record a part of it whose outcome is not on \
-                 this node's disk"
-                    .into(),
-            ));
-        }
         if !entry.is_superseded_by(&payment, approval.proposal.expires_at_s) {
             return check_remaining_amount(entry, request.amount_msat);
         }
         let operations = vec![Operation::ReplacePayment(Box::new(approval))];
         return Ok(submit_table_step(node, operations).await?);
     }
-    let is_pending = |route: &Route| {
-        node.payments
-            .waiters
-            .lock()
-            .contains_key(&(route.slot, route.ticket))
-    };
-    let ended = state
-        .payments
-        .entries
-        .iter()
-        .filter(|entry| entry.expires_at_s <= now_s && !entry.parts.iter().any(is_pending));
-    let mut operations: Vec<_> = ended
-        .map(|entry| Operation::RemovePayment {
-            payment_hash: entry.payment.payment_hash,
-        })
-        .collect();
+    let (history, table) = (&node.payment_history, &state.payments);
+    let ended = select_ended_entries(
+        &table.entries,
+        now_s,
+        |route| (node.payments.waiters.lock()).contains_key(&(route.slot, route.ticket)),
+        |payment_hash, route| history.find_preimage(payment_hash, route).is_some(),
+    );
+    let (mut operations, mut records) = (Vec::new(), Vec::new());
+    for entry in ended {
+        let payment_hash = entry.payment.payment_hash;
+        operations.push(Operation::RemovePayment { payment_hash });
+        // Format 4 and the gateway write no records.
+        let mut parts = history.list_records(payment_hash);
+        parts.retain(|part| {
+            entry.parts.contains(&part.route)
+                && table
+                    .records
+                    .find_record(payment_hash, part.route)
+                    .is_none()
+        });
+        records.append(&mut parts);
+    }
+    operations.extend((!records.is_empty()).then_some(Operation::AddPaymentRecords(records)));
     operations.push(Operation::AddPayment(Box::new(approval)));
     Ok(submit_table_step(node, operations).await?)
+}
+
+/// Selects the expired entries without a pending part. If a full table has none, it selects the paid
+/// one that expires first, because a removal voids the unused approvals that expire no later.
+fn select_ended_entries(
+    entries: &[PaymentEntry],
+    now_s: u64,
+    is_pending: impl Fn(&Route) -> bool,
+    is_paid: impl Fn([u8; 32], &Route) -> bool,
+) -> Vec<&PaymentEntry> {
+    let (mut ended, unexpired): (Vec<_>, Vec<_>) = (entries.iter())
+        .filter(|entry| !entry.parts.iter().any(&is_pending))
+        .partition(|entry| entry.expires_at_s <= now_s);
+    if entries.len() - ended.len() >= MAX_PAYMENT_COUNT {
+        let paid = unexpired.into_iter().filter(|entry| {
+            (entry.parts.iter()).any(|route| is_paid(entry.payment.payment_hash, route))
+        });
+        ended.extend(paid.min_by_key(|entry| entry.expires_at_s));
+    }
+    ended
 }
 
 /// Requires that `entry`, whose parts have all failed, can back another `amount_msat`.
@@ -387,38 +516,35 @@ async fn send_part(
             "cannot store the payment: {error}"
         )));
     }
-    if backing == Backing::Payment {
-        let _guard = node.payments.table_lock.lock().await;
-        let result = submit_table_step(
-            node,
-            vec![Operation::RoutePayment {
-                payment_hash,
-                route,
-            }],
-        )
-        .await;
-        if let Err(error) = result {
-            let outcome = Outcome::Released(Evidence::Certified);
-            node.payment_history.record_outcome(&offer, outcome).await;
-            channel.drop_ticket(route.ticket);
-            return Err(error.into());
-        }
+    let mut operations = vec![Operation::AddPaymentRecords(vec![build_record(
+        &offer, None,
+    )])];
+    operations.extend(
+        (backing == Backing::Payment).then_some(Operation::RoutePayment {
+            payment_hash,
+            route,
+        }),
+    );
+    let guard = node.payments.table_lock.lock().await;
+    let result = submit_table_step(node, operations).await;
+    drop(guard);
+    if let Err(error) = result {
+        // The step can still be certified, but no process offers a part without its payload.
+        let outcome = Outcome::Released(Evidence::Certified);
+        node.payment_history.record_outcome(&offer, outcome).await;
+        channel.drop_ticket(route.ticket);
+        return Err(error.into());
     }
     finish_part(node, channel, offer).await
 }
 
-/// Hands `offer` to its channel, waits for the outcome, and unroutes an approved part that failed.
+/// Hands `offer` to its channel, waits for the outcome, and certifies that.
 async fn finish_part(
     node: &Node,
     channel: &ChannelHandle,
     offer: Offer,
 ) -> Result<Outcome, ControlError> {
-    let Offer {
-        route,
-        backing,
-        payment_hash,
-        ..
-    } = offer;
+    let route = offer.route;
     let (sender, receiver) = oneshot::channel();
     node.payments
         .waiters
@@ -428,21 +554,13 @@ async fn finish_part(
     let outcome = receiver
         .await
         .map_err(|_| ControlError::Pending("the node is stopping".into()))?;
-    node.payment_history.record_outcome(&offer, outcome).await;
-    let mut is_routed = backing == Backing::Payment;
-    while is_routed && matches!(outcome, Outcome::Released(Evidence::Certified)) {
-        let _guard = node.payments.table_lock.lock().await;
-        let operations = vec![Operation::UnroutePayment {
-            payment_hash,
-            route,
-        }];
-        is_routed = submit_table_step(node, operations)
-            .await
-            .is_err_and(|error| error.is_retryable());
-        if is_routed {
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
+    if matches!(outcome, Outcome::Fulfilled(_)) {
+        node.payment_history.record_outcome(&offer, outcome).await;
     }
+    // The voters' records may have an outcome that the channel has forgotten.
+    let mut is_resumed = node.payments.is_resumed.subscribe();
+    drop(is_resumed.wait_for(|is_resumed| *is_resumed).await);
+    let outcome = certify_outcome(node, &offer, outcome).await;
     channel.drop_ticket(route.ticket);
     match (
         node.payments
@@ -452,18 +570,48 @@ async fn finish_part(
         outcome,
     ) {
         (Some(message), Outcome::Released(_)) => Err(ControlError::Refused(message)),
+        (_, Outcome::Forgotten) => Err(ControlError::Pending(
+            "the payment may be paid: a part has neither a preimage nor a certified failure".into(),
+        )),
         _ => Ok(outcome),
     }
 }
 
-async fn submit_table_step(node: &Node, operations: Vec<Operation>) -> Result<(), ClientError> {
-    node.client
-        .submit(StepRequest {
-            slot: PAYMENT_SLOT,
-            operations,
-            note: Vec::new(),
-            peer_nonce: None,
-        })
-        .await
-        .map(drop)
+#[cfg(test)]
+mod tests {
+    use lnquorum_protocol::Payment;
+
+    use super::*;
+
+    #[test]
+    fn full_table_drops_the_paid_approval_that_expires_first() {
+        let build_entry = |ticket: u64| PaymentEntry {
+            payment: Payment {
+                payment_hash: [0; 32],
+                amount_msat: 1,
+                fee_limit_msat: 0,
+            },
+            expires_at_s: 100 + ticket,
+            parts: vec![Route {
+                slot: 1,
+                ticket,
+                amount_msat: 1,
+                cltv_expiry: 1,
+            }],
+        };
+        let entries = Vec::from_iter((0..MAX_PAYMENT_COUNT as u64).map(build_entry));
+        // Ticket 0 is pending, and ticket 1 has failed.
+        let select_entries = |entry_count: usize, now_s| {
+            let is_paid = |_, route: &Route| route.ticket > 1;
+            select_ended_entries(
+                &entries[..entry_count],
+                now_s,
+                |route| route.ticket == 0,
+                is_paid,
+            )
+        };
+        assert!(select_entries(MAX_PAYMENT_COUNT - 1, 0).is_empty());
+        assert_eq!(select_entries(MAX_PAYMENT_COUNT, 0), [&entries[2]]);
+        assert_eq!(select_entries(MAX_PAYMENT_COUNT, 101), [&entries[1]]);
+    }
 }

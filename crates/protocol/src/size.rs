@@ -65,11 +65,16 @@ impl Step {
 impl Transition {
     /// Checks [`MAX_STATE_BYTES`].
     pub fn check_size(&self) -> Result<(), Refusal> {
-        let size_bytes = match self.state.abridge_table() {
-            Some(abridged) => count_encoded_bytes(&abridged.state) + abridged.entry_bytes,
-            None => count_encoded_bytes(&self.state),
+        let split = self.state.split_payment_records();
+        let (state, record_bytes) = match &split {
+            Some((state, records)) => (state, records.count_entry_bytes()),
+            None => (&*self.state, 0),
         };
-        check_byte_count("state", size_bytes, MAX_STATE_BYTES)
+        let size_bytes = match state.abridge_table() {
+            Some(abridged) => count_encoded_bytes(&abridged.state) + abridged.entry_bytes,
+            None => count_encoded_bytes(state),
+        };
+        check_byte_count("state", size_bytes + record_bytes, MAX_STATE_BYTES)
     }
 }
 

@@ -245,6 +245,15 @@ pub enum Operation {
     /// [`Self::AddPayment`] for a hash that has an entry, which it drops with its parts. The approval
     /// must [supersede](crate::PaymentEntry::is_superseded_by) that entry's.
     ReplacePayment(Box<Approval>),
+    /// Adds or replaces the records of payments' parts, on [`crate::PAYMENT_SLOT`].
+    AddPaymentRecords(Vec<crate::PaymentRecord>),
+    /// Removes the record of a failed part, if it has one. The ledger must show no claim of the part.
+    ReleasePaymentRecord {
+        /// The payment.
+        payment_hash: [u8; 32],
+        /// The part.
+        route: Route,
+    },
 }
 
 /// Where a voter finds the end of an HTLC on another channel.

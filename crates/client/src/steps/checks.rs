@@ -56,7 +56,10 @@ impl StepDriver {
     pub(super) async fn check_pending_step(&self, step: &Step) -> Result<bool> {
         // A step of format 3 has no attached checks, and a rotation invalidates them.
         let lacks_checks = (step.operations.iter()).any(|operation| {
-            matches!(operation, Operation::UnroutePayment { .. }) || operation.requires_checks()
+            matches!(
+                operation,
+                Operation::UnroutePayment { .. } | Operation::ReleasePaymentRecord { .. }
+            ) || operation.requires_checks()
         }) && !step.has_valid_checks(self.client.cluster());
         if lacks_checks || self.client.has_expired_route(step) {
             return Ok(false);

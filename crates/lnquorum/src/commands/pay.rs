@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use lnquorum_node::control::{PayRequest, PaymentReceipt, Request};
+use lnquorum_node::control::{ControlError, PayRequest, PaymentReceipt, Request};
 
 use super::node_control::{NodeDirectory, parse_hex};
 
@@ -39,12 +39,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         },
     };
     super::block_on(async {
-        let receipt: PaymentReceipt = args
-            .node
-            .connect()
-            .await?
-            .call(Request::Pay(request))
-            .await?;
+        // An earlier run may have sent the payment, and only a node can tell.
+        let client = args.node.connect().await.map_err(|error| match error.downcast_ref() {
+            Some(ControlError::Unavailable(cause)) => ControlError::Pending(format!(
+                "this run sent nothing, but an earlier one may have; repeat the command, which pays nothing twice: {cause}"
+            ))
+            .into(),
+            _ => error,
+        })?;
+        let receipt: PaymentReceipt = client.call(Request::Pay(request)).await?;
         println!("{}", serde_json::to_string_pretty(&receipt)?);
         Ok(())
     })

@@ -90,15 +90,13 @@ impl ChannelHandle {
     /// Returns `None` if `state` has no channel. `now` is the time since the Unix epoch.
     pub fn new(state: Arc<SlotState>, now: Duration) -> Option<Self> {
         let channel = state.channel.as_ref()?;
-        // Pending steps of other slots may name tickets from before a restart. Starting at the
-        // time in microseconds avoids them without waiting for those slots.
-        let now_us = now.as_micros() as u64;
         let after_used = channel
             .tickets
             .used
             .iter()
             .map(|ticket| ticket.saturating_add(1));
-        let next_ticket = after_used.fold(now_us.max(channel.tickets.floor), u64::max);
+        let next_ticket =
+            compute_first_ticket(after_used.fold(channel.tickets.floor, u64::max), now);
         Some(Self {
             slot: state.slot,
             id: ChannelId::from_funding_outpoint(&channel.parameters().funding_outpoint),
@@ -429,9 +427,36 @@ impl Shared {
     }
 }
 
+/// Returns a ticket from `min_ticket` on for a process that starts at the Unix time `now`. Pending
+/// steps and another host's history may name unused tickets of earlier processes. The time in
+/// microseconds avoids those, also if it is below `min_ticket` because another clock was ahead.
+fn compute_first_ticket(min_ticket: Ticket, now: Duration) -> Ticket {
+    match now.as_micros() as u64 {
+        now_us if now_us > min_ticket => now_us,
+        now_us => min_ticket.saturating_add(now_us % (1 << 40)),
+    }
+}
+
 pub(super) fn get_channel(state: &SlotState) -> &Channel {
     state
         .channel
         .as_ref()
         .expect("a channel's task starts after Open, and no step removes the channel")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_with_an_earlier_clock_reuses_no_ticket() {
+        let first_start = Duration::from_secs(1_800_000_000);
+        // The first process used one ticket, and allocated further ones that no state has.
+        let min_ticket = compute_first_ticket(0, first_start) + 1;
+        let [second, third] = [60, 50].map(|offset_s| {
+            compute_first_ticket(min_ticket, first_start - Duration::from_secs(offset_s))
+        });
+        let allocated_count = MAX_ROUTED_TICKET_COUNT as u64;
+        assert!(second > min_ticket + allocated_count && third > second + allocated_count);
+    }
 }

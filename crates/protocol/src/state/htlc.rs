@@ -86,7 +86,7 @@ pub enum HtlcRouting {
 }
 
 /// The one offered HTLC that an incoming HTLC, or a part of an approved payment, may pay for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Route {
     /// The outgoing channel.
     pub slot: Slot,

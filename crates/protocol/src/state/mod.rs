@@ -8,6 +8,7 @@ mod charge_list;
 mod encoding;
 mod htlc;
 mod merkle_set;
+mod payment_record;
 mod share_assignment;
 mod table_backing;
 
@@ -24,6 +25,7 @@ pub use charge::*;
 pub use charge_list::ChargeList;
 pub use htlc::*;
 pub use merkle_set::*;
+pub use payment_record::*;
 pub use share_assignment::*;
 pub use table_backing::*;
 
@@ -34,6 +36,9 @@ pub type Slot = u32;
 
 /// The slot that records approved payments and, by default, the allowances. It is reserved like any other, and never opened.
 pub const PAYMENT_SLOT: Slot = 0;
+
+/// The most approved payments in [`PAYMENT_SLOT`].
+pub const MAX_PAYMENT_COUNT: usize = 1024;
 
 /// Everything that is known about one slot after a step.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -73,7 +78,12 @@ pub struct PaymentTable {
     pub entries: Vec<PaymentEntry>,
     /// The allowance table, from the slot's first `UpdateAllowances` on.
     pub allowances: Option<Arc<AllowanceTable>>,
+    /// The parts that are paid or may be, with or without an approval.
+    pub records: PaymentRecords,
 }
+
+/// Precedes the payment records, if there are any. The rest of the encoding follows them.
+const PAYMENT_RECORDS_TAG: u32 = u32::from_le_bytes(*b"paid");
 
 /// Takes the place of the number of entries if a version and the allowance table precede them. A
 /// state without that table so keeps the encoding that its certificate signs.
@@ -85,6 +95,9 @@ const BACKED_TABLE_VERSION: u8 = 3;
 impl BorshSerialize for PaymentTable {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         self.expiry_floor_s.serialize(writer)?;
+        if self.records.count_records() > 0 {
+            (PAYMENT_RECORDS_TAG, &self.records).serialize(writer)?;
+        }
         match &self.allowances {
             Some(table) if table.is_legacy => legacy::allowance_table::write_table(table, writer)?,
             Some(table) if let Some(backing) = &table.backing => {
@@ -102,6 +115,10 @@ impl BorshSerialize for PaymentTable {
 impl BorshDeserialize for PaymentTable {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (expiry_floor_s, mut length) = <(u64, u32)>::deserialize_reader(reader)?;
+        let mut records = PaymentRecords::default();
+        if length == PAYMENT_RECORDS_TAG {
+            (records, length) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         let table = match length {
             legacy::allowance_table::TABLE_MARKER => {
                 Some(legacy::allowance_table::read_table(reader)?)
@@ -130,6 +147,7 @@ impl BorshDeserialize for PaymentTable {
             expiry_floor_s,
             entries: entries.collect::<io::Result<_>>()?,
             allowances: table.map(Arc::new),
+            records,
         })
     }
 }
@@ -164,10 +182,21 @@ impl Payment {
 impl SlotState {
     /// Returns the digest that a step's header names.
     pub fn compute_digest(&self) -> Digest {
+        if let Some((state, records)) = self.split_payment_records() {
+            let digests = [state.compute_digest(), records.get_digest()];
+            return hash_tagged("lnquorum/slot-state-with-payment-records/v1", &digests);
+        }
         match self.abridge_table() {
             Some(abridged) => hash_tagged("lnquorum/slot-state/v2", &abridged),
             None => hash_tagged("lnquorum/slot-state/v1", self),
         }
+    }
+
+    /// Returns the state without its payment records, and those, if it has any.
+    pub(crate) fn split_payment_records(&self) -> Option<(Self, MerkleSet<SequencedRecord>)> {
+        let mut state = (self.payments.records.count_records() > 0).then(|| self.clone())?;
+        let records = state.payments.records.0.take()?;
+        Some((state, records))
     }
 
     /// Returns our point `number` with its sharing, if the state still or already has it.

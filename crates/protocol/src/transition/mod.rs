@@ -237,6 +237,11 @@ impl Draft<'_> {
                 payment_hash,
                 route,
             } => self.unroute_payment(payment_hash, *route)?,
+            Operation::AddPaymentRecords(records) => self.add_payment_records(records)?,
+            Operation::ReleasePaymentRecord {
+                payment_hash,
+                route,
+            } => self.release_payment_record(*payment_hash, *route)?,
             Operation::RemovePayment { payment_hash } => self.remove_payment(payment_hash)?,
             Operation::UpdateLegacyAllowances(update) => self.update_legacy_allowances(update)?,
             Operation::UpdateAllowances(update) => self.update_allowances(update)?,

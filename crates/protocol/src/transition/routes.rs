@@ -5,17 +5,16 @@
 //! when it can never be paid. So conflicting decisions always compete for one sequence number, and
 //! any certified state of the other slot, however old, is sound evidence.
 
-use lnquorum_channel::Side;
+use lnquorum_channel::{Side, compute_payment_hash};
 
 use super::fees::check_fee_exposure;
 use super::updates::{check_dust_exposure, take_ticket};
 use super::{Draft, LinkCheck, RuleSet, get_channel, refuse_order};
 use crate::{
-    Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, PAYMENT_SLOT, Payment, PaymentEntry,
-    PaymentTable, Refusal, Route, Rule, Ticket, Violation,
+    Act, Approval, Channel, Evidence, HtlcRouting, LiveHtlc, MAX_PAYMENT_COUNT, PAYMENT_SLOT,
+    Payment, PaymentEntry, PaymentRecord, PaymentTable, Refusal, Route, Rule, Ticket, Violation,
 };
 
-const MAX_PAYMENT_COUNT: usize = 1024;
 const MAX_PART_COUNT: usize = 64;
 
 impl Draft<'_> {
@@ -189,6 +188,36 @@ impl Draft<'_> {
         self.effects.link_checks.push(LinkCheck::PaymentRelease {
             route,
             payment_hash: *payment_hash,
+        });
+        Ok(())
+    }
+
+    pub(super) fn add_payment_records(&mut self, added: &[PaymentRecord]) -> Result<(), Violation> {
+        Rule::PaymentApproval.require_equal("slot", self.state.slot, PAYMENT_SLOT)?;
+        let records = &mut self.state.payments.records;
+        for record in added {
+            Rule::HtlcPreimage.require(
+                (record.preimage)
+                    .is_none_or(|preimage| compute_payment_hash(&preimage) == record.payment_hash),
+                "the preimage of the record's payment_hash",
+                "another value",
+            )?;
+            records.insert_record(self.state.sequence, *record);
+        }
+        records.remove_excess_records();
+        Ok(())
+    }
+
+    pub(super) fn release_payment_record(
+        &mut self,
+        payment_hash: [u8; 32],
+        route: Route,
+    ) -> Result<(), Violation> {
+        Rule::PaymentApproval.require_equal("slot", self.state.slot, PAYMENT_SLOT)?;
+        (self.state.payments.records).remove_record(payment_hash, route);
+        self.effects.link_checks.push(LinkCheck::UnclaimedPayment {
+            slot: route.slot,
+            payment_hash,
         });
         Ok(())
     }

@@ -36,6 +36,16 @@ impl TestPayment {
         save_approval(fixture, Act::Pay(payment));
     }
 
+    /// Requires that a repetition returns the preimage, and sends no part.
+    async fn assert_paid(&self, fixture: &Fixture, extra_arguments: &str) {
+        let result = self.send(fixture, Resolution::Fulfill, extra_arguments);
+        let receipt = result.await.unwrap();
+        assert_eq!(
+            (receipt.preimage, receipt.attempt_count),
+            (self.preimage, 0)
+        );
+    }
+
     pub async fn send(
         &self,
         fixture: &Fixture,
@@ -103,12 +113,7 @@ async fn one_approval_covers_retries_and_parts_and_pays_once() {
         (receipt.preimage, receipt.attempt_count),
         (payment.preimage, 2)
     );
-    assert_refusal(
-        payment
-            .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
-            .await,
-        "paid or in flight",
-    );
+    payment.assert_paid(&fixture, APPROVAL_ARGUMENTS).await;
     let balance_msat = fixture
         .wait_until_idle(fixture.outgoing, 0)
         .await
@@ -249,31 +254,26 @@ async fn hash_is_paid_once_under_the_daily_limit() {
     };
     fixture.send_action(fixture.outgoing, action).await;
     fixture.wait_until_idle(fixture.outgoing, 0).await;
-    let preimage = hex::encode(payment.preimage);
-    wait_until("the recorded preimage", async || {
-        let message = payment
-            .send(&fixture, Resolution::Fulfill, "")
-            .await
-            .unwrap_err();
-        message.contains(&preimage).then_some(())
+    let receipt = wait_until("the recorded preimage", async || {
+        payment.send(&fixture, Resolution::Fulfill, "").await.ok()
     })
     .await;
+    assert_eq!(
+        (receipt.preimage, receipt.attempt_count),
+        (payment.preimage, 0)
+    );
     fixture.cluster.kill(Process::Node);
     fixture.start_node().await;
     fixture.wait_until_idle(fixture.outgoing, 0).await;
-    assert_repeat_refused(&fixture, &preimage).await;
+    payment.assert_paid(&fixture, "").await;
     payment.approve(&fixture);
-    assert_refusal(
-        payment
-            .send(&fixture, Resolution::Fulfill, APPROVAL_ARGUMENTS)
-            .await,
-        &preimage,
-    );
+    payment.assert_paid(&fixture, APPROVAL_ARGUMENTS).await;
 
     fixture.cluster.wipe(Process::Node).unwrap();
     fixture.start_node().await;
     fixture.wait_until_idle(fixture.outgoing, 0).await;
-    assert_repeat_refused(&fixture, "not on this node's disk").await;
+    payment.assert_paid(&fixture, "").await;
+    payment.assert_paid(&fixture, APPROVAL_ARGUMENTS).await;
     let summary = fixture.wait_until_idle(fixture.outgoing, 0).await;
     assert_eq!(summary.local_balance_msat, (PUSH_SAT - 10_000) * 1000);
 }

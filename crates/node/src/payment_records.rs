@@ -1,0 +1,110 @@
+//! Keeps the voters' records of the node's own payments, which replace a history that is lost, old
+//! or on another host.
+
+use std::time::Duration;
+
+use lnquorum_client::{ClientError, StepRequest};
+use lnquorum_protocol::{
+    Evidence, MAX_PAYMENT_RECORD_COUNT, Operation, PAYMENT_SLOT, PaymentRecord, PaymentRecords,
+};
+
+use crate::channel::{Offer, Outcome};
+use crate::node::Node;
+use crate::payment_history::build_record;
+
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Keeps a step below `MAX_STEP_BYTES`.
+const MAX_STEP_RECORD_COUNT: usize = 2048;
+
+pub(crate) fn get_records(node: &Node) -> PaymentRecords {
+    let state = node.client.get_state(PAYMENT_SLOT);
+    (state.map(|state| state.payments.records.clone())).unwrap_or_default()
+}
+
+/// Certifies how `offer` ended; the history must already have a fulfillment. A failure is stored only
+/// once it is certified, and is [`Outcome::Forgotten`] if the voters refuse it: their ledgers can show
+/// a claim that the node's has missed.
+pub(crate) async fn certify_outcome(node: &Node, offer: &Offer, reported: Outcome) -> Outcome {
+    let (history, payment_hash, route) = (&node.payment_history, offer.payment_hash, offer.route);
+    let certified = get_records(node).find_record(payment_hash, route);
+    if let Some(preimage) = history.find_preimage(payment_hash, &route) {
+        let record = build_record(offer, Some(preimage));
+        if certified != Some(record) {
+            certify_records(node, &[record]).await;
+        }
+        return Outcome::Fulfilled(preimage);
+    }
+    let state = node.client.get_state(PAYMENT_SLOT);
+    let mut entries = (state.iter()).filter_map(|state| state.payments.find_entry(&payment_hash));
+    let needs_unroute = matches!(reported, Outcome::Released(Evidence::Certified))
+        && entries.any(|entry| entry.parts.contains(&route));
+    let is_failed = history.is_part_failed(payment_hash, &route);
+    let mut outcome = match reported {
+        Outcome::Forgotten if is_failed => Outcome::Released(Evidence::Certified),
+        _ => reported,
+    };
+    if matches!(outcome, Outcome::Released(_))
+        && (!is_failed || needs_unroute || certified.is_some())
+    {
+        let mut operations = vec![Operation::ReleasePaymentRecord {
+            payment_hash,
+            route,
+        }];
+        operations.extend(needs_unroute.then_some(Operation::UnroutePayment {
+            payment_hash,
+            route,
+        }));
+        if let Err(error) = submit_with_retries(node, operations).await {
+            tracing::warn!(route.slot, %error, "the voters refuse the failure of a payment's part");
+            outcome = Outcome::Forgotten;
+        }
+    }
+    history.record_outcome(offer, outcome).await;
+    outcome
+}
+
+/// Certifies the paid parts that only the history has, such as those of format 4, while there is room.
+pub(crate) async fn certify_history(node: &Node) {
+    let records = get_records(node);
+    let mut missing = node.payment_history.list_paid_records();
+    missing.retain(|paid| records.find_record(paid.payment_hash, paid.route).is_none());
+    missing.sort_by_key(|paid| paid.route.cltv_expiry);
+    let free_count = MAX_PAYMENT_RECORD_COUNT.saturating_sub(records.count_records());
+    certify_records(node, &missing[missing.len().saturating_sub(free_count)..]).await;
+}
+
+async fn certify_records(node: &Node, records: &[PaymentRecord]) {
+    for chunk in records.chunks(MAX_STEP_RECORD_COUNT) {
+        let operations = vec![Operation::AddPaymentRecords(chunk.to_vec())];
+        if let Err(error) = submit_with_retries(node, operations).await {
+            tracing::warn!(%error, "the voters refuse the record of a payment's part");
+        }
+    }
+}
+
+async fn submit_with_retries(node: &Node, operations: Vec<Operation>) -> Result<(), ClientError> {
+    loop {
+        let guard = node.payments.table_lock.lock().await;
+        match submit_table_step(node, operations.clone()).await {
+            Err(error) if error.is_retryable() => drop(guard),
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+pub(crate) async fn submit_table_step(
+    node: &Node,
+    operations: Vec<Operation>,
+) -> Result<(), ClientError> {
+    node.client.reserve_payment_slot().await?;
+    node.client
+        .submit(StepRequest {
+            slot: PAYMENT_SLOT,
+            operations,
+            note: Vec::new(),
+            peer_nonce: None,
+        })
+        .await
+        .map(drop)
+}

@@ -1,0 +1,13 @@
+# A payment that the peer had claimed on the ledger counted as failed
+
+**Found by** a model-run test's reading of the code. [An earlier fix](payment_failed_on_closed_channel.md) covered only a reconnection.
+
+**Symptom.** While the node's bitcoind missed a close, the peer claimed a payment there and failed it on its open connection. `pay` then paid the hash again.
+
+**Cause.** The node stored a failure without asking the voters, and ignored their refusal to unroute an approved part.
+
+**Fix.** A part has failed only once `ReleasePaymentRecord` is certified, for which each voter checks its own ledger. An approval that overrides an unknown outcome needs that step too.
+
+**Cost.** A failure needs an update quorum with current ledger views. A crash directly after that step leaves the outcome unknown, so the retry needs an approval.
+
+**Test.** The case `node/claimed_payment_is_sent_again`.

@@ -14,4 +14,4 @@ So the node also closes a channel once such a spend has `confirmation_depth` con
 **Tests.** In `regressions/cases`: `node/evicted_funding_double_spend.py`, `onchain/evicted_funding_inputs_reused.py`,
 `gateway/evicted_funding_inputs_reused.py` and `onchain/double_spent_funding_stays_opening.py`.
 
-**Open, by reading.** A restarted gateway has no lease until the next `BroadcastFunding`. A node on another host lacks the plan.
+**Left.** Other processes lacked the lease; see [that fix](withdrawal_double_spends_evicted_funding.md).

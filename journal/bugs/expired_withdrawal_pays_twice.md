@@ -11,7 +11,6 @@ A new proposal took other inputs, and the destination got 1,400,000 sat instead 
 whose transaction the ledger lacks, because an evicted transaction can still confirm. That state needs a safe way out, which is `approval propose renewal`.
 Advice to propose again and compare the inputs was rejected: after a larger deposit, no proposal selects the old inputs.
 
-**Left.** If an evicted withdrawal is refused or rejected on a repetition, the status is 1, although the first version could be broadcast again by anybody who has it.
-Nothing records that it was once signed. The case `operator/evicted_withdrawal_reported_as_failed` shows it.
+**Left.** A refused repetition still exited with 1; see [its fix](evicted_withdrawal_reported_as_failed.md).
 
 **Tests.** The case `operator/expired_withdrawal_pays_twice`, and `broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it`.

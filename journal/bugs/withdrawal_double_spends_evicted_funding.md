@@ -1,10 +1,19 @@
-# `wallet withdraw` double-spends a stopped node's evicted funding (open)
+# Another process double-spent or forgot an evicted funding
 
-A model-run test of the fix of `evicted_funding_inputs_reused.md` found it; 5aad9f0 has it too. `channel open` exited with 0, and the channel is never funded.
-No funds are lost.
+**Found by** model-run tests of the fix of [evicted_funding_inputs_reused](evicted_funding_inputs_reused.md), and of the core.
 
-**Cause.** `withdraw_without_node` starts a wallet without the leases of the funding plans in the node's log.
+**Symptom.** `channel open` exited with 0, or `BroadcastFunding` returned OK, and the channel was never funded. `wallet withdraw` without the node, a restarted gateway
+or a node without `data/client` spent its input. That node also never broadcast or bumped it again.
 
-**Fix.** None was attempted, for lack of time. The command should restore those leases.
+**Cause.** Only the node's log, or the gateway's memory, had the funding's inputs and fee.
 
-**Test.** `regressions/cases/onchain/withdrawal_double_spends_evicted_funding.py`, an expected failure.
+**Fix.** `SetFundingTerms` puts them into the channel's state until it is ready. The node certifies them with commitment 0, and the gateway before its first successful `BroadcastFunding` returns.
+Every process with the node's key reserves those inputs, and `SignFunding` refuses another funding's. A reservation no longer blocks the fee bump of a withdrawal that the mempool has.
+The simulation again requires that a channel is funded after the loss of the log.
+
+**Cost.** 44 bytes an input in an opening channel's state, and one step for each funding of a gateway. Without the node, `wallet withdraw` reads all states from K voters.
+
+**Not covered.** A funding from before the upgrade has no terms. A watchtower's fee can still take an evicted funding's input: a missed claim loses funds, and an unfunded channel does not.
+
+**Tests.** The cases `onchain/withdrawal_double_spends_evicted_funding`, `onchain/lost_log_forgets_funding`, `gateway/restart_releases_funding_inputs`,
+`gateway/sign_funding_ignores_reservation` and `onchain/funding_blocks_withdrawal_bump`.

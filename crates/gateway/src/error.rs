@@ -115,9 +115,9 @@ impl From<OnChainError> for CallError {
 impl From<WithdrawalError> for CallError {
     fn from(error: WithdrawalError) -> Self {
         let code = match error {
-            WithdrawalError::Failed(error) => return error.into(),
             WithdrawalError::WrongAct => Code::InvalidArgument,
-            WithdrawalError::Incomplete { .. }
+            WithdrawalError::Failed(_)
+            | WithdrawalError::Incomplete { .. }
             | WithdrawalError::PendingConflict(_)
             | WithdrawalError::Unknown(_)
             | WithdrawalError::Reserved => Code::Unavailable,

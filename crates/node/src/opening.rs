@@ -282,7 +282,6 @@ pub(crate) async fn open_channel(
     let (opened, broadcast_result) = result.inspect_err(|error| {
         connection.send_error(negotiation.get_channel_id(), &error.to_string())
     })?;
-    // Only this host has the transaction, so a takeover before the next attempt loses the channel.
     broadcast_result.map_err(|error| {
         ControlError::Pending(format!(
             "channel {} is not funded; the node retries until `channel close --force`: {error}",
@@ -333,7 +332,7 @@ async fn fund_channel(
         funding_plan: Some(plan.clone()),
         ..Note::default()
     };
-    let operations = vec![build_first_hold(&signed.signature)?];
+    let operations = vec![plan.build_operation(), build_first_hold(&signed.signature)?];
     let step = node
         .client
         .submit(StepRequest {

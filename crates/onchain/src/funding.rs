@@ -1,16 +1,94 @@
 //! Getting a funding transaction confirmed. Its txid is fixed, so a child raises its feerate.
 
+use std::sync::Arc;
+
 use bitcoin::{OutPoint, Transaction};
-use lnquorum_protocol::Slot;
+use lnquorum_client::Client;
+use lnquorum_ledger::LedgerView;
 use lnquorum_protocol::spend::{
     Account, ClaimCosts, Purpose, SpendRequest, WalletInput, compute_wallet_spend_weight,
 };
+use lnquorum_protocol::{Channel, FundingTerms, Operation, Slot};
 
 use crate::fees::FeeTarget;
 use crate::wallet::{DUST_LIMIT_SAT, TARGET_BLOCKS};
 use crate::{FundingPlan, OnChainError, Wallet};
 
+/// BOLT 2's number of blocks after which an unfunded channel is forgotten.
+pub const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
+
+impl FundingPlan {
+    /// Returns the plan that [`Self::build_operation`] has stored in `channel`.
+    pub fn from_channel(channel: &Channel) -> Option<Self> {
+        let terms = channel.funding_terms.as_ref()?;
+        Some(Self {
+            txid: channel.parameters().funding_outpoint.txid,
+            inputs: terms.inputs.clone(),
+            fee_sat: terms.fee_sat,
+        })
+    }
+
+    /// Requires that `funding` has the plan's inputs and fee. Otherwise only signing checks that.
+    fn check_transaction(&self, funding: &Transaction) -> Result<(), OnChainError> {
+        let outpoints = funding.input.iter().map(|input| input.previous_output);
+        let input_sat: u128 = self
+            .inputs
+            .iter()
+            .map(|input| u128::from(input.value_sat))
+            .sum();
+        let output_sat: u128 = funding
+            .output
+            .iter()
+            .map(|output| u128::from(output.value.to_sat()))
+            .sum();
+        if outpoints.eq(self.inputs.iter().map(|input| input.outpoint))
+            && input_sat == output_sat + u128::from(self.fee_sat)
+        {
+            return Ok(());
+        }
+        Err(OnChainError::Refused(format!(
+            "inputs and fee_sat are not those of funding {}",
+            self.txid
+        )))
+    }
+
+    /// Returns the operation that stores this plan on the voters.
+    pub fn build_operation(&self) -> Operation {
+        Operation::SetFundingTerms(Arc::new(FundingTerms {
+            inputs: self.inputs.clone(),
+            fee_sat: self.fee_sat,
+        }))
+    }
+}
+
 impl Wallet {
+    /// Reserves the inputs of the fundings in the states of `client`, unless a force close is requested.
+    /// Releases those of a funding that has timed out, or one of whose inputs a block has spent.
+    pub fn reserve_certified_fundings(&self, client: &Client) {
+        for state in client.list_states() {
+            if let Some(channel) = &state.channel
+                && let Some(plan) = FundingPlan::from_channel(channel)
+                && state.get_next_local_number() > 0
+            {
+                let timeout_height =
+                    (channel.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
+                if self.follower.get_height() >= Some(timeout_height)
+                    || self.has_missing_input(&plan)
+                {
+                    self.cancel_funding(&plan);
+                } else if !client.has_close_request(state.slot) {
+                    self.lease_funding_inputs(&plan);
+                }
+            }
+        }
+    }
+
+    /// Tells whether a complete view of the wallet lacks an input of `plan` as an unspent output.
+    pub fn has_missing_input(&self, plan: &FundingPlan) -> bool {
+        let outpoints = Vec::from_iter(plan.inputs.iter().map(|input| input.outpoint));
+        self.find_missing_output(&outpoints).is_some()
+    }
+
     /// Brings `plan` into the mempool at the current feerate. It funds `slot`, which must hold a
     /// certified commitment 0. Call it after each block until it confirms.
     pub async fn broadcast_funding(
@@ -23,6 +101,7 @@ impl Wallet {
         let is_leased = self.lease_funding_inputs(plan);
         if (rpc.get_mempool_spenders(&outpoints).await?).contains(&Some(plan.txid)) {
             let funding = rpc.get_transaction(plan.txid).await?;
+            plan.check_transaction(&funding)?;
             return match self.bump_funding(plan, slot, &funding, true).await {
                 Ok(_) => Ok(()),
                 // No failure of the child is final: the funding can confirm, or just has.

@@ -52,6 +52,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::backend::{Backend, OnChainError};
+pub use self::funding::FUNDING_TIMEOUT_BLOCKS;
 pub use self::mutual_close::is_viable_mutual_close;
 pub use self::record::ChannelRecord;
 use self::scheduler::Scheduler;

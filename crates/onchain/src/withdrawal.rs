@@ -39,14 +39,17 @@ pub enum WithdrawalError {
     /// The ledger did not say which of the transactions it has.
     #[error("the withdrawal's state is unknown; repeat the command, which pays nothing twice: {0}")]
     Unknown(RpcError),
-    /// A concurrent call, which can be one for the same withdrawal, uses one of the inputs.
+    /// A funding or a concurrent call, which can be one for the same withdrawal, uses one of the inputs.
     #[error(
-        "a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
+        "a funding or a concurrent transaction uses an input of the withdrawal; repeat the command, which pays nothing twice"
     )]
     Reserved,
-    /// No transaction was broadcast.
-    #[error(transparent)]
-    Failed(#[from] OnChainError),
+    /// This call broadcast no transaction. An earlier one may have, and a miner can keep what the
+    /// mempool has evicted.
+    #[error(
+        "{0}; a transaction that an earlier run broadcast can still confirm, so repeat the command or use `approval propose renewal FILE`, which pay nothing twice"
+    )]
+    Failed(OnChainError),
     /// The ledger has some transactions, or may have accepted one without answering.
     #[error(
         "the ledger has at least {accepted_count} of the withdrawal's {part_count} transactions; repeat the command, which pays nothing twice: {cause}"
@@ -59,6 +62,12 @@ pub enum WithdrawalError {
         /// Why the next one failed.
         cause: Box<Self>,
     },
+}
+
+impl From<OnChainError> for WithdrawalError {
+    fn from(error: OnChainError) -> Self {
+        Self::Failed(error)
+    }
 }
 
 impl From<RpcError> for WithdrawalError {
@@ -216,7 +225,13 @@ impl Wallet {
             return Ok(None);
         };
         let lease = (self.get_coins(part.account)).lease_inputs(part.inputs.iter().copied());
-        if lease.inputs.len() < part.inputs.len() {
+        // A funding cannot use the inputs that `replaced` spends, so it does not block a fee bump.
+        let funding_inputs = replaced
+            .map(|_| self.list_funding_inputs())
+            .unwrap_or_default();
+        if !(part.inputs.iter()).all(|input| {
+            lease.inputs.contains(input) || funding_inputs.contains_key(&input.outpoint)
+        }) {
             return Err(WithdrawalError::Reserved);
         }
         let request = SpendRequest {

@@ -127,4 +127,5 @@ fn estimate_list_bytes(state: &SlotState) -> usize {
         + FULFILLMENT_BYTES * (unremoved.count() + tickets.fulfilled.len())
         + size_of_val(&tickets.used[..])
         + size_of_val(&tickets.released[..])
+        + (channel.funding_terms.as_ref()).map_or(0, |terms| size_of_val(&terms.inputs[..]))
 }

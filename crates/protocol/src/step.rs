@@ -245,6 +245,8 @@ pub enum Operation {
     /// [`Self::AddPayment`] for a hash that has an entry, which it drops with its parts. The approval
     /// must [supersede](crate::PaymentEntry::is_superseded_by) that entry's.
     ReplacePayment(Box<Approval>),
+    /// Stores our funding transaction until the channel leaves [`crate::Phase::Opening`].
+    SetFundingTerms(std::sync::Arc<crate::FundingTerms>),
     /// Adds or replaces the records of payments' parts, on [`crate::PAYMENT_SLOT`].
     AddPaymentRecords(Vec<crate::PaymentRecord>),
     /// Removes the record of a failed part, if it has one. The ledger must show no claim of the part.

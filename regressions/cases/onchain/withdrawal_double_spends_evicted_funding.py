@@ -8,7 +8,6 @@ from contextlib import suppress
 from checks import CheckError, wait_until
 from onchain_harness import mine_until_confirmed, run_check, start_funding
 
-EXPECTED_FAILURE = r"got: confirmed \[False\]"
 EXTERNAL_ADDRESS = "bcrt1pdh9l7plkxrfldm4l37tpmqy4scv670hlh8wryr37jtf8kf2qyhksh4m65s"
 
 

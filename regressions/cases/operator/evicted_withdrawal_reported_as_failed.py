@@ -5,8 +5,6 @@ A miner that still has the transaction then confirms it. With --control the memp
 
 from deployment import DESTINATION, run_check
 
-EXPECTED_FAILURE = r"got: exit status 1, and 700000 sat"
-
 
 def check_withdrawal(cluster, is_control):
     cluster.start_funded(wallet_outputs=(1_000_000,))

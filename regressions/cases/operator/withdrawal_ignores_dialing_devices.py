@@ -15,8 +15,6 @@ from rotation_harness import (
     wait_until,
 )
 
-EXPECTED_FAILURE = r"got: 0 sat"
-
 
 def check_withdrawal(cluster, is_control):
     cluster.set_up(slot_pool_size=4, dialing_voters=["device0", "device1", "device2"][: 2 if is_control else 3])

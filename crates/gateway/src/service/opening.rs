@@ -152,7 +152,7 @@ impl Service {
         request: proto::SignFundingRequest,
     ) -> CallResult<proto::FundingTransaction> {
         let slot = self.lock_slot(request.slot).await?;
-        slot.get_channel()?;
+        let funding_txid = slot.get_channel()?.parameters().funding_outpoint.txid;
         self.client.check_slot_unretired(request.slot)?;
         let spend = SpendRequest {
             purpose: Purpose::Funding(vec![request.slot]),
@@ -160,6 +160,16 @@ impl Service {
             fee_sat: request.fee_sat,
             account: Account::Wallet,
         };
+        let reserved = self.onchain.get_wallet().list_funding_inputs();
+        for input in &spend.wallet_inputs {
+            if let Some(txid) = reserved
+                .get(&input.outpoint)
+                .filter(|txid| **txid != funding_txid)
+            {
+                let message = format!("funding {txid} has reserved input {}", input.outpoint);
+                return Err(lnquorum_onchain::OnChainError::Unavailable(message).into());
+            }
+        }
         Ok(format_funding(&self.client.sign_spend(spend).await?))
     }
 

@@ -83,6 +83,7 @@ impl Supervisor {
             is_close_requested: self.client.has_close_request(state.slot),
             ..ChannelRecord::new(state)
         });
+        (self.onchain.get_wallet()).reserve_certified_fundings(&self.client);
         self.onchain.update_records(records);
     }
 

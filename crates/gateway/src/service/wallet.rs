@@ -5,7 +5,7 @@ use bitcoin::hashes::Hash;
 use lnquorum_onchain::{FundingPlan, OnChainError};
 use lnquorum_protocol::ledger::LedgerView;
 use lnquorum_protocol::spend::Account;
-use lnquorum_protocol::{Missing, Refusal};
+use lnquorum_protocol::{Missing, Phase, Refusal, Slot, SlotState};
 
 use super::Service;
 use super::slot::require_channel;
@@ -95,13 +95,39 @@ impl Service {
                 }
             }
             result?;
+            self.certify_funding_plan(request.slot, &plan).await?;
         }
         Ok(proto::BroadcastFundingResponse { is_confirmed })
     }
 
+    /// Stores `plan` on the voters, so that every later process reserves its inputs. A slot that takes
+    /// no step goes without.
+    async fn certify_funding_plan(&self, slot: Slot, plan: &FundingPlan) -> CallResult<()> {
+        let is_due = |state: &SlotState| {
+            (state.channel.as_ref()).is_some_and(|channel| {
+                channel.phase == Phase::Opening && channel.funding_terms.is_none()
+            }) && !self.client.has_close_request(slot)
+                && self.client.check_slot_unretired(slot).is_ok()
+        };
+        if !is_due(&*self.require_state(slot)?) {
+            return Ok(());
+        }
+        let mut locked = self.lock_slot(slot).await?;
+        if is_due(&locked.state)
+            && let Err(error) = locked.submit(vec![plan.build_operation()], None).await
+            && error.is_retryable()
+        {
+            return Err(error.into());
+        }
+        Ok(())
+    }
+
     async fn require_wallet_view(&self) -> CallResult<()> {
         match self.wait_for_ledger().await && self.follower.is_balance_known() {
-            true => Ok(()),
+            true => {
+                (self.onchain.get_wallet()).reserve_certified_fundings(&self.client);
+                Ok(())
+            }
             false => Err(Refusal::NotYet(Missing::Ledger).into()),
         }
     }

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bitcoin::Txid;
 use lnquorum_admin::follow_wallet;
 use lnquorum_client::Client;
@@ -14,6 +15,9 @@ use lnquorum_protocol::Approval;
 use lnquorum_setup::{CoordinatorDirectory, Name};
 
 use super::node_control::NodeDirectory;
+
+/// How long a node that accepts the connection may take to answer, before it counts as stopped.
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,16 +45,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Action::Query(query) => query.print_answer().await?,
             Action::Withdraw { node, approval } => {
                 let approval = node.load_approval(&approval)?;
-                let txids: Vec<Txid> = match node.connect().await {
-                    Ok(client) => {
-                        let approval = borsh::to_vec(&approval)?;
-                        client.call(Request::Withdraw { approval }).await?
-                    }
-                    Err(error) => {
-                        eprintln!("Withdrawing without the node: {error:#}");
-                        withdraw_without_node(node.load_directory()?.clone(), approval).await?
-                    }
-                };
+                let connection = tokio::time::timeout(NODE_TIMEOUT, node.connect()).await;
+                let txids: Vec<Txid> =
+                    match connection.context("the node does not answer").flatten() {
+                        Ok(client) => {
+                            let approval = borsh::to_vec(&approval)?;
+                            client.call(Request::Withdraw { approval }).await?
+                        }
+                        Err(error) => {
+                            eprintln!("Withdrawing without the node: {error:#}");
+                            withdraw_without_node(node.load_directory()?.clone(), approval).await?
+                        }
+                    };
                 for txid in txids {
                     println!("{txid}");
                 }
@@ -70,8 +76,10 @@ async fn withdraw_without_node(
         "only the node's key may withdraw, and this directory belongs to {}",
         directory.name
     );
-    // A gateway may be listening there.
-    directory.config.listen = None;
+    // A gateway or a paused node has the address to which voters dial.
+    if Client::is_log_open(&directory) {
+        directory.config.listen = None;
+    }
     // An earlier run may have broadcast the withdrawal, so these failures are not final.
     let build_pending_error = |cause: String| {
         ControlError::Pending(format!(
@@ -82,8 +90,17 @@ async fn withdraw_without_node(
         .map_err(|error| build_pending_error(error.to_string()))?;
     let follower = (follow_wallet(client.cluster(), &directory.config.ledger).await)
         .map_err(|error| build_pending_error(error.to_string()))?;
+    // Any K voters include one of each update quorum.
+    let voter_count = client.cluster().threshold().k().into();
+    (client.list_records_from(voter_count).await)
+        .map_err(|error| build_pending_error(error.to_string()))?;
     let now_s = client.get_time_s();
-    let (onchain, _) = OnChain::start(Arc::new(client), follower, OnChainConfig::for_node());
+    let (onchain, _) = OnChain::start(
+        Arc::new(client.clone()),
+        follower,
+        OnChainConfig::for_node(),
+    );
+    onchain.get_wallet().reserve_certified_fundings(&client);
     let result = onchain.get_wallet().withdraw(approval, now_s).await;
     Ok(result.map_err(ControlError::from)?.txids)
 }

@@ -1,13 +1,11 @@
 //! The funding transaction, until it confirms or the channel is abandoned.
 
+use lnquorum_onchain::{FUNDING_TIMEOUT_BLOCKS, FundingPlan};
 use lnquorum_protocol::Phase;
 use lnquorum_protocol::ledger::LedgerView;
 use tokio::time::Instant;
 
 use super::{Annotation, ChannelTask, LONG_RETRY_DELAY};
-
-/// BOLT 2's number of blocks after which an unfunded channel is forgotten.
-const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
 
 impl ChannelTask {
     pub(super) fn is_awaiting_funding(&self) -> bool {
@@ -21,9 +19,15 @@ impl ChannelTask {
         let Some(plan) = self.note.funding_plan.as_ref().filter(|_| !is_current) else {
             return;
         };
-        let result = (self.node.onchain.get_wallet())
-            .broadcast_funding(plan, self.handle.slot)
-            .await;
+        let wallet = self.node.onchain.get_wallet();
+        // A plan without terms is of format 4, and can spend unconfirmed change.
+        if self.get_channel().funding_terms.is_some() && wallet.has_missing_input(plan) {
+            // A standby's ledger index may lack the spend, so the other inputs do not wait for its depth.
+            wallet.cancel_funding(plan);
+            self.is_funding_broadcast = false;
+            return;
+        }
+        let result = wallet.broadcast_funding(plan, self.handle.slot).await;
         (self.is_funding_broadcast, self.funding_height) = (result.is_ok(), height);
         if let Err(error) = result {
             tracing::warn!(channel_id = %self.handle.id, %error, "cannot broadcast the funding transaction");
@@ -97,6 +101,9 @@ impl ChannelTask {
 
     /// Locks the inputs of a stored plan while the channel awaits its funding, and else drops it.
     pub(super) fn restore_funding_plan(&mut self) {
+        if self.note.funding_plan.is_none() {
+            self.note.funding_plan = FundingPlan::from_channel(self.get_channel());
+        }
         match &self.note.funding_plan {
             Some(plan) if self.is_awaiting_funding() && !self.is_funding_double_spent() => {
                 self.node.onchain.get_wallet().restore_funding(plan)

@@ -259,6 +259,7 @@ fn build_channel() -> Channel {
         tickets: Default::default(),
         revoked_after_signing: false,
         extension: Default::default(),
+        funding_terms: None,
     }
 }
 

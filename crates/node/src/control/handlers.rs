@@ -199,8 +199,8 @@ impl From<OnChainError> for ControlError {
 impl From<WithdrawalError> for ControlError {
     fn from(error: WithdrawalError) -> Self {
         match error {
-            WithdrawalError::Failed(error) => error.into(),
-            WithdrawalError::Incomplete { .. }
+            WithdrawalError::Failed(_)
+            | WithdrawalError::Incomplete { .. }
             | WithdrawalError::PendingConflict(_)
             | WithdrawalError::Expired
             | WithdrawalError::Unknown(_)

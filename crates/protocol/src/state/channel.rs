@@ -15,6 +15,7 @@ use super::{
     Ticket,
 };
 use crate::history::HistoryHead;
+use crate::spend::WalletInput;
 use crate::{CommitmentId, RemoteSecret};
 
 /// What `Open` fixes for the life of a channel.
@@ -73,6 +74,19 @@ pub struct Channel {
     /// The fields that most channels lack. [`SlotState`] encodes them.
     #[borsh(skip)]
     pub extension: ChannelExtension,
+    /// Our funding transaction, during [`Phase::Opening`]. [`SlotState`] encodes it.
+    #[borsh(skip)]
+    pub funding_terms: Option<Arc<FundingTerms>>,
+}
+
+/// What any node process needs to sign a funding transaction again, and to keep its inputs unspent.
+/// Voters only store it; the devices check the transaction when they sign.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct FundingTerms {
+    /// The wallet outputs that it spends.
+    pub inputs: Vec<WalletInput>,
+    /// Its fee.
+    pub fee_sat: u64,
 }
 
 /// The part of a [`Channel`] that is encoded only if it differs from the default.

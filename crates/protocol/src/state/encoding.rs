@@ -12,6 +12,7 @@ use super::{Channel, ChannelExtension};
 const ABSENT_TAG: u8 = 0;
 const PLAIN_TAG: u8 = 1;
 const EXTENDED_TAG: u8 = 2;
+const FUNDING_TERMS_TAG: u8 = 3;
 
 pub(super) fn serialize_channel<W: Write>(
     channel: &Option<Channel>,
@@ -19,6 +20,9 @@ pub(super) fn serialize_channel<W: Write>(
 ) -> io::Result<()> {
     match channel {
         None => ABSENT_TAG.serialize(writer),
+        Some(channel) if let Some(terms) = &channel.funding_terms => {
+            (FUNDING_TERMS_TAG, channel, channel.extension, terms).serialize(writer)
+        }
         Some(channel) if channel.extension == ChannelExtension::default() => {
             (PLAIN_TAG, channel).serialize(writer)
         }
@@ -40,6 +44,14 @@ pub(super) fn deserialize_channel<R: Read>(reader: &mut R) -> io::Result<Option<
             }
             Ok(Some(Channel {
                 extension,
+                ..channel
+            }))
+        }
+        FUNDING_TERMS_TAG => {
+            let (channel, extension, terms) = BorshDeserialize::deserialize_reader(reader)?;
+            Ok(Some(Channel {
+                extension,
+                funding_terms: Some(terms),
                 ..channel
             }))
         }

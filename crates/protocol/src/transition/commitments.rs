@@ -210,6 +210,7 @@ impl Draft<'_> {
         let unsettled_count = channel.list_updates().count() + channel.replaced_htlcs.len();
         Rule::MutualClose.require_equal("HTLCs and fee updates", unsettled_count, 0)?;
         channel.phase = Phase::Shutdown;
+        channel.funding_terms = None;
         Ok(())
     }
 }

@@ -190,6 +190,7 @@ impl Draft<'_> {
             ))?,
             Operation::Open(opening) => self.open_channel(opening)?,
             Operation::Ready { remote_point } => self.mark_ready(*remote_point)?,
+            Operation::SetFundingTerms(terms) => self.set_funding_terms(terms)?,
             Operation::SignRemote {
                 number,
                 updates,

@@ -10,9 +10,10 @@ use lnquorum_crypto::{KeyKind, MusigContext, Point, SlotKeys};
 
 use super::fees::check_feerate;
 use super::{CryptographicCheck, Draft, Effects, LinkCheck, RuleSet, get_channel, require_phase};
+use crate::spend::MAX_SPEND_INPUT_COUNT;
 use crate::{
-    Act, Channel, ChannelExtension, ChannelSetup, Cluster, Limits, Opening, PAYMENT_SLOT, Phase,
-    Refusal, RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
+    Act, Channel, ChannelExtension, ChannelSetup, Cluster, FundingTerms, Limits, Opening,
+    PAYMENT_SLOT, Phase, Refusal, RemoteSecret, Reservation, Rule, Slot, SlotState, Violation,
 };
 
 /// The lowest dust limit that BOLT 2 allows.
@@ -154,6 +155,7 @@ impl Draft<'_> {
             replaced_htlcs: Vec::new(),
             tickets: Default::default(),
             revoked_after_signing: false,
+            funding_terms: None,
             extension: ChannelExtension {
                 has_funding_timelock: opening.funder == Side::Local
                     && self.rules != RuleSet::Format2,
@@ -187,6 +189,24 @@ impl Draft<'_> {
         require_initial_commitments(channel)?;
         channel.remote_points.push(remote_point);
         channel.phase = Phase::Ready;
+        channel.funding_terms = None;
+        Ok(())
+    }
+
+    pub(super) fn set_funding_terms(&mut self, terms: &Arc<FundingTerms>) -> Result<(), Violation> {
+        let channel = get_channel(&mut self.state)?;
+        require_phase(channel, Phase::Opening)?;
+        Rule::Funding.require(
+            channel.parameters().funder == Side::Local,
+            "a channel that we fund",
+            "one that the peer funds",
+        )?;
+        Rule::Funding.require_within(
+            "input count",
+            terms.inputs.len(),
+            1..=MAX_SPEND_INPUT_COUNT,
+        )?;
+        channel.funding_terms = Some(terms.clone());
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The node's two hosts, the watchtower, and the peers' connections to them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -38,8 +38,6 @@ pub(super) struct Nodes {
     /// The host that each peer dials, and a token that resets its connections.
     routes: RefCell<[(usize, CancellationToken); PEER_COUNT as usize]>,
     watchtower: RefCell<Option<Process<()>>>,
-    /// Whether a node has run without the latest log, after a failover or the loss of a disk.
-    pub has_lost_log: Cell<bool>,
     /// The last step of each slot that a node was seen to take as done.
     done_sequences: RefCell<BTreeMap<Slot, u64>>,
 }
@@ -67,7 +65,6 @@ impl Nodes {
             hosts: Default::default(),
             routes: RefCell::default(),
             watchtower: RefCell::default(),
-            has_lost_log: Cell::default(),
             done_sequences: RefCell::default(),
         });
         nodes.start_node(0).await?;
@@ -100,8 +97,6 @@ impl Nodes {
         if self.hosts[host].borrow().process.is_some() {
             return Ok(());
         }
-        self.has_lost_log
-            .update(|has_lost_log| has_lost_log || host > 0);
         let (simulation, token) = (&self.simulation, self.simulation.stopped.child_token());
         let log = Arc::new(SlowLog {
             log: self.hosts[host].borrow().log.clone(),
@@ -139,7 +134,6 @@ impl Nodes {
             self.simulation
                 .count_event("faults/node logs rolled back or wiped");
             log = host.log_backup.take_snapshot();
-            self.has_lost_log.set(true);
         } else if self.simulation.draw_bool(0.5) {
             host.log_backup = log.take_snapshot();
         }

@@ -30,7 +30,6 @@ impl System {
         } else {
             self.request_channels().await?;
         }
-        self.replace_unfunded_channel().await?;
         // The funder broadcasts after `funding_signed`, and the node may need several attempts.
         self.wait_until(async || {
             let channels = self.channels.borrow();
@@ -59,22 +58,6 @@ impl System {
         let observed = self.peers.observed.borrow();
         let txid = observed.funded_channels[&channel.id].funding_outpoint.txid;
         self.simulation.ledger.get_transaction(txid).is_some()
-    }
-
-    /// Only the node's log has a funding transaction that is not broadcast. If that log is lost,
-    /// the operator opens another channel.
-    async fn replace_unfunded_channel(&self) -> Result<(), Violation> {
-        let is_unfunded =
-            |channel: &OpenChannel| !channel.is_funded_by_peer && !self.is_funded(channel);
-        if self.nodes.has_lost_log.get() && self.list_channels().iter().any(is_unfunded) {
-            self.simulation
-                .count_event("faults/lost funding transactions");
-            self.channels
-                .borrow_mut()
-                .retain(|channel| channel.is_funded_by_peer);
-            self.open_own_channel().await?;
-        }
-        Ok(())
     }
 
     async fn request_channels(&self) -> Result<(), Violation> {

@@ -192,17 +192,17 @@ async fn broadcast_withdrawal_is_pending_while_the_ledger_does_not_report_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn withdrawal_is_pending_only_if_the_ledger_may_have_a_transaction() {
+async fn rejected_withdrawal_is_pending_and_a_repetition_pays_it() {
     let wallet = Wallet::start().await;
     (wallet.deposit_outputs(Account::FeeReserve, 2, 50_000)).await;
     wallet.approve_withdrawal("reserve", "--fee-reserve --amount-sat 70000");
     let ledger = &wallet.fixture.ledger;
-    for (code, status) in [(-26, 1), (-32603, PENDING_STATUS)] {
+    for code in [-26, -32603] {
         let behavior = Behavior::default()
             .with_error("submitpackage", code, "injected")
             .with_error("sendrawtransaction", code, "injected");
         ledger.set_behavior(&behavior).await.unwrap();
-        (wallet.run_withdrawal("reserve").await).assert_status(status, "injected");
+        (wallet.run_withdrawal("reserve").await).assert_status(PENDING_STATUS, "injected");
     }
     ledger.set_behavior(&Behavior::default()).await.unwrap();
     let outcome = wallet.run_withdrawal("reserve").await;
@@ -227,6 +227,17 @@ async fn withdrawal_needs_the_key_of_the_node_but_not_its_process() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_does_not_wait_for_a_paused_node() {
+    let mut wallet = Wallet::start().await;
+    (wallet.deposit_outputs(Account::Wallet, 1, 50_000)).await;
+    wallet.approve_withdrawal("amount", "--amount-sat 1000");
+    wallet.fixture.cluster.pause(Process::Node).unwrap();
+    let outcome = wallet.run_withdrawal("amount").await;
+    wallet.confirm_transactions(outcome).await;
+    assert_eq!(wallet.read_balances_sat().await[0], 1000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowlist() {
     let wallet = Wallet::start().await;
     let directory = wallet.fixture.cluster.directory();
@@ -243,7 +254,10 @@ async fn devices_refuse_an_approved_withdrawal_to_an_address_outside_the_allowli
         .stdout
         .find(&allowed.to_string()))
     .expect("the description has the address");
-    (wallet.run_withdrawal("amount").await).assert_status(1, "an address on the allowlist");
+    (wallet.run_withdrawal("amount").await)
+        .assert_status(PENDING_STATUS, "an address on the allowlist");
+    wallet.fixture.ledger.mine_mempool().await.unwrap();
+    assert_eq!(wallet.read_balances_sat().await[0], 0);
     amend_settings(directory, "removal", "withdrawal-addresses --any");
     wallet.fixture.wait_for_settings_version(2).await;
     let outcome = wallet.run_withdrawal("amount").await;

@@ -10,4 +10,4 @@
 
 **Cost.** A failure needs an update quorum with current ledger views. A crash directly after that step leaves the outcome unknown, so the retry needs an approval.
 
-**Test.** The case `node/claimed_payment_is_sent_again`.
+**Tests.** The cases `node/claimed_payment_is_sent_again` and `node/claimed_approved_payment_is_sent_again`.

@@ -14,8 +14,8 @@ def build_terms(preimage):
     return "--payment-hash", hash_bytes(preimage).hex(), "--amount-msat", AMOUNT_MSAT
 
 
-def approve_payment(cluster, preimage):
-    return cluster.approve_act("payment", *build_terms(preimage))
+def approve_payment(cluster, preimage, *options):
+    return cluster.approve_act("payment", *build_terms(preimage), *options)
 
 
 def start_payment(channel, preimage, *options):

@@ -61,9 +61,10 @@ impl TableProgress {
 impl Client {
     /// Keeps `step`, which has produced `certified`, if that has the allowance table.
     pub(crate) fn retain_table_step(&self, step: &Arc<SignedStep>, certified: &CertifiedState) {
-        let Some(table) = &certified.state.payments.allowances else {
+        let table = &certified.state.payments;
+        if table.allowances.is_none() {
             return;
-        };
+        }
         let (header, mut recent) = (step.step.header, self.shared.recent_table_steps.lock());
         if (recent.steps.back()).is_some_and(|(last, ..)| last.state != header.parent_state) {
             *recent = RecentTableSteps::default();

@@ -209,6 +209,12 @@ impl SlotState {
 }
 
 impl PaymentTable {
+    /// Returns the length of the encodings of the allowance table's entries and the payment records.
+    pub fn count_entry_bytes(&self) -> usize {
+        (self.allowances.as_deref()).map_or(0, AllowanceTable::count_entry_bytes)
+            + (self.records.0.as_ref()).map_or(0, MerkleSet::count_entry_bytes)
+    }
+
     /// Returns the payment with `payment_hash`.
     pub fn find_entry(&self, payment_hash: &[u8; 32]) -> Option<&PaymentEntry> {
         self.entries

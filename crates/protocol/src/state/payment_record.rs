@@ -151,6 +151,7 @@ mod tests {
         };
         assert!((1..=LAST_SEQUENCE).all(|ticket| has_record(&table.records, ticket)));
         let bytes = borsh::to_vec(&table).unwrap();
+        assert!(bytes.len() - table.count_entry_bytes() < 100);
         assert!(bytes.len() < 900 << 10, "{}", bytes.len());
         assert_eq!(borsh::from_slice::<PaymentTable>(&bytes).unwrap(), table);
     }

@@ -40,3 +40,35 @@ def claim_repeated_hash_once(cluster: Cluster) -> None:
         return get_wallet_balance(channel) > 400_000
 
     require_never(mine_and_check, "a claim of the second HTLC", 5)
+
+
+def accept_two_parts(cluster: Cluster) -> list[GatewayChannel]:
+    """Returns three channels with an HTLC on one hash. Only the first two have passed RequestAllowance."""
+    channels = [GatewayChannel(cluster) for _ in range(3)]
+    for channel in channels:
+        channel.commit_updates(PEER, build_addition(100_000_000, cluster.get_height() + 200))
+    for channel in channels[:2]:
+        channel.call_slot("RequestAllowance", htlc_id=0)
+    return channels
+
+
+def require_record_of_second_part(channels: list[GatewayChannel]) -> None:
+    """Requires that the voters have the preimage for the second channel, and not for the third."""
+    recorded = [bool(channel.call_slot("GetChannel").htlcs[0].recorded_preimage) for channel in channels[1:]]
+    require_true(recorded == [True, False], f"expected recorded preimages [True, False], got {recorded}")
+
+
+@register_gateway_case
+def record_preimage_for_all_parts(cluster: Cluster) -> None:
+    """The node is lost after its first RecordPreimage."""
+    channels = accept_two_parts(cluster)
+    channels[0].call_slot("RecordPreimage", preimage=bytes(32), htlc_id=0)
+    require_record_of_second_part(channels)
+
+
+@register_gateway_case
+def record_fulfillment_for_all_parts(cluster: Cluster) -> None:
+    """The node is lost after it has fulfilled one part."""
+    channels = accept_two_parts(cluster)
+    channels[0].commit_updates(NODE, build_fulfillment(0))
+    require_record_of_second_part(channels)

@@ -19,8 +19,7 @@ Cases from public bug reports showed that a hash stood for an HTLC in three plac
 | **Those that are routed, fulfilled, or named with their preimage** | Chosen. A recorded preimage carries the HTLC's id. |
 
 Records of format 3 have no id, and still cover every HTLC with their hash. On the peer's commitment, two incoming
-HTLCs with one hash and one amount have identical outputs. If one is accepted, both are claimed: a wrong guess would
-lose the accepted one.
+HTLCs with one hash and one amount have identical outputs. [One output is claimed](bugs/identical_incoming_outputs.md) for each that is accepted.
 
 ## When a forward is failed back
 

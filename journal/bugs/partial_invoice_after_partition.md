@@ -25,11 +25,7 @@ later one run the same attempt, `try_decide_receipt`, which starts again from th
 | Believing one voter's receipt or cancellation | A liar could make the node fail a released part, or hide a preimage. |
 | A voter with the preimage refuses the cancellation | Without witnesses an update quorum is every voter, so the parts would never end. |
 
-## What remains
-
-- A lying voter sees the preimage in the receipt, as it does in a step that is never certified. It can pass it to the payer although the payment is then cancelled.
-- A watchtower keeps a preimage that it has read. If it first reads a minority's record between the node's last read and its cancellation,
-  it claims the parts whose peers stay offline. That needs an interrupted release, an unclaimable part, and that race. It was not reproduced.
+[A later fix](preimage_revealed_for_unpaid_invoice.md) has replaced this design.
 
 **Cost.** Each received payment takes three more rounds to the voters, two of them with a sync, and two more polls of bitcoind's tip.
 Voters store a new kind of record.

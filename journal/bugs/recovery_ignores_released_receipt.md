@@ -15,6 +15,6 @@ recovered. They did not claim the 490,000 sat part.
 
 **Cost.** A recovery that reaches few voters uses a minority's release after its timeout. It can then reveal the preimage although another part has timed out.
 
-**Still open, from reading.** The node and the watchtowers still require K responding voters with the release. With K or more voters unreachable, a first read after the timeout can miss a complete release.
+[A later fix](preimage_revealed_for_unpaid_invoice.md) has replaced this design.
 
 **Test.** `regressions/cases/node/recovery_ignores_released_receipt.py`.

@@ -1,11 +1,11 @@
-# Every recovery uses a minority's timed-out release (open)
+# Every recovery used a minority's timed-out release
 
 **Found by** a model-run test of the [fix](recovery_ignores_released_receipt.md) that caused it.
 
-**Symptom.** Only one device has a release, the node and the watchtowers are lost, and a part of 490,000 sat times out. A recovery with that device claims the other 10,000 sat, which reveals the preimage.
+**Symptom.** Only one device had the preimage, the node and the watchtowers were lost, and a part of 490,000 sat timed out. A recovery with that device claimed the other 10,000 sat, which revealed the preimage.
 
-**Cause.** Only the K frozen devices accept the recovery's key, so `add_assumed_releases` always counts all other voters, even if they are up.
+**Cause.** A recovery counted every voter that it could not read as having the record.
 
-**Fix.** Not attempted. The recovery could read the other voters with another key, as `--source` does. The earlier fix stays: without it, a recovery forfeits a payment whose preimage the payer already has.
+**Fix.** The states and the ledger decide; see [the common rule](preimage_revealed_for_unpaid_invoice.md).
 
-**Test.** The case `node/recovery_reveals_timed_out_receipt`, expected to fail.
+**Test.** The case `node/recovery_reveals_timed_out_receipt`.

@@ -26,8 +26,7 @@ Counting every routed HTLC fails because a route can name any amount and any slo
 
 A watchtower visits every channel's HTLCs after each read, and writes one small file when they have changed.
 
-It still pays for no close if it first learns, after that height, the preimage of a received payment or of a forward whose outgoing channel has closed. The node then pays from the wallet.
-That stays open: the voters do not record when they got a preimage. `watchtower_counts_the_stake_of_a_payment_that_was_received_during_an_outage` is expected to fail.
+[A later fix](late_preimage_at_watchtower.md) covers preimages that a watchtower first learns after that height.
 
 ## Tests
 

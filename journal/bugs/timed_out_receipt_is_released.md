@@ -18,7 +18,6 @@ Each voter gets the receipt before the release. The node lifts the timeout only 
 
 **Cost.** One more round without a sync for each received payment. A disputed read waits up to 1 s for disconnected voters, and up to the request timeout for connected ones.
 
-**Still open.** A release on K or more voters is final. If no close quorum works until a part has timed out, the others still reveal the preimage
-(`released_receipt_outlives_part`, expected to fail). No fix was written: the node and every watchtower would have to drop a preimage that one of them may have broadcast.
+[A later fix](preimage_revealed_for_unpaid_invoice.md) has replaced this design.
 
-**Tests.** The regression case, and `release_of_a_timed_out_receipt_needs_k_records`.
+**Tests.** The regression case, and `preimage_of_a_timed_out_receipt_needs_k_timely_records`.

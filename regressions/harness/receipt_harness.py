@@ -1,4 +1,4 @@
-"""Interrupts a payment between its receipt and its release."""
+"""Interrupts a payment between the release of its receipt and the record of its preimage."""
 
 import re
 import socket
@@ -43,25 +43,29 @@ def find_preimage(cluster, payment_hash):
 def interrupt_release(
     cluster, amounts_msat, first_expiry_blocks, receipt_voter_count, release_voter_count, before_release=None
 ):
-    """Only the first `receipt_voter_count` voters get the receipt, and `release_voter_count` the release.
+    """Only the first `receipt_voter_count` voters get the receipt, and `release_voter_count` the preimage.
 
-    `before_release` is called with both channels between the two.
+    `before_release` is called with both channels between the two. If it closes both, no voter need get the preimage.
     """
     proxies, ledger_url = insert_proxies(cluster), cluster.config["ledger"]["url"]
     ledger_proxy, config_path = LedgerProxy(ledger_url.rstrip("/")), cluster.node_directory / "config.toml"
     config_path.write_text(config_path.read_text().replace(ledger_url, f"http://{ledger_proxy.address}"))
     cluster.restart_node()
     large, small = send_first_parts(cluster, amounts_msat, first_expiry_blocks)
-    preimage = find_preimage(cluster, large.peer.parties[PEER].updates[0]["add"]["payment_hash"])
+    payment_hash = large.peer.parties[PEER].updates[0]["add"]["payment_hash"]
+    preimage = find_preimage(cluster, payment_hash)
+    # A `ReceiptHeader`: the stage `Released`, an epoch, the hash and the number of sources.
+    header_pattern = re.compile(b"\x01\x01.{40}" + re.escape(payment_hash) + b"\x02\0\0\0", re.DOTALL)
 
     def count_records(device_index):
-        return read_files(cluster.directory / f"device{device_index}/data").count(preimage)
+        data = read_files(cluster.directory / f"device{device_index}/data")
+        return data.count(preimage) + len(header_pattern.findall(data))
 
     def advance_to_receipt():
         ledger_proxy.permits.release()
         return poll_until(lambda: count_records(0), 1.5)
 
-    # The node polls the ledger's tip between the receipt and the release.
+    # The node polls the ledger's tip between the receipt and the preimage.
     for proxy in proxies[receipt_voter_count:]:
         proxy.is_cut = True
     ledger_proxy.is_gated = True
@@ -71,13 +75,18 @@ def interrupt_release(
     if before_release:
         before_release(large, small)
     time.sleep(1)
-    record_counts = [count_records(index) for index in range(min(release_voter_count, DEVICE_COUNT))]
+
+    def count_preimages(device_index):
+        return read_files(cluster.directory / f"device{device_index}/data").count(preimage)
+
+    preimage_counts = [count_preimages(index) for index in range(min(release_voter_count, DEVICE_COUNT))]
 
     def has_release():
-        return all(count_records(index) > count for index, count in enumerate(record_counts))
+        return all(count_preimages(index) > count for index, count in enumerate(preimage_counts))
 
     for proxy in proxies[release_voter_count:]:
         proxy.is_cut = True
     ledger_proxy.is_gated = False
-    require_true(poll_until(has_release, 30), "a device has no preimage record")
+    is_offline = all(channel.socket.fileno() < 0 for channel in (large, small))
+    require_true(poll_until(has_release, 5 if is_offline else 30) or is_offline, "a device has no preimage record")
     return large, small, proxies

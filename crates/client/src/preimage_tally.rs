@@ -1,98 +1,135 @@
-//! Decides from the voters' reports which recorded preimages count as released.
+//! Counts the voters' reports on the preimages of one slot.
 //!
-//! An update quorum has at least 2K-1 voters. So K voters report a complete release, receipt or
-//! cancellation, even if K-1 are wiped, lying or unreachable.
+//! An update quorum has at least 2K-1 voters. So K voters report a complete record, even if K-1 are
+//! wiped, lying or unreachable.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lnquorum_protocol::{Channel, HtlcPreimage, MAX_PREIMAGE_COUNT, PreimageReport};
+use lnquorum_channel::Side;
+use lnquorum_protocol::{
+    Channel, HtlcPreimage, Limits, MAX_PREIMAGE_COUNT, MIN_CLAIM_BLOCKS, PreimageHeights,
+    PreimageReport, ReceiptDeadlines,
+};
 
 /// The reports on one slot.
-pub(crate) struct PreimageTally {
+pub(crate) struct PreimageTally<'a> {
+    pub reporter_count: usize,
     /// K.
     threshold: usize,
-    record_counts: BTreeMap<HtlcPreimage, usize>,
-    receipt_counts: BTreeMap<u64, ReceiptCounts>,
+    channel: &'a Channel,
+    limits: &'a Limits,
+    /// The height at which each reporter has recorded a preimage.
+    record_heights: BTreeMap<HtlcPreimage, Vec<Option<u32>>>,
+    /// The unauthenticated `min_expiry` values of the receipt of each unrouted HTLC.
+    receipt_expiries: BTreeMap<u64, BTreeSet<u32>>,
+    /// The heights of the reporters' ledger views, in ascending order.
+    ledger_heights: Vec<u32>,
 }
 
-/// The numbers of voters by what they report on the receipt of one HTLC.
-#[derive(Clone, Copy, Default)]
-struct ReceiptCounts {
-    /// Disjoint from the other two.
-    cancelled: usize,
-    timed_out: usize,
-    /// A voter without the receipt accepts the preimage at any height, so it is not counted here.
-    released: usize,
-}
-
-impl PreimageTally {
-    pub fn new(threshold: usize) -> Self {
+impl<'a> PreimageTally<'a> {
+    pub fn new(threshold: usize, channel: &'a Channel, limits: &'a Limits) -> Self {
         Self {
+            reporter_count: 0,
             threshold,
-            record_counts: BTreeMap::new(),
-            receipt_counts: BTreeMap::new(),
+            channel,
+            limits,
+            record_heights: BTreeMap::new(),
+            receipt_expiries: BTreeMap::new(),
+            ledger_heights: Vec::new(),
         }
     }
 
-    /// Counts one voter's `report` on `channel`. `height` is that of the reader's ledger view.
-    pub fn add_report(&mut self, channel: &Channel, report: PreimageReport, height: u32) {
-        let preimages = report.preimages.into_iter().take(MAX_PREIMAGE_COUNT);
-        let mut released_ids = BTreeSet::new();
-        for item in channel.select_incoming_preimages(preimages) {
-            *self.record_counts.entry(item).or_default() += 1;
-            released_ids.extend(item.htlc_id);
+    /// Counts one voter's `report`.
+    pub fn add_report(&mut self, report: PreimageReport) {
+        self.reporter_count += 1;
+        self.ledger_heights.extend(report.height);
+        self.ledger_heights.sort_unstable();
+        let preimages = report.preimages.keys().copied().take(MAX_PREIMAGE_COUNT);
+        for item in self.channel.select_incoming_preimages(preimages) {
+            (self.record_heights.entry(item).or_default()).push(report.preimages[&item]);
         }
-        let cancelled_ids = report.cancelled_htlc_ids.into_iter();
-        let cancelled_ids = BTreeSet::from_iter(cancelled_ids.take(MAX_PREIMAGE_COUNT));
-        for &htlc_id in &cancelled_ids {
-            self.receipt_counts.entry(htlc_id).or_default().cancelled += 1;
-        }
-        for (htlc_id, timeout_height) in report.timeout_heights.into_iter().take(MAX_PREIMAGE_COUNT)
-        {
-            if !cancelled_ids.contains(&htlc_id) {
-                let counts = self.receipt_counts.entry(htlc_id).or_default();
-                counts.timed_out += usize::from(height >= timeout_height);
-                counts.released += usize::from(released_ids.contains(&htlc_id));
+        for live in &self.channel.htlcs {
+            if live.htlc.offerer == Side::Remote
+                && live.get_route().is_none()
+                && let Some(&min_expiry) = report.receipt_expiries.get(&live.htlc.id)
+            {
+                (self.receipt_expiries.entry(live.htlc.id).or_default()).insert(min_expiry);
             }
         }
     }
 
-    /// Counts `voter_count` voters without a report as having every release. A timeout then hides no
-    /// complete release, however few voters have reported. Call it after the last report.
-    pub fn add_assumed_releases(&mut self, voter_count: usize) {
-        for counts in self.receipt_counts.values_mut() {
-            counts.released += voter_count;
-        }
+    /// Returns the height that K reporters have reached.
+    pub fn get_ledger_height(&self) -> Option<u32> {
+        self.ledger_heights
+            .iter()
+            .copied()
+            .nth_back(self.threshold - 1)
     }
 
-    /// Tells whether a preimage has a cancellation or a timeout that further reports could decide.
+    /// Tells whether K voters have recorded `item` before the parts of its receipt could fail.
+    pub fn is_complete(&self, item: &HtlcPreimage, min_expiry: u32) -> bool {
+        let failure_height = ReceiptDeadlines::new(min_expiry, self.limits).failure_height;
+        let heights = self.record_heights.get(item).into_iter().flatten();
+        (heights.filter(|height| **height < Some(failure_height))).count() >= self.threshold
+    }
+
+    /// Tells whether further reports could show that a preimage was recorded in time.
     pub fn is_disputed(&self) -> bool {
-        self.iter_counts().any(|(_, _, receipt)| {
-            receipt.cancelled < self.threshold && self.count_objections(receipt) > 0
+        let height = self.get_ledger_height().unwrap_or(0);
+        self.record_heights.keys().any(|item| {
+            let live = (item.htlc_id).and_then(|id| self.channel.find_htlc(Side::Remote, id));
+            let last_height = live.map_or(u32::MAX, |live| {
+                live.htlc.cltv_expiry.saturating_sub(MIN_CLAIM_BLOCKS)
+            });
+            (height > last_height
+                && self
+                    .find_height(item)
+                    .is_none_or(|found| found > last_height))
+                || self
+                    .iter_incomplete_deadlines(item)
+                    .any(|deadlines| height >= deadlines.timeout_height)
         })
     }
 
-    /// Lists the released preimages with their numbers of reports.
-    pub fn iter_released(&self) -> impl Iterator<Item = (HtlcPreimage, usize)> {
-        self.iter_counts()
-            .filter_map(|(item, record_count, receipt)| {
-                (self.count_objections(receipt) < self.threshold).then_some((item, record_count))
-            })
+    /// Tells whether the receipts decide on a preimage, because its record is
+    /// incomplete or its disclosure is due.
+    pub fn needs_receipts(&self) -> bool {
+        let height = self.get_ledger_height().unwrap_or(0);
+        let recorded_ids = BTreeSet::from_iter(self.record_heights.keys().map(|item| item.htlc_id));
+        (self.record_heights.keys())
+            .any(|item| self.iter_incomplete_deadlines(item).next().is_some())
+            || (self.receipt_expiries.iter())
+                .filter(|(htlc_id, _)| !recorded_ids.contains(&Some(**htlc_id)))
+                .flat_map(|(_, expiries)| expiries)
+                .map(|&min_expiry| ReceiptDeadlines::new(min_expiry, self.limits))
+                .any(|deadlines| (deadlines.due_height..deadlines.timeout_height).contains(&height))
     }
 
-    /// Counts the cancellations, and the timeouts unless K voters have a timely release.
-    fn count_objections(&self, receipt: ReceiptCounts) -> usize {
-        if receipt.released < self.threshold {
-            receipt.cancelled + receipt.timed_out
-        } else {
-            receipt.cancelled
-        }
+    /// Returns the number of voters that report `item`.
+    pub fn count_reports(&self, item: &HtlcPreimage) -> usize {
+        self.record_heights.get(item).map_or(0, Vec::len)
     }
 
-    fn iter_counts(&self) -> impl Iterator<Item = (HtlcPreimage, usize, ReceiptCounts)> {
-        self.record_counts.iter().map(|(&item, &record_count)| {
-            let receipt = item.htlc_id.and_then(|id| self.receipt_counts.get(&id));
-            (item, record_count, receipt.copied().unwrap_or_default())
-        })
+    /// Lists the reported preimages, each with the height by which K voters had it.
+    pub fn list_preimages(&self) -> PreimageHeights {
+        (self.record_heights.keys())
+            .map(|item| (*item, self.find_height(item)))
+            .collect()
+    }
+
+    fn find_height(&self, item: &HtlcPreimage) -> Option<u32> {
+        let mut heights = Vec::from_iter(self.record_heights[item].iter().flatten().copied());
+        heights.sort_unstable();
+        heights.get(self.threshold - 1).copied()
+    }
+
+    fn iter_incomplete_deadlines(
+        &self,
+        item: &HtlcPreimage,
+    ) -> impl Iterator<Item = ReceiptDeadlines> {
+        let expiries = item.htlc_id.and_then(|id| self.receipt_expiries.get(&id));
+        (expiries.into_iter().flatten())
+            .filter(|&&min_expiry| !self.is_complete(item, min_expiry))
+            .map(|&min_expiry| ReceiptDeadlines::new(min_expiry, self.limits))
     }
 }

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use lnquorum_channel::Side;
 use lnquorum_crypto::VoterSet;
 use lnquorum_protocol::{
-    Channel, HtlcPreimage, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing, Refusal, Request,
-    Response, Rule, Slot, SlotState, Source, check_funding,
+    Channel, HtlcPreimage, Limits, MAX_PREIMAGE_SLOT_COUNT, MAX_TIP_AGE_S, Missing,
+    PreimageHeights, Receipt, Refusal, Request, Response, Rule, Slot, SlotState, Source,
+    check_funding,
 };
 use tokio::time::{Instant, sleep};
 
@@ -27,12 +29,33 @@ const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a fulfillment may take before its preimage is recorded separately.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// How long an HTLC may stay in its channel before a preimage that a state has is recorded too.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Blocks between the last acceptance of an HTLC and the force close for its claim, which comes half
 /// of `min_expiry_gap_blocks` before its expiry.
 const SETTLEMENT_MARGIN_BLOCKS: u32 = 2;
 
 /// The recorded preimages of each slot that has any.
 pub type RecordedPreimages = BTreeMap<Slot, BTreeSet<HtlcPreimage>>;
+
+/// The result of a read of preimages.
+#[derive(Debug, Default)]
+pub struct PreimageListing {
+    /// The usable preimages of each slot that has any, with the height by which K voters had them.
+    pub heights: BTreeMap<Slot, PreimageHeights>,
+    /// The receipts whose preimages are left out, because they may be undisclosed.
+    pub withheld_receipts: Vec<Receipt>,
+}
+
+impl PreimageListing {
+    /// Returns the usable preimages.
+    pub fn list_preimages(&self) -> RecordedPreimages {
+        (self.heights.iter())
+            .map(|(&slot, heights)| (slot, heights.keys().copied().collect()))
+            .collect()
+    }
+}
 
 impl Client {
     /// Checks that the incoming HTLC `source` can be claimed, and sets its allowance aside.
@@ -127,14 +150,24 @@ impl Client {
             sequence: state.sequence,
             preimages: Vec::from_iter(preimages),
         };
-        (self.record_on_quorum(request, "an update quorum to record the preimages")).await
+        let expected = "an update quorum to record the preimages";
+        self.record_on_quorum(request, expected).await
     }
 
     /// Sends `request` until an update quorum has recorded it. A timeout names what is `expected`.
     pub(crate) async fn record_on_quorum(&self, request: Request, expected: &str) -> Result<()> {
+        (self.record_on_voters(request, self.cluster().quorums().update, expected)).await
+    }
+
+    /// Sends `request` until `voter_count` voters have recorded it. A timeout names what is `expected`.
+    pub(crate) async fn record_on_voters(
+        &self,
+        request: Request,
+        voter_count: usize,
+        expected: &str,
+    ) -> Result<()> {
         let mut exchange = Exchange::start(self, self.list_voters(), request);
-        let (deadline, mut missing_count) =
-            (self.compute_deadline(), self.cluster().quorums().update);
+        let (deadline, mut missing_count) = (self.compute_deadline(), voter_count);
         while missing_count > 0 {
             match exchange.require_response(deadline, expected).await? {
                 (_, Response::Recorded) => missing_count -= 1,
@@ -144,7 +177,8 @@ impl Client {
         Ok(())
     }
 
-    /// Returns at once, and records `preimage` if no certified state has it after half a second.
+    /// Returns at once, and records `preimage` if no certified state has it after half a second, or if
+    /// its HTLC stays for ten seconds: only the record proves to a watchtower that it was known in time.
     /// A node calls it for each preimage that it learns; a timely fulfillment then costs no request.
     pub fn record_preimage_if_unsettled(&self, source: Source, preimage: [u8; 32]) {
         let preimage = HtlcPreimage {
@@ -152,9 +186,17 @@ impl Client {
             preimage,
         };
         self.spawn(async move |client| {
+            let is_finished = || {
+                let state = client.get_state(source.slot);
+                (state.iter().flat_map(|state| &state.channel))
+                    .all(|channel| channel.find_htlc(Side::Remote, source.htlc_id).is_none())
+            };
             loop {
                 sleep(SETTLEMENT_TIMEOUT).await;
-                if !client.is_awaiting_preimage(source) {
+                if !is_finished() && !client.is_awaiting_preimage(source) {
+                    sleep(REMOVAL_TIMEOUT).await;
+                }
+                if is_finished() {
                     return;
                 }
                 let result = client.record_preimages(source.slot, &[preimage]).await;
@@ -182,11 +224,8 @@ impl Client {
 
     /// Returns the recorded preimages of the incoming HTLCs of `slot`, from a close quorum.
     pub async fn read_preimages(&self, slot: Slot) -> Result<BTreeSet<HtlcPreimage>> {
-        let states = [self.require_state(slot)?];
-        if !has_incoming_htlcs(&states[0]) {
-            return Ok(BTreeSet::new());
-        }
-        let read = self.collect_preimages(&states, self.cluster().quorums().close, false);
+        let states = vec![self.require_state(slot)?];
+        let read = self.list_preimages_of(states, self.cluster().quorums().close);
         Ok(read.await?.remove(&slot).unwrap_or_default())
     }
 
@@ -203,12 +242,21 @@ impl Client {
         states: Vec<Arc<SlotState>>,
         voter_count: usize,
     ) -> Result<RecordedPreimages> {
+        Ok((self.list_preimage_heights(states, voter_count).await?).list_preimages())
+    }
+
+    /// Like [`Self::list_preimages_of`], with the heights of the records.
+    pub async fn list_preimage_heights(
+        &self,
+        states: Vec<Arc<SlotState>>,
+        voter_count: usize,
+    ) -> Result<PreimageListing> {
         self.read_preimage_chunks(states, voter_count, false).await
     }
 
-    /// Like [`Self::list_preimages_from`], but a timed-out receipt counts as released if the voters
-    /// that do not respond may have its release. Only one of a recovery's K devices need have it.
-    pub async fn list_recovery_preimages(&self, voter_count: usize) -> Result<RecordedPreimages> {
+    /// Like [`Self::list_preimages_from`], but it discloses no receipt. It withholds each one whose
+    /// record is incomplete, for the caller to judge: only one of K devices need have a complete one.
+    pub async fn list_recovery_preimages(&self, voter_count: usize) -> Result<PreimageListing> {
         self.read_preimage_chunks(self.list_states(), voter_count, true)
             .await
     }
@@ -218,34 +266,34 @@ impl Client {
         mut states: Vec<Arc<SlotState>>,
         voter_count: usize,
         is_recovery: bool,
-    ) -> Result<RecordedPreimages> {
+    ) -> Result<PreimageListing> {
         states.retain(|state| has_incoming_htlcs(state));
         let reads: Vec<_> = (states.chunks(MAX_PREIMAGE_SLOT_COUNT))
             .map(|states| self.collect_preimages(states, voter_count, is_recovery))
             .collect();
         let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
-        let mut recorded = RecordedPreimages::new();
-        while let Some(preimages) = reads.next().await {
-            recorded.extend(preimages?);
+        let mut listing = PreimageListing::default();
+        while let Some(chunk) = reads.next().await.transpose()? {
+            listing.heights.extend(chunk.heights);
+            listing.withheld_receipts.extend(chunk.withheld_receipts);
         }
-        Ok(recorded)
+        Ok(listing)
     }
 
-    /// Returns what [`PreimageTally`] counts as released. A dispute extends the read to all voters.
-    /// Also gives each preimage to all voters again if one of them lacks it, as after a lost disk.
-    async fn collect_preimages(
+    /// Counts the reports of `voter_count` voters on `states`. A dispute extends the read to all voters.
+    pub(crate) async fn read_tallies<'a>(
         &self,
-        states: &[Arc<SlotState>],
+        states: &'a [Arc<SlotState>],
+        limits: &'a Limits,
         voter_count: usize,
-        is_recovery: bool,
-    ) -> Result<RecordedPreimages> {
+    ) -> Result<Vec<PreimageTally<'a>>> {
         let request = Request::GetPreimages(states.iter().map(|state| state.slot).collect());
         let mut read = QuorumRead::start(self, request, voter_count);
-        let mut tallies = Vec::from_iter(
-            states
-                .iter()
-                .map(|_| PreimageTally::new(self.get_signer_count())),
-        );
+        let mut tallies = Vec::new();
+        for state in states {
+            let (threshold, channel) = (self.get_signer_count(), state.get_channel()?);
+            tallies.push(PreimageTally::new(threshold, channel, limits));
+        }
         let (mut reporters, mut dispute_deadline) = (VoterSet::EMPTY, None);
         loop {
             let mut next = read
@@ -269,26 +317,53 @@ impl Client {
             };
             read.add_reporter(voter);
             reporters.insert(voter);
-            let height = self.shared.options.ledger.get_height().unwrap_or(0);
-            for ((state, tally), report) in states.iter().zip(&mut tallies).zip(reports) {
-                tally.add_report(state.get_channel()?, report, height);
+            for (tally, report) in tallies.iter_mut().zip(reports) {
+                tally.add_report(report);
             }
         }
-        let mut recorded = RecordedPreimages::new();
-        for (state, mut tally) in states.iter().zip(tallies) {
-            if is_recovery {
-                tally.add_assumed_releases(self.list_voters().difference(reporters).len());
+        Ok(tallies)
+    }
+
+    /// Returns the reported preimages, after [`Self::apply_receipts`]. Also gives each of them to all
+    /// voters again if one lacks it.
+    async fn collect_preimages(
+        &self,
+        states: &[Arc<SlotState>],
+        voter_count: usize,
+        is_recovery: bool,
+    ) -> Result<PreimageListing> {
+        let settings = self.get_settings();
+        let tallies = self
+            .read_tallies(states, &settings.limits, voter_count)
+            .await?;
+        let mut heights = Vec::from_iter(tallies.iter().map(PreimageTally::list_preimages));
+        let mut applications = Vec::new();
+        for ((state, tally), preimages) in states.iter().zip(&tallies).zip(&mut heights) {
+            if tally.needs_receipts() {
+                let slot = state.slot;
+                applications.push(self.apply_receipts(
+                    slot,
+                    tally,
+                    preimages,
+                    voter_count,
+                    is_recovery,
+                ));
             }
-            let slot = state.slot;
-            let (preimages, report_counts): (Vec<_>, Vec<_>) = tally.iter_released().unzip();
-            if !preimages.is_empty() {
-                recorded.insert(slot, preimages.iter().copied().collect());
+        }
+        let mut listing = PreimageListing {
+            withheld_receipts: try_join_all(applications).await?.concat(),
+            ..PreimageListing::default()
+        };
+        for ((state, tally), heights) in states.iter().zip(&tallies).zip(heights) {
+            let (slot, preimages) = (state.slot, Vec::from_iter(heights.keys().copied()));
+            if !heights.is_empty() {
+                listing.heights.insert(slot, heights);
             }
-            if report_counts.iter().any(|&count| count < reporters.len()) {
+            if (preimages.iter()).any(|item| tally.count_reports(item) < tally.reporter_count) {
                 self.spawn(async move |client| client.record_preimages(slot, &preimages).await);
             }
         }
-        Ok(recorded)
+        Ok(listing)
     }
 }
 

@@ -1,94 +1,150 @@
-//! The two phases in which the preimage of a received payment is released: its receipt reaches an
-//! update quorum first, so that every later node process finds all parts of a released payment.
+//! The stages of a received payment, and the one way in which its preimage is first disclosed.
+//!
+//! Until [`Client::disclose_receipt`], the preimage leaves a coordinator only encrypted to others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
-use lnquorum_crypto::VoterSet;
+use lnquorum_channel::{Side, compute_payment_hash};
 use lnquorum_protocol::{
-    HtlcPreimage, MAX_PREIMAGE_COUNT, MAX_RECEIPT_SOURCE_COUNT, Receipt, Request, Response, Slot,
-    VoterIndex,
+    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Operation, PreimageHeights, Receipt,
+    ReceiptDeadlines, ReceiptHeader, ReceiptStage, Request, Response, Rule, Slot, Update,
 };
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::Client;
-use crate::error::Result;
-use crate::links::exchange::Exchange;
+use crate::error::{ClientError, Result};
+use crate::links::exchange::QuorumRead;
+use crate::preimage_tally::PreimageTally;
+
+/// Whether the preimage of a receipt may be disclosed for the first time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiptStatus {
+    /// Every part is live, and the time suffices to claim it.
+    Claimable,
+    /// The height is unknown, or another process may be finishing a disclosure.
+    Undetermined,
+    /// A part has ended or is about to expire.
+    Unclaimable,
+}
+
+/// Authenticated receipts, by their headers.
+pub type ReportedReceipts = BTreeMap<ReceiptHeader, Receipt>;
 
 impl Client {
-    /// Stores `receipt` on an update quorum. From `timeout_height` on, a voter that lacks its
-    /// preimage refuses it. `None` cancels the receipt, and readers then ignore its preimage.
-    pub async fn record_receipt(
-        &self,
-        receipt: &Arc<Receipt>,
-        timeout_height: Option<u32>,
-    ) -> Result<()> {
-        let writes = self
-            .list_live_slots(receipt)
-            .into_iter()
-            .map(|slot| async move {
-                let request = Request::RecordReceipt {
-                    slot,
-                    sequence: self.require_state(slot)?.sequence,
-                    receipt: receipt.clone(),
-                    timeout_height,
-                };
-                (self.record_on_quorum(request, "an update quorum to record the receipt")).await
-            });
+    /// Stores `receipt` at `stage` on an update quorum. Call it with [`ReceiptStage::Accepted`] once
+    /// [`Self::accept_payment_part`] has passed for all sources, and then with
+    /// [`ReceiptStage::Released`]. From the first call on, fail no source unless the receipt is
+    /// [`ReceiptStatus::Unclaimable`] and not [disclosed](Self::is_receipt_disclosed).
+    pub async fn record_receipt(&self, receipt: &Receipt, stage: ReceiptStage) -> Result<()> {
+        let min_expiry = self.find_min_expiry(receipt).ok_or_else(|| {
+            let violation = Rule::HtlcPreimage.build_violation("live sources", "an ended one");
+            ClientError::Rejected(violation.into())
+        })?;
+        let header = ReceiptHeader {
+            stage,
+            epoch: self.get_proposal_epoch().ok().map(|claim| claim.epoch),
+            payment_hash: compute_payment_hash(&receipt.preimage),
+            sources: receipt.sources.clone(),
+            min_expiry,
+        };
+        let (settings, context) = (self.get_settings(), header.compute_digest());
+        let watchtower_keys =
+            (settings.watchtower_keys.iter()).filter(|_| stage == ReceiptStage::Released);
+        let identity = &self.shared.options.identity;
+        let rng = &mut StdRng::from_seed(self.generate_randomness());
+        // Nobody holds an exchange key of small order, so its error only omits a ciphertext.
+        let ciphertexts = (std::iter::once(&settings.node_key).chain(watchtower_keys))
+            .filter_map(|key| {
+                identity
+                    .encrypt_secret(key, &context, &receipt.preimage, rng)
+                    .ok()
+            })
+            .collect();
+        let encrypted = &Arc::new(EncryptedReceipt {
+            header,
+            ciphertexts,
+        });
+        let writes = self.list_live_slots(receipt).into_iter().map(async |slot| {
+            let request = Request::RecordReceipt {
+                slot,
+                sequence: self.require_state(slot)?.sequence,
+                receipt: encrypted.clone(),
+            };
+            let expected = "an update quorum to record the receipt";
+            self.record_on_quorum(request, expected).await
+        });
         try_join_all(writes).await.map(drop)
     }
 
-    /// Records the preimage for the live sources of `receipt`. Call it after [`Self::record_receipt`].
-    /// Each voter gets the receipt first, so that it enforces `timeout_height` on a delayed release.
-    pub async fn release_receipt(&self, receipt: &Arc<Receipt>, timeout_height: u32) -> Result<()> {
-        let writes = self
-            .list_live_slots(receipt)
-            .into_iter()
-            .map(|slot| async move {
-                let sequence = self.require_state(slot)?.sequence;
-                let requests = [
-                    Request::RecordReceipt {
-                        slot,
-                        sequence,
-                        receipt: receipt.clone(),
-                        timeout_height: Some(timeout_height),
-                    },
-                    Request::RecordPreimages {
-                        slot,
-                        sequence,
-                        preimages: receipt.list_preimages(slot),
-                    },
-                ];
-                let writes: FuturesUnordered<_> = (self.list_voters().iter())
-                    .map(|voter| self.record_in_order(voter, &requests))
-                    .collect();
-                (writes
-                    .take(self.cluster().quorums().update)
-                    .try_collect::<()>())
-                .await
-            });
-        try_join_all(writes).await.map(drop)
-    }
-
-    /// Sends each of `requests` to `voter` once it has recorded the previous one.
-    async fn record_in_order(&self, voter: VoterIndex, requests: &[Request]) -> Result<()> {
-        let (deadline, expected) = (
-            self.compute_deadline(),
-            "an update quorum to record the preimages",
-        );
-        for request in requests {
-            let mut exchange = Exchange::start(self, VoterSet::from_iter([voter]), request.clone());
-            while exchange.require_response(deadline, expected).await?.1 != Response::Recorded {
-                exchange.schedule_retry(voter);
-            }
+    /// Records the preimage of the released `receipt` on an update quorum, unless it is too late to
+    /// claim all sources. Fulfill them only once this or [`Self::is_receipt_disclosed`] returns true.
+    pub async fn disclose_receipt(&self, receipt: &Receipt) -> Result<bool> {
+        let is_claimable = || self.get_receipt_status(receipt) == ReceiptStatus::Claimable;
+        if !is_claimable() {
+            return Ok(false);
         }
-        Ok(())
+        self.record_receipt_preimage(receipt).await?;
+        // After a delayed write, only the heights of the voters' records tell whether it counts.
+        Ok(is_claimable())
     }
 
-    /// Tells whether a close quorum reports the preimage for any live source of `receipt`.
-    pub async fn is_receipt_released(&self, receipt: &Receipt) -> Result<bool> {
+    /// Like [`Self::record_preimages`], for all live sources of a `receipt` that is disclosed.
+    pub async fn record_receipt_preimage(&self, receipt: &Receipt) -> Result<()> {
+        (self.write_receipt_preimage(receipt, self.cluster().quorums().update)).await
+    }
+
+    async fn write_receipt_preimage(&self, receipt: &Receipt, voter_count: usize) -> Result<()> {
+        let writes = self.list_live_slots(receipt).into_iter().map(async |slot| {
+            let request = Request::RecordPreimages {
+                slot,
+                sequence: self.require_state(slot)?.sequence,
+                preimages: receipt.list_preimages(slot),
+            };
+            (self.record_on_voters(request, voter_count, "a quorum to record the preimages")).await
+        });
+        try_join_all(writes).await.map(drop)
+    }
+
+    /// Judges `receipt` by the certified states, at the higher of this view's and K voters' heights.
+    pub fn get_receipt_status(&self, receipt: &Receipt) -> ReceiptStatus {
+        let Some(min_expiry) = self.find_min_expiry(receipt) else {
+            return ReceiptStatus::Unclaimable;
+        };
+        let confirmed_height = self.get_confirmed_height();
+        let deadlines = ReceiptDeadlines::new(min_expiry, &self.get_settings().limits);
+        let own_height = self.shared.options.ledger.get_height();
+        let height = own_height.max(confirmed_height);
+        if height >= Some(deadlines.failure_height) {
+            ReceiptStatus::Unclaimable
+        } else if own_height.and(confirmed_height).is_some()
+            && height < Some(deadlines.timeout_height)
+        {
+            ReceiptStatus::Claimable
+        } else {
+            ReceiptStatus::Undetermined
+        }
+    }
+
+    /// Tells whether a pending step fails a source of `receipt`.
+    pub fn has_pending_failure(&self, receipt: &Receipt) -> bool {
+        receipt.sources.iter().any(|source| {
+            let entry = self.shared.slots.get_or_insert_entry(source.slot);
+            let data = entry.data.lock();
+            (data.pending_steps.iter().flat_map(|step| &step.operations))
+                .filter_map(|operation| match operation {
+                    Operation::SignRemote { updates, .. } => Some(updates),
+                    _ => None,
+                })
+                .flatten()
+                .any(|update| matches!(update, Update::Fail { htlc_id } if *htlc_id == source.htlc_id))
+        })
+    }
+
+    /// Tells whether a close quorum's reports show that the preimage of `receipt` is disclosed.
+    pub async fn is_receipt_disclosed(&self, receipt: &Receipt) -> Result<bool> {
         let states = self
             .list_live_slots(receipt)
             .into_iter()
@@ -111,45 +167,140 @@ impl Client {
         }))
     }
 
-    /// Returns the uncancelled receipts with a live source in `slot`, from an update quorum. Two
-    /// update quorums may share only one intact voter, so one report suffices, unless K voters report
-    /// its cancellation or another receipt with that preimage.
-    /// A lying voter can alter the sources: treat all receipts
-    /// with one preimage as one payment, and settle only HTLCs with its hash.
-    pub async fn read_receipts(&self, slot: Slot) -> Result<Vec<Arc<Receipt>>> {
+    /// Returns the receipts with a live source in `slot`, from an update quorum. A receipt that
+    /// decrypts is the node's own, so one report suffices.
+    pub async fn read_receipts(&self, slot: Slot) -> Result<ReportedReceipts> {
+        let encrypted = self.read_encrypted_receipts(slot, self.cluster().quorums().update);
+        Ok((encrypted.await?.iter())
+            .filter_map(|encrypted| {
+                Some((encrypted.header.clone(), self.decrypt_receipt(encrypted)?))
+            })
+            .collect())
+    }
+
+    async fn read_encrypted_receipts(
+        &self,
+        slot: Slot,
+        voter_count: usize,
+    ) -> Result<BTreeSet<Arc<EncryptedReceipt>>> {
+        let state = self.require_state(slot)?;
+        let mut read = QuorumRead::start(self, Request::GetReceipts(slot), voter_count);
+        let mut reported = BTreeSet::new();
+        while let Some((voter, response)) =
+            read.receive_response("the receipts of a quorum").await?
+        {
+            let Response::Receipts(receipts) = response else {
+                read.exchange.schedule_retry(voter);
+                continue;
+            };
+            read.add_reporter(voter);
+            // An honest voter has one receipt for each HTLC, which bounds the decryptions.
+            let mut htlc_ids = BTreeSet::new();
+            reported.extend(receipts.into_iter().rev().filter(|receipt| {
+                let (header, known_count) = (&receipt.header, htlc_ids.len());
+                if header.sources.len().max(receipt.ciphertexts.len()) <= MAX_RECEIPT_SOURCE_COUNT {
+                    htlc_ids.extend(header.list_live_htlc_ids(&state));
+                }
+                htlc_ids.len() > known_count
+            }));
+        }
+        Ok(reported)
+    }
+
+    fn decrypt_receipt(&self, encrypted: &EncryptedReceipt) -> Option<Receipt> {
+        let preimage = self.shared.options.identity.decrypt_secret(
+            &self.get_settings().node_key,
+            &encrypted.header.compute_digest(),
+            &encrypted.ciphertexts,
+        )?;
+        let sources = encrypted.header.sources.clone();
+        Some(Receipt { preimage, sources })
+    }
+
+    /// Applies the released receipts of `slot` whose records are incomplete to `preimages`. It
+    /// discloses those that are due or begun, unless they have timed out. It removes the preimages of
+    /// the others, and returns their receipts. A recovery cannot decrypt, and trusts its devices.
+    pub(crate) async fn apply_receipts(
+        &self,
+        slot: Slot,
+        tally: &PreimageTally<'_>,
+        preimages: &mut PreimageHeights,
+        voter_count: usize,
+        is_recovery: bool,
+    ) -> Result<Vec<Receipt>> {
+        let (ledger, settings) = (&*self.shared.options.ledger, self.get_settings());
         let state = self.require_state(slot)?;
         let channel = state.get_channel()?;
-        let mut exchange = Exchange::start(self, self.list_voters(), Request::GetReceipts(slot));
-        let (deadline, mut missing_count) =
-            (self.compute_deadline(), self.cluster().quorums().update);
-        let mut report_counts = BTreeMap::<_, usize>::new();
-        while missing_count > 0 {
-            let expected = "the receipts of an update quorum";
-            match exchange.require_response(deadline, expected).await? {
-                (_, Response::Receipts(receipts)) => {
-                    missing_count -= 1;
-                    for receipt in receipts.into_iter().take(MAX_PREIMAGE_COUNT) {
-                        *report_counts.entry(receipt).or_default() += 1;
-                    }
-                }
-                (voter, _) => exchange.schedule_retry(voter),
+        let (mut disclosed, mut withheld) = (BTreeMap::new(), Vec::new());
+        for encrypted in self.read_encrypted_receipts(slot, voter_count).await? {
+            let header = &encrypted.header;
+            let receipt = match is_recovery {
+                false => self.decrypt_receipt(&encrypted),
+                true => (preimages.keys().map(|item| item.preimage))
+                    .find(|preimage| compute_payment_hash(preimage) == header.payment_hash)
+                    .map(|preimage| Receipt {
+                        preimage,
+                        sources: header.sources.clone(),
+                    }),
+            };
+            let Some(receipt) = receipt.filter(|_| header.stage == ReceiptStage::Released) else {
+                continue;
+            };
+            // A hostile node's receipt must not hide the preimage of a forward.
+            let mut items = channel.select_incoming_preimages(receipt.list_preimages(slot));
+            items.retain(|item| {
+                let live = (item.htlc_id).and_then(|id| channel.find_htlc(Side::Remote, id));
+                live.is_some_and(|live| live.get_route().is_none())
+                    && !tally.is_complete(item, header.min_expiry)
+            });
+            if items.is_empty() {
+                continue;
+            }
+            let is_begun = items.iter().any(|item| tally.count_reports(item) > 0);
+            let deadlines = ReceiptDeadlines::new(header.min_expiry, &settings.limits);
+            let height = tally.get_ledger_height().unwrap_or(u32::MAX);
+            let is_due = height >= deadlines.due_height && self.find_min_expiry(&receipt).is_some();
+            let is_timely = height < deadlines.timeout_height;
+            let is_public = (receipt.sources.iter())
+                .filter_map(|source| self.get_state(source.slot))
+                .any(|state| receipt.is_disclosed_in(&state, ledger));
+            preimages.retain(|item, _| !items.contains(item));
+            if is_public {
+                preimages.extend(items.into_iter().map(|item| (item, None)));
+            } else if !is_recovery && is_timely && (is_begun || is_due) {
+                disclosed.insert(receipt, (items, deadlines.failure_height));
+            } else {
+                withheld.push(receipt);
             }
         }
-        let threshold = self.get_signer_count();
-        let confirmed_preimages: BTreeSet<_> = (report_counts.iter())
-            .filter_map(|(receipt, &count)| (count >= threshold).then_some(receipt.preimage))
-            .collect();
-        report_counts.retain(|receipt, count| {
-            *count >= threshold || !confirmed_preimages.contains(&receipt.preimage)
+        if !disclosed.is_empty() {
+            let close_count = self.cluster().quorums().close;
+            let write = |receipt| self.write_receipt_preimage(receipt, close_count);
+            try_join_all(disclosed.keys().map(write)).await?;
+            // A write that is delayed until `failure_height` does not count.
+            let states = [state.clone()];
+            let tallies = self
+                .read_tallies(&states, &settings.limits, voter_count)
+                .await?;
+            let height = tallies[0].get_ledger_height().unwrap_or(u32::MAX);
+            for (items, failure_height) in disclosed.into_values() {
+                if height < failure_height {
+                    preimages.extend(items.into_iter().map(|item| (item, None)));
+                }
+            }
+        }
+        Ok(withheld)
+    }
+
+    /// Returns the earliest expiry of the sources of `receipt`, unless one has failed or finished.
+    fn find_min_expiry(&self, receipt: &Receipt) -> Option<u32> {
+        let expiries = receipt.sources.iter().map(|source| {
+            let state = self.get_state(source.slot)?;
+            let live = (state.channel.as_ref()?).find_htlc(Side::Remote, source.htlc_id)?;
+            (live.removal.is_none() || live.is_fulfilled()).then_some(live.htlc.cltv_expiry)
         });
-        // A cancellation has no sources, so this drops it too.
-        report_counts.retain(|receipt, _| {
-            receipt.sources.len() <= MAX_RECEIPT_SOURCE_COUNT
-                && !channel
-                    .select_incoming_preimages(receipt.list_preimages(slot))
-                    .is_empty()
-        });
-        Ok(report_counts.into_keys().collect())
+        // `None` sorts first.
+        expiries.min()?
     }
 
     /// Returns the slots whose states have a source of `receipt`.

@@ -315,6 +315,7 @@ impl Operator {
                 settings_version: u32::MAX,
                 first_slot,
                 step_counts: slots.map(&get_step_count).collect(),
+                has_lost_state: false,
             };
             let response =
                 timeout_at(deadline, link.send_request(Request::GetReport(request))).await;

@@ -20,6 +20,7 @@ mod batch;
 mod carry;
 mod combiner;
 mod commitment;
+mod encryption;
 mod error;
 mod group_keys;
 mod hash;
@@ -50,6 +51,7 @@ pub use carry::{
 };
 pub use combiner::{JobShares, JobSignature, ShareCombiner, SignerResponse};
 pub use commitment::CommitmentSession;
+pub use encryption::EncryptedSecret;
 pub use error::CryptoError;
 pub use group_keys::{GroupCommitments, GroupKeys};
 pub use hash::{Digest, hash_tagged};

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use lnquorum_channel::{Htlc, compute_payment_hash};
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Evidence, MAX_RECEIPT_SOURCE_COUNT, Receipt, SlotState, Source};
+use lnquorum_protocol::{
+    Evidence, MAX_RECEIPT_SOURCE_COUNT, Receipt, ReceiptStage, SlotState, Source,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -155,46 +157,51 @@ impl Invoices {
 /// Settles the receipts of earlier processes, from this disk and from the voters, and then passes on
 /// the HTLCs that have waited for that.
 pub(crate) async fn restore_receipts(node: Arc<Node>) {
-    let mut reported = fetch_receipts(&node).await;
-    let mut receipts = Vec::new();
-    for entry in node.invoices.entries.lock().values_mut() {
-        let preimage = entry.preimage;
-        let (receipt, record) = match &entry.status {
-            Status::Restored(sources) => {
-                let sources = sources.clone();
-                let stored = Receipt { preimage, sources };
-                if !has_unsettled_part(&node, &stored) {
-                    continue;
-                }
-                let mut sources = reported.remove(&preimage).unwrap_or_default();
-                sources.extend(&stored.sources);
-                if entry.has_legacy_receipt {
-                    (stored, ReceiptRecord::Legacy)
-                } else {
-                    (
-                        build_receipt(&node, preimage, sources),
-                        ReceiptRecord::Current,
-                    )
-                }
-            }
-            _ => match reported.remove(&preimage) {
-                Some(sources) => (
-                    build_receipt(&node, preimage, sources),
-                    ReceiptRecord::Absent,
-                ),
-                None => continue,
-            },
+    let fetched = fetch_receipts(&node).await;
+    let (mut receipts, mut disclosed_sources) = (Vec::new(), fetched.disclosed_sources);
+    for (receipt, stage) in fetched.receipts {
+        receipts.push((receipt, Some(stage), ReceiptRecord::Absent));
+    }
+    let reported_preimages = BTreeSet::from_iter(receipts.iter().map(|item| item.0.preimage));
+    let mut entries = node.invoices.entries.lock();
+    for entry in entries.values_mut() {
+        let Status::Restored(sources) = &entry.status else {
+            continue;
         };
-        entry.status = Status::Settling(receipt.sources.clone());
-        receipts.push((receipt, record));
+        let (preimage, sources) = (entry.preimage, sources.clone());
+        let stored = Receipt { preimage, sources };
+        if !has_unsettled_part(&node, &stored) {
+            continue;
+        }
+        entry.status = Status::Open(Vec::new());
+        // A receipt at the voters replaces this disk's, which another host may not have had.
+        if reported_preimages.contains(&preimage) {
+            continue;
+        }
+        let mut sources = disclosed_sources.remove(&preimage).unwrap_or_default();
+        sources.extend(&stored.sources);
+        receipts.push(match entry.has_legacy_receipt {
+            true => (stored, None, ReceiptRecord::Legacy),
+            false => (
+                build_receipt(&node, preimage, sources),
+                None,
+                ReceiptRecord::Current,
+            ),
+        });
     }
-    for (preimage, sources) in reported {
-        receipts.push((
-            build_receipt(&node, preimage, sources),
-            ReceiptRecord::Absent,
-        ));
+    for (preimage, sources) in disclosed_sources {
+        let receipt = build_receipt(&node, preimage, sources);
+        receipts.push((receipt, None, ReceiptRecord::Absent));
     }
-    let sources = (receipts.iter()).flat_map(|(receipt, _)| list_live_sources(&node, receipt));
+    for (receipt, ..) in &receipts {
+        if let Some(entry) = entries.get_mut(&compute_payment_hash(&receipt.preimage))
+            && matches!(entry.status, Status::Open(_))
+        {
+            entry.status = Status::Settling(receipt.sources.clone());
+        }
+    }
+    drop(entries);
+    let sources = (receipts.iter()).flat_map(|(receipt, ..)| list_live_sources(&node, receipt));
     let sources = BTreeSet::from_iter(sources);
     let mut restoration = node.invoices.restoration.lock();
     if let Restoration::Pending(parts) = &*restoration {
@@ -203,8 +210,8 @@ pub(crate) async fn restore_receipts(node: Arc<Node>) {
         }
     }
     *restoration = Restoration::Complete(sources);
-    for (receipt, record) in receipts {
-        tokio::spawn(settle_invoice(node.clone(), Arc::new(receipt), record));
+    for (receipt, stage, record) in receipts {
+        tokio::spawn(settle_invoice(node.clone(), receipt, stage, record));
     }
 }
 
@@ -266,8 +273,13 @@ fn add_part(node: &Arc<Node>, source: Source, htlc: &Htlc) {
     };
     entry.status = Status::Settling(sources.clone());
     let preimage = entry.preimage;
-    let receipt = Arc::new(Receipt { preimage, sources });
-    tokio::spawn(settle_invoice(node.clone(), receipt, ReceiptRecord::Absent));
+    let receipt = Receipt { preimage, sources };
+    tokio::spawn(settle_invoice(
+        node.clone(),
+        receipt,
+        None,
+        ReceiptRecord::Absent,
+    ));
 }
 
 /// A part without evidence either way keeps waiting: [`decide_receipt`] requires that evidence.
@@ -288,7 +300,8 @@ fn has_unsettled_part(node: &Node, receipt: &Receipt) -> bool {
 /// this disk may lack. An error stops the node.
 async fn settle_invoice(
     node: Arc<Node>,
-    receipt: Arc<Receipt>,
+    receipt: Receipt,
+    stage: Option<ReceiptStage>,
     record: ReceiptRecord,
 ) -> io::Result<()> {
     let (preimage, sources) = (receipt.preimage, &receipt.sources);
@@ -301,7 +314,7 @@ async fn settle_invoice(
             .write_receipt(payment_hash, sources.clone())
             .await?;
     }
-    let is_released = decide_receipt(&node, &receipt, record == ReceiptRecord::Legacy).await;
+    let is_released = decide_receipt(&node, &receipt, stage, record == ReceiptRecord::Legacy).await;
     if is_released {
         if has_invoice {
             invoices.set_status(&payment_hash, Status::Paid(sources.clone()));

@@ -1,18 +1,17 @@
 //! Decides, durably on the voters, whether all parts of a received payment are fulfilled or all fail.
 //!
-//! No part is fulfilled before an update quorum has the preimage of every part, and no part of a
-//! stored receipt fails before an update quorum has its cancellation. Every attempt starts from the
-//! voters' records, so a later process continues where an earlier one stopped.
+//! No part is fulfilled before an update quorum has the preimage of every part, and no part of an
+//! accepted receipt fails before that receipt has timed out. A later process finds the receipt at the
+//! voters, and continues where an earlier one stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lnquorum_channel::{Side, compute_payment_hash};
-use lnquorum_client::ClientError;
-use lnquorum_protocol::{LiveHtlc, Receipt, Refusal, SlotState, Source};
+use lnquorum_client::{ClientError, ReceiptStatus, ReportedReceipts};
+use lnquorum_protocol::{LiveHtlc, Receipt, ReceiptStage, Refusal, SlotState, Source};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
@@ -24,8 +23,14 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
 
-/// The union of the sources of all receipts with each preimage.
-pub(crate) type ReceiptSources = BTreeMap<[u8; 32], BTreeSet<Source>>;
+/// What earlier processes have left at the voters for unsettled HTLCs.
+#[derive(Default)]
+pub(crate) struct FetchedReceipts {
+    /// The receipts, of which no two have a common source.
+    pub receipts: Vec<(Receipt, ReceiptStage)>,
+    /// The other HTLCs that have a recorded preimage, by that preimage.
+    pub disclosed_sources: BTreeMap<[u8; 32], BTreeSet<Source>>,
+}
 
 /// Whether an incoming HTLC can be claimed on the ledger. The worst case sorts last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,12 +58,18 @@ pub(crate) fn check_part(node: &Node, source: Source) -> Claimability {
 }
 
 /// Returns true if all sources of `receipt` are to be fulfilled, and false if all are to fail.
+/// `stage` is the latest one that a voter may have.
 /// With `is_legacy`, a finished source counts as fulfilled although the voters lack the preimage.
-pub(crate) async fn decide_receipt(node: &Node, receipt: &Arc<Receipt>, is_legacy: bool) -> bool {
+pub(crate) async fn decide_receipt(
+    node: &Node,
+    receipt: &Receipt,
+    mut stage: Option<ReceiptStage>,
+    is_legacy: bool,
+) -> bool {
     let deadline = Instant::now() + EVIDENCE_TIMEOUT;
     loop {
-        match try_decide_receipt(node, receipt, is_legacy, deadline).await {
-            Ok(Some(is_released)) => return is_released,
+        match try_decide_receipt(node, receipt, &mut stage, is_legacy, deadline).await {
+            Ok(Some(is_disclosed)) => return is_disclosed,
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "cannot decide a receipt; retrying"),
         }
@@ -69,58 +80,84 @@ pub(crate) async fn decide_receipt(node: &Node, receipt: &Arc<Receipt>, is_legac
 /// Returns `None` if the attempt must be repeated.
 async fn try_decide_receipt(
     node: &Node,
-    receipt: &Arc<Receipt>,
+    receipt: &Receipt,
+    stage: &mut Option<ReceiptStage>,
     is_legacy: bool,
     deadline: Instant,
 ) -> Result<Option<bool>, ClientError> {
     let client = &node.client;
-    // A confirmation in progress normally ends long before the next attempt.
-    timeout(RETRY_DELAY, client.wait_for_allowances(&receipt.sources))
-        .await
-        .ok();
-    let claimability = check_receipt(node, receipt).await;
-    // Until a slot is rebuilt, a pending step of an earlier format may fulfill a part.
-    let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;
-    let htlcs = list_live_htlcs(node, receipt);
-    // A watchtower's close is due before this height, and a claim from it can still confirm.
-    let margin_blocks = client.get_settings().limits.min_expiry_gap_blocks / 4;
-    let min_expiry = htlcs.iter().map(|live| live.htlc.cltv_expiry).min();
-    let timeout_height = min_expiry.unwrap_or(0).saturating_sub(margin_blocks);
-    if claimability == Claimability::Claimable {
-        client.record_receipt(receipt, Some(timeout_height)).await?;
-        if check_receipt(node, receipt).await != Claimability::Claimable {
-            return Ok(None);
+    let is_unclaimable = if stage.is_none() {
+        // A confirmation in progress normally ends long before the next attempt.
+        timeout(RETRY_DELAY, client.wait_for_allowances(&receipt.sources))
+            .await
+            .ok();
+        let claimability = check_receipt(node, receipt).await;
+        if claimability == Claimability::Claimable {
+            let stage = stage.insert(ReceiptStage::Accepted);
+            return Ok(advance_receipt(node, receipt, stage).await?.then_some(true));
         }
-        client.release_receipt(receipt, timeout_height).await?;
-        // The voters ignore a release that reaches them at `timeout_height` or later.
-        return Ok(client.is_receipt_released(receipt).await?.then_some(true));
-    }
-    let is_revealed = htlcs.iter().any(LiveHtlc::is_fulfilled)
-        || (is_legacy && htlcs.len() < receipt.sources.len());
-    if is_revealed || complete_release(node, receipt, timeout_height).await? {
-        // Voters that missed the release before its timeout height must accept it now.
-        client.release_receipt(receipt, u32::MAX).await?;
+        // Until a slot is rebuilt, a pending step of an earlier format may fulfill a part.
+        let is_rebuilt = node.unrebuilt_slot_count.load(Ordering::SeqCst) == 0;
+        (claimability == Claimability::Unclaimable && is_rebuilt) || Instant::now() >= deadline
+    } else {
+        client.get_receipt_status(receipt) == ReceiptStatus::Unclaimable
+    };
+    // This read follows the status, so that it includes every disclosure that began in time.
+    let htlcs = list_live_htlcs(node, receipt);
+    if htlcs.iter().any(LiveHtlc::is_fulfilled)
+        || (is_legacy && htlcs.len() < receipt.sources.len())
+        || client.is_receipt_disclosed(receipt).await?
+    {
+        client.record_receipt_preimage(receipt).await?;
         return Ok(Some(true));
     }
-    if (claimability == Claimability::Unknown || !is_rebuilt) && Instant::now() < deadline {
-        return Ok(None);
+    match stage {
+        _ if is_unclaimable => Ok(Some(false)),
+        Some(stage) => Ok(advance_receipt(node, receipt, stage).await?.then_some(true)),
+        None => Ok(None),
     }
-    client.record_receipt(receipt, None).await?;
-    Ok(Some(false))
 }
 
-/// Repeats a release that any voter reports, and returns whether it took effect. The record may be
-/// that of a minority, so `timeout_height` stays in force until then.
-async fn complete_release(
+/// Completes `stage` and the later ones, and returns whether it has disclosed the preimage. That
+/// waits until a peer or a claim needs it, so that an outage meanwhile leaves all parts free to fail.
+async fn advance_receipt(
     node: &Node,
-    receipt: &Arc<Receipt>,
-    timeout_height: u32,
+    receipt: &Receipt,
+    stage: &mut ReceiptStage,
 ) -> Result<bool, ClientError> {
-    if !node.client.is_receipt_released(receipt).await? {
+    let client = &node.client;
+    let is_claimable = || client.get_receipt_status(receipt) == ReceiptStatus::Claimable;
+    let channels = Vec::from_iter(
+        (receipt.sources.iter()).filter_map(|source| node.registry.find_by_slot(source.slot)),
+    );
+    if !is_claimable() {
         return Ok(false);
     }
-    node.client.release_receipt(receipt, timeout_height).await?;
-    node.client.is_receipt_released(receipt).await
+    if *stage == ReceiptStage::Accepted {
+        // A process that has missed a minority's receipt may have proposed to fail a part.
+        if !(channels.iter()).all(|incoming| incoming.has_ownership() || incoming.is_closing())
+            || client.has_pending_failure(receipt)
+        {
+            return Ok(false);
+        }
+        client.record_receipt(receipt, *stage).await?;
+        *stage = ReceiptStage::Released;
+    }
+    client.record_receipt(receipt, *stage).await?;
+    // The check also renews the allowances, and fails before the close for a claim is due.
+    let needs_claim = || {
+        let claimabilities = receipt
+            .sources
+            .iter()
+            .map(|&source| check_part(node, source));
+        claimabilities.max() == Some(Claimability::Unclaimable)
+    };
+    let is_needed = || needs_claim() || channels.iter().any(|incoming| incoming.is_connected());
+    while is_claimable() && !is_needed() {
+        wait_before_retry(node).await;
+    }
+    let is_current = (timeout(LEDGER_TIMEOUT, node.follower.wait_until_current()).await).is_ok();
+    Ok(is_current && is_needed() && client.disclose_receipt(receipt).await?)
 }
 
 /// Returns the worst claimability of the sources of `receipt`, at the ledger's current tip.
@@ -166,9 +203,8 @@ pub(crate) fn build_receipt(node: &Node, preimage: [u8; 32], sources: BTreeSet<S
     Receipt { preimage, sources }
 }
 
-/// Returns the receipts that earlier processes have left at the voters for unsettled HTLCs. A lying
-/// voter can add a source to their union, which at worst cancels an unreleased payment.
-pub(crate) async fn fetch_receipts(node: &Node) -> ReceiptSources {
+/// Reads what earlier processes have left at the voters.
+pub(crate) async fn fetch_receipts(node: &Node) -> FetchedReceipts {
     loop {
         match try_fetch_receipts(node).await {
             Ok(receipts) => return receipts,
@@ -178,16 +214,20 @@ pub(crate) async fn fetch_receipts(node: &Node) -> ReceiptSources {
     }
 }
 
-async fn try_fetch_receipts(node: &Node) -> Result<ReceiptSources, ClientError> {
+async fn try_fetch_receipts(node: &Node) -> Result<FetchedReceipts, ClientError> {
     let (client, mut states) = (&node.client, node.client.list_states());
     states.retain(|state| list_unrouted_htlcs(state).next().is_some());
     let reads = Vec::from_iter(states.iter().map(|state| client.read_receipts(state.slot)));
     let reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
-    let mut receipts = ReceiptSources::new();
-    for receipt in reads.try_concat().await? {
-        (receipts.entry(receipt.preimage).or_default()).extend(&receipt.sources);
+    let reported: ReportedReceipts = reads.try_concat().await?;
+    let (mut fetched, mut covered_sources) = (FetchedReceipts::default(), BTreeSet::new());
+    for (header, receipt) in reported.into_iter().rev() {
+        if !(receipt.sources.iter()).any(|source| covered_sources.contains(source)) {
+            covered_sources.extend(receipt.sources.iter().copied());
+            fetched.receipts.push((receipt, header.stage));
+        }
     }
-    // A preimage has no receipt if format 4 recorded it, or if voters have lost their disks.
+    // A preimage has no receipt if format 4 or a replaced node key has recorded it.
     let voter_count = client.cluster().quorums().close;
     let recorded = client
         .list_preimages_of(states.clone(), voter_count)
@@ -200,14 +240,20 @@ async fn try_fetch_receipts(node: &Node) -> Result<ReceiptSources, ClientError> 
                     slot: state.slot,
                     htlc_id: htlc.id,
                 };
-                if htlc.payment_hash == payment_hash && item.htlc_id.is_none_or(|id| id == htlc.id)
+                if htlc.payment_hash == payment_hash
+                    && item.htlc_id.is_none_or(|id| id == htlc.id)
+                    && !covered_sources.contains(&source)
                 {
-                    receipts.entry(preimage).or_default().insert(source);
+                    fetched
+                        .disclosed_sources
+                        .entry(preimage)
+                        .or_default()
+                        .insert(source);
                 }
             }
         }
     }
-    Ok(receipts)
+    Ok(fetched)
 }
 
 /// Lists the incoming HTLCs of `state` that have neither a route nor a removal.

@@ -436,15 +436,28 @@ impl OutputScan<'_> {
         }
     }
 
-    /// Returns the preimage for the output of the incoming `htlc`. On the peer's commitment, that
-    /// output can also be that of any other HTLC with the same hash and amount.
+    /// Returns the preimage for the output of the incoming `htlc`. On the peer's commitment, HTLCs
+    /// with one hash and amount have identical outputs, ordered by expiry. Each accepted one that is
+    /// matched to no output takes the last free one, which the peer can time out no earlier.
     fn find_preimage(&self, htlc: &Htlc) -> Option<[u8; 32]> {
+        let own_preimage = self.preimages.find_preimage(htlc);
+        if own_preimage.is_some() || matches!(self.closing.kind, ClosingKind::Local(_)) {
+            return own_preimage;
+        }
         let get_terms = |htlc: &Htlc| (htlc.offerer, htlc.amount_msat / 1000, htlc.payment_hash);
-        let is_ambiguous = !matches!(self.closing.kind, ClosingKind::Local(_));
-        let candidates = (self.channel.htlcs.iter().map(|live| &live.htlc))
-            .filter(|other| is_ambiguous && get_terms(other) == get_terms(htlc));
-        (std::iter::once(htlc).chain(candidates))
-            .find_map(|htlc| self.preimages.find_preimage(htlc))
+        let matched = Vec::from_iter(self.closing.output_kinds.iter().filter_map(
+            |kind| match kind {
+                OutputKind::Htlc(other) if get_terms(other) == get_terms(htlc) => Some(other),
+                _ => None,
+            },
+        ));
+        let unmatched_preimages = (self.channel.htlcs.iter().map(|live| &live.htlc))
+            .filter(|other| get_terms(other) == get_terms(htlc) && !matched.contains(other))
+            .filter_map(|other| self.preimages.find_preimage(other));
+        (matched.iter().rev())
+            .filter(|other| self.preimages.find_preimage(other).is_none())
+            .zip(unmatched_preimages)
+            .find_map(|(&other, preimage)| (other == htlc).then_some(preimage))
     }
 
     /// Tells whether the state lists an unfulfilled HTLC of ours with the output of `htlc`.

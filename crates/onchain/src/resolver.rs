@@ -735,7 +735,7 @@ impl<'a> Pass<'a> {
 
     async fn send_event(&mut self, key: EventKey, event: OnChainEvent) {
         if self.cache.sent_events.insert(key) {
-            // A watchtower drops the receiver.
+            // A recovery drops the receiver.
             let _ = self.scheduler.events.send(event).await;
         }
     }

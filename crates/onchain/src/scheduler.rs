@@ -8,7 +8,8 @@ use bitcoin::{OutPoint, Txid};
 use lnquorum_channel::Side;
 use lnquorum_ledger::{FinalView, Follower, LedgerView, SearchStage};
 use lnquorum_protocol::{
-    Backing, Limits, LiveHtlc, RemoteSecret, Route, Slot, SlotState, Source, Ticket,
+    Backing, Limits, LiveHtlc, PreimageHeights, RemoteSecret, Route, Slot, SlotState, Source,
+    Ticket,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -376,27 +377,37 @@ impl Scheduler {
         }
     }
 
-    /// Tells whether the forward of `incoming`, an HTLC of `slot`, is fulfilled in a channel that the
-    /// ledger shows as open. In any other channel a fulfillment may have cost us nothing.
+    /// Counts the incoming HTLCs of `slot` toward its stake if `heights` shows a timely record.
+    pub fn record_preimage_heights(&self, slot: Slot, heights: &PreimageHeights) {
+        if let Some(Entry { record, .. }) = self.table.lock().entries.get(&slot) {
+            (self.claimable_htlcs.lock().entry(slot).or_default()).record_heights(record, heights);
+        }
+    }
+
+    /// Tells whether the forward of `incoming`, an HTLC of `slot`, is claimed on the ledger, or fulfilled
+    /// in a channel that the ledger shows as open. In any other channel a fulfillment may have cost us
+    /// nothing.
     fn is_forward_paid(&self, table: &Table, slot: Slot, incoming: &LiveHtlc) -> bool {
-        let outgoing = (incoming.get_route()).and_then(|route| {
-            table
-                .entries
-                .get(&route.slot)?
-                .record
-                .state
-                .channel
-                .as_ref()
-        });
+        let Some(route) = incoming.get_route() else {
+            return false;
+        };
+        let outgoing =
+            (table.entries.get(&route.slot)).and_then(|entry| entry.record.state.channel.as_ref());
         outgoing.is_some_and(|channel| {
+            let payment_hash = &incoming.htlc.payment_hash;
+            let is_claimed = (channel.find_offered_htlc(route.ticket)).is_some_and(|live| {
+                live.htlc.amount_msat == route.amount_msat
+                    && live.htlc.payment_hash == *payment_hash
+            }) && channel.has_confirmed_claim(payment_hash, &self.follower);
             let mut sources = channel.tickets.fulfilled.iter().map(|item| item.source);
-            sources.any(|source| (source.slot, source.htlc_id) == (slot, incoming.htlc.id))
-                && (self
-                    .follower
-                    .get_unspent_output(&channel.parameters().funding_outpoint))
-                .is_some_and(|unspent| {
-                    unspent.output == channel.setup.context.build_funding_output()
-                })
+            is_claimed
+                || sources.any(|source| (source.slot, source.htlc_id) == (slot, incoming.htlc.id))
+                    && (self
+                        .follower
+                        .get_unspent_output(&channel.parameters().funding_outpoint))
+                    .is_some_and(|unspent| {
+                        unspent.output == channel.setup.context.build_funding_output()
+                    })
         })
     }
 

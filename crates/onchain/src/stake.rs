@@ -1,17 +1,17 @@
 //! What a close rescues, and what the fee reserve backs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_channel::{Htlc, Side};
-use lnquorum_protocol::{Backing, Limits, LiveHtlc, Route, SlotState};
+use lnquorum_protocol::{
+    Backing, Limits, LiveHtlc, MIN_CLAIM_BLOCKS, PreimageHeights, Route, SlotState,
+};
 
 use crate::ChannelRecord;
 use crate::preimages::IncomingPreimages;
 use crate::record::get_protected_msat;
-
-/// A commitment and its HTLC transaction need one block each.
-const MIN_CLAIM_BLOCKS: u32 = 2;
 
 /// What we lose if no commitment of a channel confirms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,6 +48,22 @@ impl ClaimableHtlcs {
                     && (height + MIN_CLAIM_BLOCKS <= live.htlc.cltv_expiry || is_paid(live))
         });
         self.htlcs = claimable.map(|live| live.htlc).collect();
+    }
+
+    /// Adds the HTLCs of `record` whose preimage K voters had in time, according to `heights`.
+    pub fn record_heights(&mut self, record: &ChannelRecord, heights: &PreimageHeights) {
+        let heights = BTreeMap::from_iter(
+            (heights.iter()).filter_map(|(item, &height)| item.htlc_id.zip(height)),
+        );
+        for LiveHtlc { htlc, .. } in record.list_live_htlcs() {
+            if htlc.offerer == Side::Remote
+                && let Some(height) = heights.get(&htlc.id)
+                && height.saturating_add(MIN_CLAIM_BLOCKS) <= htlc.cltv_expiry
+                && !self.htlcs.contains(htlc)
+            {
+                self.htlcs.push(*htlc);
+            }
+        }
     }
 
     /// Returns the stake of the channel of `record`. `routes` lead into it, and the record may lack

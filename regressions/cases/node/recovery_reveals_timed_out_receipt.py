@@ -16,7 +16,6 @@ from onchain_harness import ClaimingChannel
 from peer import NODE, PEER
 from receipt_harness import find_preimage, interrupt_release
 
-EXPECTED_FAILURE = r"got it in the claim of the 10000000 msat part"
 DESTINATION = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 AMOUNTS_MSAT = [490_000_000, 10_000_000]
 EXPIRY_BLOCKS = 24

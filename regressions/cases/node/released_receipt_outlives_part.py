@@ -10,8 +10,6 @@ from multi_part_harness import settle_part
 from node_harness import pause_voters, run_scenario
 from receipt_harness import interrupt_release
 
-EXPECTED_FAILURE = r"got the preimage after the large part timed out"
-
 EXPIRY_BLOCKS = 24
 
 

@@ -1,7 +1,7 @@
 """The node reveals an invoice's preimage after its receipt, and the larger part, have timed out.
 
 Both witnesses miss the receipt. Only device0 gets the release, and then that device and the node are unreachable until
-the large part has timed out on the ledger. The watchtower reaches the six other voters meanwhile.
+the large part has timed out on the ledger. The watchtower, which would claim both parts, is paused meanwhile.
 --control: the witnesses get the receipt, or without witnesses, no voter gets the release.
 --no-witnesses: the cluster has five voters, which all get the receipt.
 """
@@ -44,13 +44,13 @@ def check_invoice(cluster, is_control):
 
     large, small, proxies = interrupt_release(cluster, AMOUNTS_MSAT, EXPIRY_BLOCKS, *voter_counts, pause_watchtower)
     with pause_voters(cluster, 1):
-        watchtower_pause.close()
         for _ in range(EXPIRY_BLOCKS):
             cluster.call_ledger("simmine", 1)
             time.sleep(0.2)
         require_true(not large.is_funding_spent(), "a watchtower read the record before the pause")
         confirm_htlc_timeout(large)
     require_true(poll_until(lambda: list_voter_heights(cluster) == {cluster.get_height()}, 60), "a voter lags")
+    watchtower_pause.close()
     cluster.wait_for_node_height()
     # device3 and device4 reconnect last, which fixes the quorum of the node's first read.
     restore_links(proxies[:3] + proxies[5:])

@@ -130,12 +130,12 @@ impl Recovery {
                 .filter_map(|record| convert_record(record, false)),
         );
 
-        for (slot, preimages) in self
+        let listing = (self
             .client
             .list_recovery_preimages(self.devices.len())
-            .await
-            .map_err(convert_client_error)?
-        {
+            .await)
+            .map_err(convert_client_error)?;
+        for (slot, preimages) in listing.list_preimages() {
             for item in preimages {
                 onchain.add_preimage(slot, item.htlc_id, item.preimage);
             }
@@ -145,7 +145,9 @@ impl Recovery {
         let measure_progress = || self.measure_progress(&onchain, search_progress.borrow().clone());
         let mut unrequested = commitments;
         let mut account_outpoints = BTreeSet::new();
+        let mut withheld_receipts = listing.withheld_receipts;
         loop {
+            self.claim_receipts(&onchain, &mut withheld_receipts);
             account_outpoints.extend(self.list_account_outpoints());
             self.request_closes(&onchain, &mut unrequested);
             let progress = measure_progress();

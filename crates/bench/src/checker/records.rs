@@ -283,6 +283,7 @@ async fn read_slots(
             settings_version: 0,
             first_slot,
             step_counts: Vec::new(),
+            has_lost_state: false,
         };
         let report = match call_voter(&client, voter, Request::GetReport(request)).await? {
             Response::Report(report) => report,

@@ -347,7 +347,7 @@ impl LinkState {
                 (Waiter::Transfer(_), _)
                     | (
                         Waiter::Exchange(..),
-                        Request::GetRecord(_) | Request::GetPreimages(_)
+                        Request::GetRecord(_) | Request::GetPreimages(_) | Request::GetReceipts(_)
                     )
             );
         // No caller limits the copies of the table that are in flight.

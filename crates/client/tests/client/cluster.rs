@@ -35,6 +35,8 @@ type Hook = Box<dyn Fn(&Request, Response) -> Option<Response> + Send>;
 
 #[derive(Default)]
 pub struct TestLedger {
+    /// The blocks after [`HEIGHT`].
+    pub mined_count: Mutex<u32>,
     pub outputs: Mutex<BTreeMap<OutPoint, TxOut>>,
     pub spends: Mutex<BTreeMap<OutPoint, Arc<Transaction>>>,
 }
@@ -70,7 +72,7 @@ pub struct Host {
 
 impl LedgerView for TestLedger {
     fn get_height(&self) -> Option<u32> {
-        Some(HEIGHT)
+        Some(HEIGHT + *self.mined_count.lock())
     }
 
     fn get_tip_time_s(&self) -> Option<u64> {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::future::join;
 use lnquorum_channel::compute_payment_hash;
-use lnquorum_client::{Client, ClientError};
+use lnquorum_client::{Client, ClientError, ReceiptStatus};
 use lnquorum_protocol::{
-    HtlcPreimage, Missing, PreimageReport, Receipt, RecordKey, Refusal, Request, Response, Source,
-    Update, VoterIndex,
+    HtlcPreimage, Missing, PreimageReport, Receipt, ReceiptStage, RecordKey, Refusal, Request,
+    Response, Source, Update, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 
@@ -81,9 +81,9 @@ async fn two_lying_voters_neither_hide_nor_invent_a_preimage() {
     for voter in [0, 1] {
         cluster.set_hook(voter, |request, response| match request {
             Request::GetPreimages(_) => Some(Response::Preimages(vec![PreimageReport {
-                preimages: vec![FALSE_RECORD],
-                cancelled_htlc_ids: vec![0; 3],
-                timeout_heights: [(0, 0)].into(),
+                preimages: [(FALSE_RECORD, Some(0))].into(),
+                receipt_expiries: [(0, 0)].into(),
+                height: Some(u32::MAX),
             }])),
             _ => Some(response),
         });
@@ -102,17 +102,43 @@ async fn two_lying_voters_neither_hide_nor_invent_a_preimage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_restores_the_preimage_on_a_voter_that_lost_its_disk() {
+async fn read_copies_the_preimage_to_a_voter_that_missed_it() {
     let (cluster, channel) = start_with_htlc().await;
     let recording = channel.client.record_preimages(channel.slot, &[RECORD]);
-    recording.await.unwrap();
-    cluster.crash_voter(0, false);
-    cluster.connect_node(&channel.client, 0);
-    // Voter 0 responds first, once it has caught up. The clock is simulated.
-    sleep(Duration::from_secs(1)).await;
+    write_to_voters(&cluster, &[1, 2, 3, 4, 5], recording).await;
+    // Voter 0 responds first.
     assert!(read_as_watchtower(&cluster, 1).await.is_empty());
     read_as_watchtower(&cluster, 5).await;
     assert_eq!(read_as_watchtower(&cluster, 1).await, [RECORD].into());
+}
+
+/// Restarts each voter once the previous one has caught up. The clock is simulated.
+async fn restart_voters(cluster: &TestCluster, client: &Client, keeps_disk: bool) {
+    for voter in 0..7 {
+        cluster.crash_voter(voter, keeps_disk);
+        cluster.connect_node(client, voter);
+        sleep(Duration::from_secs(2)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn preimage_survives_rolling_wipes_without_a_reader() {
+    let (cluster, channel) = start_with_htlc().await;
+    let recording = channel.client.record_preimages(channel.slot, &[RECORD]);
+    recording.await.unwrap();
+    restart_voters(&cluster, &channel.client, false).await;
+    assert_eq!(read_as_watchtower(&cluster, 5).await, [RECORD].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn preimage_of_a_fulfillment_that_the_peer_ignores_is_recorded() {
+    let (cluster, channel) = start_with_htlc().await;
+    let (slot, htlc_id, preimage) = (channel.slot, 0, PREIMAGE);
+    (channel.client).record_preimage_if_unsettled(Source { slot, htlc_id }, preimage);
+    let fulfillment = Update::Fulfill { htlc_id, preimage };
+    channel.sign_remote(vec![fulfillment]).await.unwrap();
+    sleep(Duration::from_secs(12)).await;
+    assert_eq!(read_as_watchtower(&cluster, 5).await, [RECORD].into());
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,7 +175,7 @@ async fn preimage_of_format_3_selects_every_htlc_with_its_hash() {
 }
 
 /// Returns the node's client and the unrecorded receipt of a payment on two channels.
-async fn start_with_two_parts() -> (TestCluster, Client, Arc<Receipt>) {
+async fn start_with_two_parts() -> (TestCluster, Client, Receipt) {
     let (cluster, first) = start_with_htlc().await;
     let second = TestChannel::open(&cluster, &first.client).await;
     commit_htlc(&second).await;
@@ -159,7 +185,7 @@ async fn start_with_two_parts() -> (TestCluster, Client, Arc<Receipt>) {
             .map(|slot| Source { slot, htlc_id: 0 })
             .into(),
     };
-    (cluster, first.client, Arc::new(receipt))
+    (cluster, first.client, receipt)
 }
 
 /// Returns the number of slots for which a watchtower that reads all voters finds a preimage.
@@ -169,42 +195,101 @@ async fn count_released_slots(cluster: &TestCluster) -> usize {
     watchtower.list_preimages_from(7).await.unwrap().len()
 }
 
-#[tokio::test(start_paused = true)]
-async fn preimage_of_one_part_on_one_voter_releases_all_parts_until_the_receipt_is_cancelled() {
-    let (cluster, client, receipt) = start_with_two_parts().await;
-    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
-    assert_eq!(count_released_slots(&cluster).await, 0);
-    let slot = receipt.sources[0].slot;
-    let request = Request::RecordPreimages {
-        slot,
-        sequence: 0,
-        preimages: vec![RECORD],
-    };
-    assert_eq!(cluster.call_voter(0, request), Response::Recorded);
-    assert_eq!(count_released_slots(&cluster).await, 2);
+/// The blocks from [`HEIGHT`] to the `due_height`, `timeout_height` and `failure_height` of a receipt.
+const DEADLINE_BLOCKS: [u32; 3] = [83, 92, 96];
 
-    cluster.lock_host(0).drops_requests = true;
-    client.record_receipt(&receipt, None).await.unwrap();
-    cluster.lock_host(0).drops_requests = false;
-    assert_eq!(count_released_slots(&cluster).await, 0);
-    assert_eq!(client.read_receipts(slot).await.unwrap(), []);
+async fn mine_until(cluster: &TestCluster, mined_count: u32) {
+    *cluster.ledger.mined_count.lock() = mined_count;
+    sleep(Duration::from_secs(1)).await;
+}
+
+async fn start_with_released_receipt() -> (TestCluster, Client, Receipt) {
+    let (cluster, client, receipt) = start_with_two_parts().await;
+    for stage in [ReceiptStage::Accepted, ReceiptStage::Released] {
+        client.record_receipt(&receipt, stage).await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    (cluster, client, receipt)
+}
+
+fn count_disks_with_preimage(cluster: &TestCluster) -> usize {
+    let has_preimage = |&voter: &VoterIndex| {
+        (cluster.lock_host(voter).disk.values())
+            .any(|value| value.windows(32).any(|window| window == PREIMAGE))
+    };
+    (0..7).filter(has_preimage).count()
+}
+
+/// Gives the preimage to `voters`, for the first source of `receipt` only.
+fn record_first_part(cluster: &TestCluster, receipt: &Receipt, voters: &[VoterIndex]) {
+    for &voter in voters {
+        let request = Request::RecordPreimages {
+            slot: receipt.sources[0].slot,
+            sequence: 0,
+            preimages: vec![RECORD],
+        };
+        assert_eq!(cluster.call_voter(voter, request), Response::Recorded);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn release_at_the_timeout_height_is_ignored() {
-    let (cluster, client, receipt) = start_with_two_parts().await;
-    for (timeout_height, slot_count) in [(HEIGHT, 0), (HEIGHT + 1, 2)] {
-        (client.record_receipt(&receipt, Some(timeout_height)).await).unwrap();
-        client
-            .release_receipt(&receipt, timeout_height)
-            .await
-            .unwrap();
-        assert_eq!(
-            client.is_receipt_released(&receipt).await,
-            Ok(slot_count > 0)
-        );
+async fn reader_completes_a_disclosure_that_reached_one_voter_for_one_part() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    record_first_part(&cluster, &receipt, &[0]);
+    assert_eq!(count_released_slots(&cluster).await, 2);
+    // The node can no longer fail a part, also without that voter and after the timeout.
+    cluster.lock_host(0).drops_requests = true;
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    assert_eq!(client.is_receipt_disclosed(&receipt).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn watchtower_discloses_a_released_receipt_only_between_its_due_height_and_its_timeout() {
+    let [due_blocks, timeout_blocks, _] = DEADLINE_BLOCKS;
+    for (mined_count, slot_count) in [
+        (due_blocks - 1, 0),
+        (due_blocks, 2),
+        (timeout_blocks - 1, 2),
+        (timeout_blocks, 0),
+    ] {
+        let (cluster, _client, _) = start_with_released_receipt().await;
+        mine_until(&cluster, mined_count).await;
         assert_eq!(count_released_slots(&cluster).await, slot_count);
+        let disk_count = count_disks_with_preimage(&cluster);
+        assert!(if slot_count == 0 {
+            disk_count == 0
+        } else {
+            disk_count >= 5
+        });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_stops_disclosing_a_receipt_before_it_may_fail_the_parts() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    let [_, timeout_blocks, failure_blocks] = DEADLINE_BLOCKS;
+    for (mined_count, status) in [
+        (timeout_blocks, ReceiptStatus::Undetermined),
+        (failure_blocks, ReceiptStatus::Unclaimable),
+    ] {
+        mine_until(&cluster, mined_count).await;
+        assert_eq!(client.get_receipt_status(&receipt), status);
+        assert_eq!(client.disclose_receipt(&receipt).await, Ok(false));
+        assert_eq!(client.is_receipt_disclosed(&receipt).await, Ok(false));
+    }
+    assert_eq!(count_disks_with_preimage(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disclosure_that_is_delayed_until_the_failure_height_does_not_count() {
+    let (cluster, client, receipt) = start_with_released_receipt().await;
+    let mining = mine_until(&cluster, DEADLINE_BLOCKS[2]);
+    assert_eq!(
+        join(client.disclose_receipt(&receipt), mining).await.0,
+        Ok(false)
+    );
+    assert_eq!(count_disks_with_preimage(&cluster), 7);
+    assert_eq!(client.is_receipt_disclosed(&receipt).await, Ok(false));
 }
 
 /// Runs `write` for 100 ms of simulated time, during which only `voters` get its requests.
@@ -221,118 +306,121 @@ async fn write_to_voters(cluster: &TestCluster, voters: &[VoterIndex], write: im
 }
 
 #[tokio::test(start_paused = true)]
-async fn release_of_a_timed_out_receipt_needs_k_records() {
-    for (receipt_voters, release_voters, slot_count) in [
-        (&[0, 3, 4, 5, 6][..], &[0][..], 0),
-        (&[0, 1, 2, 3, 4], &[0, 1], 0),
-        (&[0, 1, 2, 3, 4, 5, 6], &[4, 5, 6], 2),
-    ] {
+async fn preimage_of_a_timed_out_receipt_needs_k_timely_records() {
+    for (timely_voters, slot_count) in [(&[0][..], 0), (&[0, 1], 0), (&[4, 5, 6], 2)] {
         let (cluster, client, receipt) = start_with_two_parts().await;
-        write_to_voters(
-            &cluster,
-            release_voters,
-            client.release_receipt(&receipt, HEIGHT + 1),
-        )
-        .await;
-        // The ledger's height is constant, so the timeout height is lowered to it.
-        write_to_voters(
-            &cluster,
-            receipt_voters,
-            client.record_receipt(&receipt, Some(HEIGHT)),
-        )
-        .await;
-        for source in &receipt.sources {
-            // Voters without the receipt accept this delayed copy.
-            client
-                .record_preimages(source.slot, &[RECORD])
-                .await
-                .unwrap();
-        }
-        let is_released = client.is_receipt_released(&receipt).await;
-        assert_eq!(is_released, Ok(slot_count > 0), "{release_voters:?}");
-        sleep(Duration::from_secs(1)).await;
+        let release = client.record_receipt(&receipt, ReceiptStage::Released);
+        write_to_voters(&cluster, &[0, 3, 4, 5, 6], release).await;
+        write_to_voters(&cluster, timely_voters, client.disclose_receipt(&receipt)).await;
+        mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+        // The delayed requests arrive.
+        client.record_receipt_preimage(&receipt).await.unwrap();
+        restart_voters(&cluster, &client, true).await;
+        let is_disclosed = client.is_receipt_disclosed(&receipt).await;
+        assert_eq!(is_disclosed, Ok(slot_count > 0), "{timely_voters:?}");
         assert_eq!(count_released_slots(&cluster).await, slot_count);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn recovery_uses_a_timed_out_release_that_k_voters_may_have() {
-    for (responding_count, slot_count) in [(3, 2), (5, 2), (6, 0), (7, 0)] {
-        let (cluster, client, receipt) = start_with_two_parts().await;
-        write_to_voters(&cluster, &[0], client.release_receipt(&receipt, HEIGHT + 1)).await;
-        client.record_receipt(&receipt, Some(HEIGHT)).await.unwrap();
-        sleep(Duration::from_secs(1)).await;
-        (responding_count..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
-        let recorded = client.list_recovery_preimages(3).await.unwrap();
-        assert_eq!(recorded.len(), slot_count, "{responding_count} voters");
+async fn fulfilled_part_proves_the_disclosure_of_a_timed_out_receipt() {
+    let (cluster, first) = start_with_htlc().await;
+    let second = TestChannel::open(&cluster, &first.client).await;
+    commit_htlc(&second).await;
+    let (htlc_id, preimage) = (0, PREIMAGE);
+    let sources = [first.slot, second.slot]
+        .map(|slot| Source { slot, htlc_id })
+        .into();
+    let receipt = Receipt { preimage, sources };
+    (first
+        .client
+        .record_receipt(&receipt, ReceiptStage::Released)
+        .await)
+        .unwrap();
+    record_first_part(&cluster, &receipt, &[0]);
+    first
+        .sign_remote(vec![Update::Fulfill { htlc_id, preimage }])
+        .await
+        .unwrap();
+    mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+    assert_eq!(count_released_slots(&cluster).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_is_told_which_receipts_have_fewer_than_k_records() {
+    for (voters, slot_count) in [(&[0, 1][..], 0), (&[0, 1, 2], 2)] {
+        let (cluster, client, receipt) = start_with_released_receipt().await;
+        record_first_part(&cluster, &receipt, voters);
+        mine_until(&cluster, DEADLINE_BLOCKS[2]).await;
+        (3..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+        let listing = client.list_recovery_preimages(3).await.unwrap();
+        assert_eq!(listing.heights.len(), slot_count);
+        assert_eq!(
+            listing.withheld_receipts.contains(&receipt),
+            slot_count == 0
+        );
     }
+}
+
+async fn read_receipts(client: &Client, receipt: &Receipt) -> Vec<Receipt> {
+    let reported = client.read_receipts(receipt.sources[0].slot).await;
+    reported.unwrap().into_values().collect()
 }
 
 #[tokio::test(start_paused = true)]
 async fn receipt_is_found_although_two_voters_missed_it_and_two_omit_it() {
     let (cluster, client, receipt) = start_with_two_parts().await;
-    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
+    (client
+        .record_receipt(&receipt, ReceiptStage::Accepted)
+        .await)
+        .unwrap();
     for voter in 0..6 {
         cluster.set_hook(voter, move |request, response| match request {
             Request::GetReceipts(_) => (voter < 4).then(|| Response::Receipts([].into())),
             _ => Some(response),
         });
     }
-    let receipts = client.read_receipts(receipt.sources[0].slot).await;
-    assert_eq!(receipts.unwrap(), [receipt]);
-}
-
-/// An open limit: a receipt has the preimage, which a lying voter can give to the payer.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "voter 0 has the unreleased preimage")]
-async fn no_single_voter_learns_an_unreleased_preimage() {
-    let (cluster, client, receipt) = start_with_two_parts().await;
-    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
-    sleep(Duration::from_secs(1)).await;
-    let has_preimage = (cluster.lock_host(0).disk.values())
-        .any(|value| value.windows(32).any(|window| window == PREIMAGE));
-    assert!(!has_preimage, "voter 0 has the unreleased preimage");
-}
-
-/// An open limit: a watchtower reads a minority's record between the node's read and its cancellation.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a watchtower has the preimage of a cancelled receipt")]
-async fn receipt_is_not_cancelled_after_a_watchtower_has_read_its_preimage() {
-    let (cluster, client, receipt) = start_with_two_parts().await;
-    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(client.is_receipt_released(&receipt).await, Ok(false));
-    write_to_voters(&cluster, &[0], client.release_receipt(&receipt, HEIGHT + 1)).await;
-    let slot_count = count_released_slots(&cluster).await;
-    let is_cancelled = client.record_receipt(&receipt, None).await.is_ok();
-    assert!(
-        slot_count == 0 || !is_cancelled,
-        "a watchtower has the preimage of a cancelled receipt"
-    );
+    assert_eq!(read_receipts(&client, &receipt).await, [receipt]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn receipt_survives_restarts_and_two_lying_voters_cannot_forge_one() {
+async fn no_voter_learns_an_undisclosed_preimage() {
+    let (cluster, _client, _) = start_with_released_receipt().await;
+    assert_eq!(count_disks_with_preimage(&cluster), 0);
+}
+
+/// A later node process can miss an accepted receipt that only a minority has, and fail its parts.
+#[tokio::test(start_paused = true)]
+async fn watchtower_cannot_read_a_receipt_that_is_only_accepted() {
     let (cluster, client, receipt) = start_with_two_parts().await;
-    (client.record_receipt(&receipt, Some(HEIGHT + 1)).await).unwrap();
-    for voter in 0..7 {
-        // The previous voter catches up. The clock is simulated.
-        sleep(Duration::from_secs(1)).await;
-        cluster.crash_voter(voter, true);
-        cluster.connect_node(&client, voter);
+    (client
+        .record_receipt(&receipt, ReceiptStage::Accepted)
+        .await)
+        .unwrap();
+    mine_until(&cluster, DEADLINE_BLOCKS[0]).await;
+    assert_eq!(count_released_slots(&cluster).await, 0);
+    let watchtower = cluster.start_watchtower().await;
+    watchtower.list_records().await.unwrap();
+    assert_eq!(read_receipts(&watchtower, &receipt).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipt_survives_restarts_and_rolling_wipes_and_two_lying_voters_cannot_alter_it() {
+    for keeps_disk in [true, false] {
+        let (cluster, client, receipt) = start_with_released_receipt().await;
+        restart_voters(&cluster, &client, keeps_disk).await;
+        for voter in [0, 1] {
+            cluster.set_hook(voter, |_, mut response| {
+                if let Response::Receipts(receipts) = &mut response {
+                    let mut forged = receipts.pop_first().unwrap();
+                    Arc::make_mut(&mut forged).header.sources.pop();
+                    receipts.insert(forged);
+                }
+                Some(response)
+            });
+        }
+        assert_eq!(read_receipts(&client, &receipt).await, [receipt]);
     }
-    for voter in [0, 1] {
-        let forged = Arc::new(Receipt {
-            preimage: PREIMAGE,
-            sources: receipt.sources[..1].into(),
-        });
-        cluster.set_hook(voter, move |request, response| match request {
-            Request::GetReceipts(_) => Some(Response::Receipts([forged.clone()].into())),
-            _ => Some(response),
-        });
-    }
-    let receipts = client.read_receipts(receipt.sources[0].slot).await;
-    assert_eq!(receipts.unwrap(), [receipt]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ mod events;
 mod evidence;
 mod limits;
 mod opening;
+mod payment_parts;
 mod peer_rules;
 mod replay;
 mod resolver;
@@ -52,6 +53,7 @@ pub(crate) struct Service {
     slots: Mutex<HashMap<Slot, Arc<tokio::sync::Mutex<SlotMemory>>>>,
     /// The slots without a channel, by the `request_id` that reserved them.
     reservations: Mutex<HashMap<Vec<u8>, Arc<Reservation>>>,
+    accepted_parts: Mutex<payment_parts::AcceptedParts>,
 }
 
 impl Service {
@@ -68,6 +70,7 @@ impl Service {
             follower,
             onchain,
             started: CancellationToken::new(),
+            accepted_parts: Mutex::default(),
             slots: Mutex::default(),
             reservations: Mutex::default(),
         };

@@ -59,6 +59,7 @@ impl Service {
         slot: Slot,
         preimages: &[HtlcPreimage],
     ) -> Result<(), ClientError> {
+        self.record_sibling_preimages(slot, preimages).await?;
         for item in preimages {
             self.onchain.add_preimage(slot, item.htlc_id, item.preimage);
         }

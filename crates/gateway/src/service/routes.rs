@@ -187,6 +187,16 @@ impl Service {
         request: proto::RequestAllowanceRequest,
     ) -> CallResult<proto::RequestAllowanceResponse> {
         let proto::RequestAllowanceRequest { slot, htlc_id } = request;
+        let source = Source { slot, htlc_id };
+        let result = self.accept_part(source).await;
+        if !matches!(&result, Err(error) if error.0.code() == tonic::Code::Unavailable) {
+            self.update_accepted_parts(source, result.is_ok());
+        }
+        result.map(|()| proto::RequestAllowanceResponse {})
+    }
+
+    async fn accept_part(&self, source: Source) -> CallResult<()> {
+        let slot = source.slot;
         require_channel(&*self.require_state(slot)?)?;
         // A signed commitment may lack the HTLC, and its close can block the slot's lock for good.
         let check_open = || {
@@ -207,7 +217,6 @@ impl Service {
         )
         .0?;
         check_open()?;
-        let source = Source { slot, htlc_id };
         match self.client.accept_payment_part(source) {
             Err(ClientError::Rejected(Refusal::NotYet(_))) => {
                 self.client.wait_for_allowances(&[source]).await;
@@ -216,7 +225,7 @@ impl Service {
             }
             result => result?,
         }
-        Ok(proto::RequestAllowanceResponse {})
+        Ok(())
     }
 
     /// A used ticket can never be offered, and its release may be forgotten. A replay that routed

@@ -132,6 +132,7 @@ impl Service {
             }
         }
         let pending = self.submit_steps(slot, received, own, peer_nonce).await?;
+        self.record_fulfilled_parts(&slot.state).await?;
         let revocation = match parts.revoked_number {
             Some(number) => Some(
                 self.collect_revocation(slot, number, pending.secret)

@@ -275,6 +275,12 @@ impl ChannelHandle {
         self.shared.lock().routed_tickets.remove(&ticket);
     }
 
+    /// Tells whether the channel is reestablished on a connection that is still open.
+    pub fn is_connected(&self) -> bool {
+        (self.shared.lock().usable_connection.as_ref())
+            .is_some_and(|connection| !connection.is_closed())
+    }
+
     pub fn is_closing(&self) -> bool {
         *self.closing.borrow()
     }

@@ -12,7 +12,10 @@ impl Voter {
     /// The coordinator of a recovery may read, and may request sweeps and the payout.
     pub(super) fn check_intact(&self, request: &Request, context: &Context) -> Result<(), Refusal> {
         let is_open_to_recovery = match request {
-            Request::GetReport(_) | Request::GetRecord(_) | Request::GetPreimages(_) => true,
+            Request::GetReport(_)
+            | Request::GetRecord(_)
+            | Request::GetPreimages(_)
+            | Request::GetReceipts(_) => true,
             Request::Sign { subject, .. } => {
                 matches!(&**subject, SigningTarget::Spend(request) if !request.is_node_only())
             }

@@ -12,7 +12,8 @@ use super::Voter;
 use super::records::{RecordKey, Records};
 use crate::{
     CertifiedState, Channel, HtlcPreimage, InvalidRequest, MAX_PREIMAGE_COUNT,
-    MAX_PREIMAGE_SLOT_COUNT, Missing, Refusal, Response, Slot,
+    MAX_PREIMAGE_SLOT_COUNT, Missing, PreimageHeights, PreimageReport, ReceiptStage, Refusal,
+    Response, Slot, SlotReport,
 };
 
 impl Channel {
@@ -32,9 +33,8 @@ impl Channel {
 }
 
 impl Voter {
-    /// Stores those of `preimages` that settle an incoming HTLC in the state of `slot`, and drops
-    /// the stored ones that no longer do. A state from `sequence` on that lacks the HTLC has
-    /// finished it. It ignores those whose receipt is cancelled at `height`.
+    /// Stores `preimages` with the ledger's `height`. A state from `sequence` on that lacks an HTLC
+    /// has finished it.
     pub(super) fn record_preimages(
         &self,
         slot: Slot,
@@ -43,23 +43,8 @@ impl Voter {
         height: Option<u32>,
     ) -> Result<Response, Refusal> {
         check_count("preimages", preimages.len(), MAX_PREIMAGE_COUNT)?;
-        let mut records = self.records.lock();
-        let certified = records.require_certified(slot, sequence)?;
-        let channel = certified.state.get_channel()?;
-        let stored = records.preimages.get(&slot).cloned().unwrap_or_default();
-        let accepted = preimages.iter().filter(|item| {
-            !(item.htlc_id).is_some_and(|id| records.is_receipt_cancelled(slot, id, height))
-        });
-        let selected = channel.select_incoming_preimages(stored.iter().chain(accepted).copied());
-        if stored != selected {
-            let added = &selected - &stored;
-            records.preimages.insert(slot, selected);
-            for item in added {
-                records.propagate_preimage(slot, item);
-            }
-            records.dirty_keys.insert(RecordKey::Preimages(slot));
-            records.update_memory_usage(slot, None);
-        }
+        let preimages = preimages.iter().map(|&item| (item, height)).collect();
+        (self.records.lock()).insert_preimages(slot, sequence, &preimages)?;
         Ok(Response::Recorded)
     }
 
@@ -70,7 +55,14 @@ impl Voter {
     ) -> Result<Response, Refusal> {
         check_count("slots", slots.len(), MAX_PREIMAGE_SLOT_COUNT)?;
         let records = self.records.lock();
-        let build_report = |slot: &Slot| records.build_preimage_report(*slot, height);
+        let build_report = |slot| PreimageReport {
+            height,
+            preimages: records.preimages.get(slot).cloned().unwrap_or_default(),
+            receipt_expiries: (records.receipts.get(slot).into_iter().flatten())
+                .filter(|(_, receipt)| receipt.header.stage == ReceiptStage::Released)
+                .map(|(&htlc_id, receipt)| (htlc_id, receipt.header.min_expiry))
+                .collect(),
+        };
         Ok(Response::Preimages(
             slots.iter().map(build_report).collect(),
         ))
@@ -78,6 +70,62 @@ impl Voter {
 }
 
 impl Records {
+    /// Stores those of `preimages` that settle an incoming HTLC in the state of `slot`, and drops
+    /// the stored ones that no longer do. A stored height only decreases.
+    fn insert_preimages(
+        &mut self,
+        slot: Slot,
+        sequence: u64,
+        preimages: &PreimageHeights,
+    ) -> Result<(), Refusal> {
+        let certified = self.require_certified(slot, sequence)?;
+        let channel = certified.state.get_channel()?;
+        let (mut selected, mut added) = (self.list_live_preimages(slot), Vec::new());
+        for item in channel.select_incoming_preimages(preimages.keys().copied()) {
+            let height = preimages[&item];
+            let stored_height = selected.entry(item).or_insert_with(|| {
+                added.push(item);
+                height
+            });
+            *stored_height = height.or(*stored_height).min(*stored_height);
+        }
+        if (self.preimages.get(&slot)).map_or(!selected.is_empty(), |stored| *stored != selected) {
+            self.preimages.insert(slot, selected);
+            for item in added {
+                self.propagate_preimage(slot, item, preimages[&item]);
+            }
+            self.dirty_keys.insert(RecordKey::Preimages(slot));
+            self.update_memory_usage(slot, None);
+        }
+        Ok(())
+    }
+
+    /// Lists the stored preimages that settle an incoming HTLC in the state of `slot`.
+    pub(super) fn list_live_preimages(&self, slot: Slot) -> PreimageHeights {
+        let (Some(stored), Ok(certified)) =
+            (self.preimages.get(&slot), self.require_certified(slot, 0))
+        else {
+            return PreimageHeights::new();
+        };
+        (certified.state.channel.iter())
+            .flat_map(|channel| channel.select_incoming_preimages(stored.keys().copied()))
+            .map(|item| (item, stored[&item]))
+            .collect()
+    }
+
+    /// Restores the receipts and preimages of `report` after a lost disk. An intact voter adopts
+    /// none, so that restarts do not turn a minority's record into K records.
+    pub(super) fn adopt_reported_preimages(&mut self, report: &SlotReport) {
+        if self.has_lost_state {
+            for receipt in report.receipts.iter().take(MAX_PREIMAGE_COUNT) {
+                self.adopt_receipt(report.slot, receipt);
+            }
+            // It fails only for a slot without a channel, which needs no preimage.
+            self.insert_preimages(report.slot, 0, &report.preimages)
+                .ok();
+        }
+    }
+
     /// Returns the state of `slot` if its sequence number is at least `min_sequence`.
     pub(super) fn require_certified(
         &self,

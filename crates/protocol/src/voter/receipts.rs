@@ -3,136 +3,94 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use super::Voter;
 use super::preimages::check_count;
 use super::records::{RecordKey, Records};
 use crate::{
-    HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, PreimageReport, Receipt, Refusal, Response,
-    Slot,
+    EncryptedReceipt, HtlcPreimage, MAX_RECEIPT_SOURCE_COUNT, Missing, Refusal, Response, Slot,
 };
 
-/// What a voter stores for each source of a [`crate::Request::RecordReceipt`].
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct StoredReceipt {
-    receipt: Arc<Receipt>,
-    /// `None` if the receipt is cancelled.
-    timeout_height: Option<u32>,
-}
-
 impl Voter {
-    /// Makes `receipt` and `timeout_height` replace what is stored for its live sources in `slot`.
+    /// Makes `receipt` replace what is stored for its live sources in `slot`.
     pub(super) fn record_receipt(
         &self,
         slot: Slot,
         sequence: u64,
-        receipt: Arc<Receipt>,
-        timeout_height: Option<u32>,
+        receipt: Arc<EncryptedReceipt>,
     ) -> Result<Response, Refusal> {
-        check_count("sources", receipt.sources.len(), MAX_RECEIPT_SOURCE_COUNT)?;
+        check_receipt_size(&receipt)?;
         let mut records = self.records.lock();
         let certified = records.require_certified(slot, sequence)?;
-        let channel = certified.state.get_channel()?;
-        let selected = channel.select_incoming_preimages(receipt.list_preimages(slot));
-        let htlc_ids = Vec::from_iter(selected.into_iter().filter_map(|item| item.htlc_id));
+        let htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
         let settings = records.administration.get_current_settings();
-        let is_above_budget = records.memory_usage.is_above_budget(&settings.limits);
-        let stored = records.receipts.entry(slot).or_default();
-        // A receipt with one source is smaller than its HTLC, which the budget has admitted.
-        if is_above_budget
-            && receipt.sources.len() > 1
-            && timeout_height.is_some()
-            && htlc_ids
-                .iter()
-                .any(|id| (stored.get(id)).is_none_or(|previous| previous.receipt != receipt))
+        let sources = &receipt.header.sources;
+        // The budget has admitted each HTLC, and so one receipt of constant size for it.
+        let is_admitted = |&htlc_id: &u64| {
+            receipt.ciphertexts.len() <= 1 + settings.watchtower_keys.len()
+                && (sources.len() == 1
+                    || (records.find_receipt(slot, htlc_id))
+                        .is_some_and(|stored| stored.header.sources == *sources))
+        };
+        if records.memory_usage.is_above_budget(&settings.limits)
+            && !htlc_ids.iter().all(is_admitted)
         {
             return Err(Missing::Capacity.into());
         }
-        let entry = StoredReceipt {
-            // A cancellation needs no sources, so the budget never delays it.
-            receipt: match timeout_height {
-                Some(_) => receipt,
-                None => Arc::new(Receipt {
-                    preimage: receipt.preimage,
-                    sources: Vec::new(),
-                }),
-            },
-            timeout_height,
-        };
-        if htlc_ids.iter().all(|id| stored.get(id) == Some(&entry)) {
-            return Ok(Response::Recorded);
-        }
-        stored.extend(htlc_ids.into_iter().map(|id| (id, entry.clone())));
-        records.dirty_keys.insert(RecordKey::Receipts(slot));
-        records.update_memory_usage(slot, None);
+        records.insert_receipt(slot, &htlc_ids, &receipt);
         Ok(Response::Recorded)
-    }
-
-    /// A cancelled receipt is listed without sources.
-    pub(super) fn list_receipts(&self, slot: Slot) -> BTreeSet<Arc<Receipt>> {
-        let records = self.records.lock();
-        (records.receipts.get(&slot).into_iter().flatten())
-            .map(|(_, stored)| stored.receipt.clone())
-            .collect()
     }
 }
 
 impl Records {
-    fn find_receipt(&self, slot: Slot, htlc_id: u64) -> Option<&StoredReceipt> {
+    fn find_receipt(&self, slot: Slot, htlc_id: u64) -> Option<&Arc<EncryptedReceipt>> {
         self.receipts.get(&slot)?.get(&htlc_id)
     }
 
-    /// Tells whether the receipt of `htlc_id` is cancelled, or `height` has reached its
-    /// `timeout_height` without a recorded preimage.
-    pub(super) fn is_receipt_cancelled(
-        &self,
-        slot: Slot,
-        htlc_id: u64,
-        height: Option<u32>,
-    ) -> bool {
-        self.find_receipt(slot, htlc_id).is_some_and(|stored| {
-            let item = HtlcPreimage {
-                htlc_id: Some(htlc_id),
-                preimage: stored.receipt.preimage,
-            };
-            let is_recorded =
-                (self.preimages.get(&slot)).is_some_and(|items| items.contains(&item));
-            stored.timeout_height.is_none() || (height >= stored.timeout_height && !is_recorded)
-        })
+    pub(super) fn list_receipts(&self, slot: Slot) -> BTreeSet<Arc<EncryptedReceipt>> {
+        (self.receipts.get(&slot).into_iter().flatten())
+            .map(|(_, receipt)| receipt.clone())
+            .collect()
     }
 
-    /// Reports the preimages of `slot`, and the status of its receipts at `height`.
-    pub(super) fn build_preimage_report(&self, slot: Slot, height: Option<u32>) -> PreimageReport {
-        let mut report = PreimageReport {
-            preimages: Vec::from_iter(self.preimages.get(&slot).into_iter().flatten().copied()),
-            ..PreimageReport::default()
-        };
-        for (&htlc_id, stored) in self.receipts.get(&slot).into_iter().flatten() {
-            if let Some(timeout_height) = stored.timeout_height {
-                let is_reached = height >= Some(timeout_height);
-                (report.timeout_heights)
-                    .insert(htlc_id, if is_reached { 0 } else { timeout_height });
-            } else {
-                report.cancelled_htlc_ids.push(htlc_id);
-            }
+    fn insert_receipt(&mut self, slot: Slot, htlc_ids: &[u64], receipt: &Arc<EncryptedReceipt>) {
+        if (htlc_ids.iter()).any(|&htlc_id| self.find_receipt(slot, htlc_id) != Some(receipt)) {
+            let entries = htlc_ids.iter().map(|&htlc_id| (htlc_id, receipt.clone()));
+            self.receipts.entry(slot).or_default().extend(entries);
+            self.dirty_keys.insert(RecordKey::Receipts(slot));
+            self.update_memory_usage(slot, None);
         }
-        report
+    }
+
+    /// Stores a reported `receipt` for those of its sources in `slot` that have none that sorts later.
+    pub(super) fn adopt_receipt(&mut self, slot: Slot, receipt: &Arc<EncryptedReceipt>) {
+        if check_receipt_size(receipt).is_ok()
+            && let Ok(certified) = self.require_certified(slot, 0)
+        {
+            let mut htlc_ids = receipt.header.list_live_htlc_ids(&certified.state);
+            htlc_ids.retain(|&htlc_id| self.find_receipt(slot, htlc_id) < Some(receipt));
+            self.insert_receipt(slot, &htlc_ids, receipt);
+        }
     }
 
     /// Records the preimage of `item`, which is new in `slot`, for every source of its receipt.
-    pub(super) fn propagate_preimage(&mut self, slot: Slot, item: HtlcPreimage) {
+    pub(super) fn propagate_preimage(
+        &mut self,
+        slot: Slot,
+        item: HtlcPreimage,
+        height: Option<u32>,
+    ) {
         let stored = item.htlc_id.and_then(|id| self.find_receipt(slot, id));
-        let Some(receipt) = stored.map(|stored| stored.receipt.clone()) else {
+        let Some(receipt) = stored.cloned() else {
             return;
         };
-        for source in &receipt.sources {
+        for source in &receipt.header.sources {
             let htlc_id = Some(source.htlc_id);
             if (self.find_receipt(source.slot, source.htlc_id))
-                .is_some_and(|stored| stored.receipt == receipt)
-                && (self.preimages.entry(source.slot).or_default())
-                    .insert(HtlcPreimage { htlc_id, ..item })
+                .is_some_and(|stored| stored.header.payment_hash == receipt.header.payment_hash)
             {
+                (self.preimages.entry(source.slot).or_default())
+                    .entry(HtlcPreimage { htlc_id, ..item })
+                    .or_insert(height);
                 self.dirty_keys.insert(RecordKey::Preimages(source.slot));
             }
         }
@@ -155,10 +113,23 @@ impl Records {
         }
     }
 
-    /// Returns the number of sources in the receipts of `slot`.
-    pub(super) fn count_receipt_sources(&self, slot: Slot) -> usize {
+    /// Returns the number of sources and ciphertexts in the receipts of `slot`.
+    pub(super) fn count_receipt_items(&self, slot: Slot) -> usize {
         (self.receipts.get(&slot).into_iter().flatten())
-            .map(|(_, stored)| stored.receipt.sources.len())
+            .map(|(_, receipt)| receipt.header.sources.len() + receipt.ciphertexts.len())
             .sum()
     }
+}
+
+fn check_receipt_size(receipt: &EncryptedReceipt) -> Result<(), Refusal> {
+    check_count(
+        "sources",
+        receipt.header.sources.len(),
+        MAX_RECEIPT_SOURCE_COUNT,
+    )?;
+    check_count(
+        "ciphertexts",
+        receipt.ciphertexts.len(),
+        MAX_RECEIPT_SOURCE_COUNT,
+    )
 }

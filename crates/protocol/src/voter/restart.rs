@@ -174,8 +174,23 @@ impl Voter {
                 .get(index as usize)
                 .map_or(0, |count| *count);
             let is_later = record.count_steps() > known_count;
-            if is_later || record.has_reportable_votes() {
-                candidates.push((record.build_report(slot, known_count), is_later));
+            let (preimages, receipts) = match request.has_lost_state {
+                true => (
+                    records.list_live_preimages(slot),
+                    records.list_receipts(slot),
+                ),
+                false => Default::default(),
+            };
+            if is_later
+                || record.has_reportable_votes()
+                || !(preimages.is_empty() && receipts.is_empty())
+            {
+                let report = SlotReport {
+                    preimages,
+                    receipts,
+                    ..record.build_report(slot, known_count)
+                };
+                candidates.push((report, is_later));
             }
         }
         drop(records);
@@ -230,6 +245,7 @@ impl Voter {
             settings_version,
             first_slot,
             step_counts: records.list_step_counts(first_slot),
+            has_lost_state: records.has_lost_state,
         })
     }
 
@@ -321,6 +337,7 @@ impl Voter {
         let records = self.records.lock();
         let is_truthful = request.challenge == records.restart.challenge
             && reporter != self.index
+            && (request.has_lost_state || !records.has_lost_state)
             && request.settings_version <= records.administration.get_current_settings().version
             && (request.first_slot..=Slot::MAX)
                 .zip(&request.step_counts)
@@ -337,6 +354,7 @@ impl Voter {
         if let Some(certified) = &report.certified {
             self.adopt_state(certified.clone())?;
         }
+        self.records.lock().adopt_reported_preimages(report);
         Ok((self.validate_reported_votes(report)).map(|votes| (report.slot, votes)))
     }
 }

@@ -96,3 +96,45 @@ fn route_is_removed_once_each_output_up_to_its_expiry_has_timed_out() {
         assert_eq!(is_removed, expected, "after the timeout of output {index}");
     }
 }
+
+/// An open bug: the voters take the other forward's output for this one's, and wait for its timeout.
+#[test]
+#[should_panic(expected = "the route of the absent forward stays")]
+fn route_of_a_forward_that_our_commitment_lacks_is_removed_at_depth() {
+    let keys = ClusterKeys::generate((2, 3, 1), build_test_limits(), 1).unwrap();
+    let cluster = InProcessCluster::start(keys);
+    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
+    let [mut incoming, mut outgoing] = [1, 2].map(|slot| open_channel(&cluster, node, slot));
+    let amount_msat = AMOUNT_SAT * 1000;
+    for (htlc_id, cltv_expiry) in (0..2).zip(EXPIRIES) {
+        let addition = build_add(0, amount_msat, 400, ());
+        incoming.receive_updates(node, vec![addition]).unwrap();
+        let route = Route {
+            slot: 2,
+            ticket: htlc_id,
+            amount_msat,
+            cltv_expiry,
+        };
+        (node.submit(1, vec![Operation::RouteHtlc { htlc_id, route }])).unwrap();
+        let backing = Backing::Forward(Source { slot: 1, htlc_id });
+        let offers = vec![build_add(0, amount_msat, cltv_expiry, (htlc_id, backing))];
+        if htlc_id == 0 {
+            outgoing.send_updates(node, offers).unwrap();
+        } else {
+            outgoing.sign_remote(node, offers).unwrap();
+        }
+    }
+    let (commitment, certificate) = node.force_close(2).unwrap();
+    ledger.mine_transactions(&[commitment]).unwrap();
+    ledger.mine(3);
+    let evidence = Evidence::Ledger {
+        per_commitment_point: certificate.commitment.content.per_commitment_point,
+    };
+    let htlc_id = 1;
+    let operations = vec![
+        Operation::UnrouteHtlc { htlc_id, evidence },
+        Operation::BarRoutes { htlc_id },
+    ];
+    let result = node.submit(1, operations).map(drop);
+    result.expect("the route of the absent forward stays");
+}

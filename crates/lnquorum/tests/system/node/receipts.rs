@@ -1,12 +1,10 @@
 //! What a node without its disk learns from the voters and the ledger before it settles an invoice.
 
-use std::sync::Arc;
-
 use lnquorum_channel::compute_payment_hash;
 use lnquorum_client::Client;
 use lnquorum_node::PaymentStore;
 use lnquorum_node::control::{ChannelPhase, ChannelSummary, Invoice};
-use lnquorum_protocol::{Receipt, Source};
+use lnquorum_protocol::{Receipt, ReceiptStage, Source};
 use lnquorum_setup::Name;
 use lnquorum_testkit::cluster::Process;
 use lnquorum_testkit::ledger::Behavior;
@@ -46,42 +44,52 @@ async fn stop_with_two_parts() -> (Fixture, Receipt) {
     (fixture, Receipt { preimage, sources })
 }
 
-/// Stores a receipt for two parts, and with `is_released` the preimage of the second. The first part
-/// is unclaimable after one block. Returns what each channel receives after `downtime_blocks`.
-async fn resume_receipt(is_released: bool, downtime_blocks: u32) -> [u64; 2] {
+/// Stores a receipt for two parts, and with `is_disclosed` the preimage of the second. The first part
+/// expires in 20 blocks. Returns what each channel receives after `downtime_blocks`.
+async fn resume_receipt(stage: ReceiptStage, is_disclosed: bool, downtime_blocks: u32) -> [u64; 2] {
     let (mut fixture, receipt) = stop_with_two_parts().await;
-    let height = fixture.ledger.mine(0).await.unwrap();
     let directory = fixture.cluster.load_coordinator(Name::Node).unwrap();
     let client = Client::connect(&directory).await.unwrap();
     client.list_records().await.unwrap();
-    let (slot, receipt) = (receipt.sources[1].slot, Arc::new(receipt));
-    (client.record_receipt(&receipt, Some(height + 12)).await).unwrap();
-    if is_released {
+    client.record_receipt(&receipt, stage).await.unwrap();
+    if is_disclosed {
+        let slot = receipt.sources[1].slot;
         let preimages = receipt.list_preimages(slot);
         client.record_preimages(slot, &preimages).await.unwrap();
     }
     client.shut_down().await;
 
     fixture.cluster.wipe(Process::Node).unwrap();
+    fixture.cluster.kill(Process::Watchtower);
     fixture.ledger.mine(downtime_blocks).await.unwrap();
+    fixture.cluster.start(Process::Watchtower).unwrap();
     fixture.start_node().await;
     (fixture.wait_until_both_idle(0).await)
         .map(|summary| summary.local_balance_msat - PUSH_SAT * 1000)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unreleased_receipt_with_an_unclaimable_part_fails_all_parts() {
-    assert_eq!(resume_receipt(false, 1).await, [0; 2]);
+async fn undisclosed_receipt_with_an_unclaimable_part_fails_all_parts() {
+    for stage in [ReceiptStage::Accepted, ReceiptStage::Released] {
+        assert_eq!(resume_receipt(stage, false, 16).await, [0; 2]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unreleased_receipt_with_claimable_parts_fulfills_all_parts() {
-    assert_eq!(resume_receipt(false, 0).await, [FORWARD_MSAT; 2]);
+    // After one block a new payment would be refused, but a minority may have this one's release.
+    for downtime_blocks in [0, 1] {
+        let received_msat = resume_receipt(ReceiptStage::Accepted, false, downtime_blocks).await;
+        assert_eq!(received_msat, [FORWARD_MSAT; 2]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn preimage_recorded_for_one_part_fulfills_all_parts() {
-    assert_eq!(resume_receipt(true, 1).await, [FORWARD_MSAT; 2]);
+    assert_eq!(
+        resume_receipt(ReceiptStage::Released, true, 1).await,
+        [FORWARD_MSAT; 2]
+    );
 }
 
 /// Formats 1 to 3 fulfilled a part before any voter had the preimage of the others.

@@ -192,6 +192,7 @@ fn voter_store_has_certified_states_and_the_peers_secrets() {
             | StoredRecord::Step(_)
             | StoredRecord::Preimages(..)
             | StoredRecord::HtlcPreimages(..)
+            | StoredRecord::PreimageHeights(..)
             | StoredRecord::Receipts(..)
             | StoredRecord::FeeLock(_)
             | StoredRecord::Checkpoint(..) => {}

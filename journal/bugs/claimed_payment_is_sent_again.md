@@ -8,6 +8,9 @@
 
 **Fix.** A part has failed only once `ReleasePaymentRecord` is certified, for which each voter checks its own ledger. An approval that overrides an unknown outcome needs that step too.
 
+By reading, a restarted node also failed a part that only a pending step offers once the close was at depth, although its output could be unspent. That part now waits for the resolver.
+This variant was not reproduced, and has no test.
+
 **Cost.** A failure needs an update quorum with current ledger views. A crash directly after that step leaves the outcome unknown, so the retry needs an approval.
 
 **Tests.** The cases `node/claimed_payment_is_sent_again` and `node/claimed_approved_payment_is_sent_again`.

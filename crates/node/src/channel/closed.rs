@@ -6,7 +6,7 @@ use std::time::Duration;
 use lnquorum_channel::wire::Message;
 use lnquorum_client::ClientError;
 use lnquorum_protocol::ledger::LedgerView;
-use lnquorum_protocol::{Operation, Phase};
+use lnquorum_protocol::{Backing, Operation, Phase};
 use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 
@@ -47,9 +47,16 @@ impl ChannelTask {
                 let step = Box::pin(self.submit_step(operations, None));
                 can_step = allows_next_step(timeout(STEP_TIMEOUT, step).await);
             }
-            // The voters check this evidence, so it is safe even if a pending step offers the HTLC.
+            // A pending step may offer the HTLC, and the voters check this evidence only for a forward.
+            // A payment that an earlier process may have signed waits for the resolver's report.
             if let Some(evidence) = self.close_evidence.as_deref() {
-                for queued in self.offers.drain(..) {
+                let is_resolved = self.handle.shared.lock().resolution_evidence.is_some();
+                let released = self.offers.extract_if(.., |queued| {
+                    is_resolved
+                        || queued.offer.payload.is_some()
+                        || matches!(queued.offer.backing, Backing::Forward(_))
+                });
+                for queued in released {
                     self.node.report_outcome(
                         self.handle.slot,
                         queued.offer.route.ticket,

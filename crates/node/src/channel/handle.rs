@@ -384,6 +384,7 @@ impl ChannelHandle {
 
     pub fn mark_resolved(&self, evidence: Evidence) {
         self.shared.lock().resolution_evidence = Some(evidence);
+        self.wake_task();
     }
 
     pub fn build_summary(&self) -> Option<ChannelSummary> {

@@ -29,7 +29,8 @@ flushed the log before it stopped the tasks that sign. A node without the statem
 |---|---|
 | Only a later flush | It does not help after a crash, or on a standby. |
 | Only the signers' records | One lying or lost signer leaves K-1 statements. |
-| Waiting for a quorum of copies before `commitment_signed` | Every offer would take a third round. It would close the remaining case: a crash within about 20 ms, a failed signer and a false check, all together. |
+| Waiting for a quorum of copies before `commitment_signed` | Every offer would take a third round. It would close the remaining case: a crash within about 20 ms, a failed signer and a false check, all together. [The patch](clean_stop_loses_offer_statements.patch) waits for K copies; an update with a payment then took five round trips instead of four. |
+| Sign checks and statements by every voter at its vote | It misses each commitment that is signed after its step, such as a payment's. |
 | Accepting every commitment that is pending at an upgrade | A hostile node could certify an unchecked payment and wait for the upgrade. |
 | A step without effect that raises `settings_version` | It repairs one check of many. |
 

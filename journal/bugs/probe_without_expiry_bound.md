@@ -9,6 +9,8 @@
 **Fix.** Voters refuse a probe with an output that expires beyond `max_expiry_distance_blocks`. It is a vote rule: a node cannot replace a
 probe that fails a sign check, and an upper bound stays satisfied as the height grows. The node's probes use at most half of the limit.
 
+The first version gave a lagging voter a final refusal, which could close the channel. Voters now answer "not yet", and only the client names the violation.
+
 **Cost.** A voter needs a ledger view to vote for such a probe.
 
-**Test.** The regression case `probe_without_expiry_bound`.
+**Test.** The regression case `probe_without_expiry_bound`, and `probe_at_the_expiry_limit_gets_no_final_refusal_from_a_lagging_voter`.

@@ -78,8 +78,8 @@ impl Approvals {
     }
 
     /// Replaces all amendments with the verified `amendments`, unless one has followed `current`.
-    fn replace_amendments(&mut self, current: &Arc<Approval>, amendments: Vec<Arc<Approval>>) {
-        if self.amendments.last() != Some(current) {
+    fn replace_amendments(&mut self, current: &[Arc<Approval>], amendments: Vec<Arc<Approval>>) {
+        if self.amendments != current {
             return;
         }
         let latest = self.get_latest();
@@ -259,17 +259,17 @@ impl Client {
 
     /// Tells whether the client has other settings than a voter for the version in its `status`.
     pub(crate) fn has_amendment_conflict(&self, status: &VoterStatus) -> bool {
-        let settings = (self.shared.approvals.read()).get_version(status.settings_version);
-        settings.is_some_and(|settings| settings.compute_digest() != status.settings_digest)
+        let approvals = self.shared.approvals.read();
+        (approvals.versions.get(..=status.settings_version as usize))
+            .is_some_and(|versions| Settings::compute_digest(versions) != status.settings_digest)
     }
 
     /// Gives the client and `voter` the amendment that a quorum has for their common version.
     pub(crate) async fn resolve_amendment_conflict(&self, voter: VoterIndex) {
         let reports = self.collect_amendment_reports(0, u32::MAX, &[]).await;
-        let current = self.shared.approvals.read().amendments.last().cloned();
-        if let Some(current) = current
-            && let Some(amendments) =
-                find_replacement_amendments(self.cluster(), &reports, &current, self.get_time_s())
+        let current = self.shared.approvals.read().amendments.clone();
+        if let Some(amendments) =
+            find_replacement_amendments(self.cluster(), &reports, &current, self.get_time_s())
         {
             (self.shared.approvals.write()).replace_amendments(&current, amendments);
         }

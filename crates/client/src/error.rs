@@ -37,8 +37,9 @@ pub enum ClientError {
     /// No device signs a commitment of the slot again.
     #[error("the channel of slot {0} was resolved on the ledger before a rotation")]
     ResolvedSlot(Slot),
-    /// The slot's state has changed by another step. Call [`crate::Client::resume_slot`].
-    #[error("the slot has a later certified state")]
+    /// The slot's state has changed by another step, or an amendment has made the step invalid.
+    /// Call [`crate::Client::resume_slot`].
+    #[error("the slot has a later certified state or settings version")]
     Superseded,
     /// So many voters refuse the request that one of them is honest.
     #[error("the voters refused the request: {0}")]

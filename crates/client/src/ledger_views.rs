@@ -26,6 +26,7 @@ impl Client {
     ) -> Result<(), Refusal> {
         let lacks_fresh_quorum = self.lacks_fresh_quorum(0);
         self.with_validation_context(settings, |validation_context| {
+            transition.check_probe_expiries(validation_context)?;
             transition.check_links(validation_context)?;
             let stale_context = ValidationContext {
                 ledger: &StaleLedger,

@@ -295,7 +295,7 @@ pub fn list_recorded_amendments(
     list_reported_amendments(cluster, reports, version, cluster.threshold().k().into())
 }
 
-/// Returns the amendments, from version 1, that replace a list whose last one is `current`.
+/// Returns the amendments, from version 1, that replace the list `current` if it has an abandoned one.
 ///
 /// Consoles reuse the version of an expired amendment that a close quorum lacks, although another
 /// voter or a coordinator may have it. K reports can prove both amendments, so a replacement takes a
@@ -303,20 +303,26 @@ pub fn list_recorded_amendments(
 pub fn find_replacement_amendments(
     cluster: &Cluster,
     reports: &[Arc<Attested<Report>>],
-    current: &Approval,
+    current: &[Arc<Approval>],
     now_s: u64,
 ) -> Option<Vec<Arc<Approval>>> {
-    let Proposal { expires_at_s, act } = &current.proposal;
-    let index = match act {
-        Act::Amend(settings) if *expires_at_s <= now_s => settings.version.checked_sub(1)?,
-        _ => return None,
-    };
     // An update quorum can be all voters, including the one that has `current`.
     let quorums = cluster.quorums();
     let required_count = (quorums.update.min(cluster.voters().len() - 1)).max(quorums.close);
-    let amendments = list_reported_amendments(cluster, reports, 0, required_count);
-    let other = &amendments.get(index as usize)?.proposal;
-    (other.act != *act && other.expires_at_s > *expires_at_s).then_some(amendments)
+    let reported = list_reported_amendments(cluster, reports, 0, required_count);
+    let mut amendments = current.to_vec();
+    for (own, other) in amendments.iter_mut().zip(&reported) {
+        let Proposal { expires_at_s, act } = &own.proposal;
+        if *expires_at_s <= now_s
+            && other.proposal.act != *act
+            && other.proposal.expires_at_s > *expires_at_s
+        {
+            *own = other.clone();
+        }
+    }
+    let is_replaced = amendments != current;
+    amendments.extend(reported.into_iter().skip(current.len()));
+    is_replaced.then_some(amendments)
 }
 
 fn list_reported_amendments(
@@ -357,9 +363,9 @@ fn list_reported_amendments(
 }
 
 impl Settings {
-    /// Returns the digest by which a coordinator compares its settings with a voter's.
-    pub fn compute_digest(&self) -> Digest {
-        hash_tagged("lnquorum/settings/v1", self)
+    /// Returns the digest by which a coordinator compares its `versions`, from 0 on, with a voter's.
+    pub fn compute_digest(versions: &[Arc<Self>]) -> Digest {
+        hash_tagged("lnquorum/settings/v1", &versions)
     }
 
     /// Verifies `amendments`, which start at version 1, and returns the settings after the last.

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lnquorum_crypto::DeviceSet;
 use lnquorum_protocol::{
-    CertifiedState, OutputRequest, Request, Response, SignedStep, SlotState, StepDecision, Vote,
-    VoterIndex,
+    CertifiedState, OutputRequest, Refusal, Request, Response, SignedStep, SlotState, Step,
+    StepDecision, Vote, VoterIndex,
 };
 use tokio::time::Instant;
 
@@ -20,10 +21,16 @@ use crate::steps::proposer::Round;
 use crate::steps::standby::Standby;
 use crate::steps::tally::{RefusalClaim, StepTally};
 
+/// How long a step that names an older settings version waits for its quorum, before it is proposed
+/// with its earlier votes or withdrawn.
+const OUTDATED_STEP_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// What the voters are asked for. Only the first round of votes uses `outputs` and `standby`.
 pub(super) struct VoteRequest {
     pub step: Arc<SignedStep>,
     pub statements: Arc<Vec<Vote>>,
+    /// K votes on `step`, once an amendment has overtaken it.
+    pub earlier_votes: Vec<Vote>,
     pub outputs: BTreeMap<VoterIndex, OutputRequest>,
     pub standby: Standby,
 }
@@ -34,6 +41,7 @@ impl VoteRequest {
         Self {
             step,
             statements,
+            earlier_votes: Vec::new(),
             outputs: BTreeMap::new(),
             standby: Standby::default(),
         }
@@ -56,6 +64,9 @@ impl StepDriver {
             match round {
                 Round::Promise => match self.obtain_promises(&[]).await {
                     Err(ClientError::Unavailable(_)) => {}
+                    Ok(()) if Box::pin(self.withdraw_outdated_step(&request.step.step)).await => {
+                        break;
+                    }
                     result => result?,
                 },
                 Round::Accept(epoch, promises) => {
@@ -77,7 +88,23 @@ impl StepDriver {
         Err(ClientError::Superseded)
     }
 
-    /// Returns `None` if the step has no `decision` and turns out to need one.
+    /// Tells whether an amendment has followed the settings version that `step` names.
+    fn is_outdated(&self, step: &Step) -> bool {
+        step.header.settings_version < self.client.get_settings().version
+    }
+
+    /// Drops `step` if an amendment has made it invalid, and the promises allow any other.
+    async fn withdraw_outdated_step(&self, step: &Step) -> bool {
+        let is_withdrawn = self.is_outdated(step)
+            && self.proposer.allows_any_step(step.header.sequence)
+            && self.is_still_valid(step).await == Ok(false);
+        if is_withdrawn {
+            (self.entry.data.lock().pending_steps).retain(|pending| pending.header != step.header);
+        }
+        is_withdrawn
+    }
+
+    /// Returns `None` if the step turns out to need a `decision`, or its earlier votes.
     async fn collect_votes(
         &mut self,
         request: &mut VoteRequest,
@@ -91,6 +118,7 @@ impl StepDriver {
             step: step.clone(),
             outputs: request.outputs.remove(&voter),
             statements: request.statements.clone(),
+            earlier_votes: request.earlier_votes.clone(),
             decision: decision.clone(),
         };
         let mut tally = StepTally::new(cluster, header, standby);
@@ -99,6 +127,7 @@ impl StepDriver {
             .difference(tally.list_standby_devices().into());
         let mut exchange = Exchange::start_each(client, asked, build_request);
         let mut locked = LockedOutputs::new(tally.get_digest());
+        let mut outdated_at = None;
         while !tally.has_quorum() {
             let (vote_count, wake_time) = (
                 tally.count_awaited_votes(),
@@ -124,22 +153,41 @@ impl StepDriver {
             for device in tally.take_due_devices(has_failed, Instant::now()) {
                 exchange.send(device);
             }
-            let data = self.entry.data.lock();
-            if let Some(certified) = &data.certified
+            let (certified, has_close_request) = {
+                let data = self.entry.data.lock();
+                (data.certified.clone(), data.close_request.is_some())
+            };
+            if let Some(certified) = &certified
                 && certified.certificate.header == header
             {
-                let certified = certified.clone();
-                drop(data);
-                self.announce_certificate(
-                    &certified,
-                    step,
-                    &exchange,
-                    tally.list_standby_devices(),
-                );
+                self.announce_certificate(certified, step, &exchange, tally.list_standby_devices());
                 return Ok(Some((exchange, locked)));
             }
-            let sequence = (data.certified.as_ref()).map(|certified| certified.state.sequence);
-            tally.check_certifiable(sequence, data.close_request.is_some())?;
+            let sequence = certified.map(|certified| certified.state.sequence);
+            let result = tally.check_certifiable(sequence, has_close_request);
+            let is_refused = matches!(result, Err(ClientError::Refused(Refusal::Policy(_))));
+            if is_refused && outdated_at.is_none() {
+                // The voters can have an amendment before the client. Without an answer, the refusal stands.
+                Box::pin(client.refresh_settings()).await.ok();
+            }
+            if (is_refused || result.is_ok())
+                && !tally.has_quorum()
+                && request.earlier_votes.is_empty()
+                && self.is_outdated(&step.step)
+            {
+                if outdated_at.get_or_insert_with(Instant::now).elapsed() < OUTDATED_STEP_TIMEOUT {
+                    continue;
+                }
+                if tally.count_votes() >= client.get_signer_count() {
+                    request.earlier_votes = tally.into_certificate().votes;
+                    return Ok(None);
+                }
+                if decision.is_none() {
+                    self.proposer.reset_phase();
+                    return Ok(None);
+                }
+            }
+            result?;
             if decision.is_none() && tally.needs_decision(Instant::now()) {
                 self.proposer.reset_phase();
                 return Ok(None);

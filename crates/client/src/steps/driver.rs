@@ -158,6 +158,7 @@ impl StepDriver {
         let request = VoteRequest {
             step,
             statements,
+            earlier_votes: Vec::new(),
             outputs,
             standby,
         };

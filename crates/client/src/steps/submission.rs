@@ -55,8 +55,9 @@ pub struct Note {
 impl Client {
     /// Checks, logs and certifies a step, and starts to collect its outputs.
     ///
-    /// Steps on one slot run in the order of the calls. A logged step is never abandoned: the call
-    /// waits through the loss of a quorum, and the step continues if the future is dropped.
+    /// Steps on one slot run in the order of the calls. The call waits through the loss of a quorum,
+    /// and a logged step continues if the future is dropped. One that an amendment has made invalid is
+    /// withdrawn with [`ClientError::Superseded`] if an update quorum has not voted for it.
     pub async fn submit(&self, request: StepRequest) -> Result<CertifiedStep> {
         self.submit_with(request, PeerCheck::BeforeProposal).await
     }

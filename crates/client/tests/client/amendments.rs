@@ -6,8 +6,8 @@ use std::time::Duration;
 use lnquorum_client::Client;
 use lnquorum_crypto::IdentityKey;
 use lnquorum_protocol::{
-    Act, Approval, CloseRequest, CoordinatorSignature, Operation, Response, Rule, Settings,
-    SignedStep, SlotReport, Step, Transition, VoterIndex,
+    Act, Approval, CloseRequest, CoordinatorSignature, Operation, Request, Response, Rule,
+    Settings, SignedStep, SlotReport, Step, Transition, VoterIndex,
 };
 use tokio::time::{sleep, timeout};
 
@@ -338,4 +338,38 @@ async fn unexpired_amendment_of_one_voter_reaches_the_node_and_all_voters() {
     cluster.submit_approval_at(0, &approve_second_amendment(&cluster), NOW_S);
     wait_until(|| channel.client.get_settings().version == 1).await;
     wait_until(|| (0..7).all(|voter| cluster.get_settings_version(voter) == 1)).await;
+}
+
+/// With the abandoned version 1, voter 0 would take version 2 for the one that made the node's key.
+#[tokio::test(start_paused = true)]
+async fn abandoned_amendment_is_replaced_after_a_later_version() {
+    let (cluster, log, channel) = start_with_channel(2).await;
+    channel.client.shut_down().await;
+    let build_act = |version, node_key| {
+        Act::Amend(Settings {
+            version,
+            node_key,
+            ..cluster.cluster.manifest().settings.clone()
+        })
+    };
+    let other_key = IdentityKey::from_seed(&[3; 32]).public_identity();
+    let abandoned = cluster.approve_act_until(build_act(1, other_key), NOW_S);
+    let [first, second] = [1, 2]
+        .map(|version| cluster.approve_act(build_act(version, cluster.node_key.public_identity())));
+    for voter in 0..7 {
+        cluster.submit_approval_at(
+            voter,
+            if voter == 0 { &abandoned } else { &first },
+            NOW_S - 1,
+        );
+        cluster.submit_approval_at(voter, &second, NOW_S);
+    }
+    let client = cluster.start_node(&log).await;
+    sleep(Duration::from_secs(11)).await;
+    assert_eq!(
+        cluster.call_voter(0, Request::GetAmendments { after_version: 0 }),
+        Response::Amendments(vec![first, second])
+    );
+    (5..7).for_each(|voter| cluster.lock_host(voter).drops_requests = true);
+    TestChannel { client, ..channel }.run_update().await;
 }

@@ -469,6 +469,7 @@ async fn split_vote_without_a_proposal_refuses_the_step() {
             step: Arc::new(SignedStep { step, signature }),
             outputs: None,
             statements: Arc::default(),
+            earlier_votes: Vec::new(),
             decision: None,
         };
         channel.client.request(voter, request).await.unwrap();

@@ -16,6 +16,7 @@ mod fee_locks;
 mod fencing;
 mod history;
 mod measurements;
+mod outdated_steps;
 mod points;
 mod preimages;
 mod records;

@@ -31,6 +31,14 @@ pub fn get_party_keys(keys: &SlotKeys) -> PartyKeys {
     }
 }
 
+pub(super) fn check_slot_count(limits: &Limits, slot: Slot) -> Result<(), Violation> {
+    Rule::KeySlot.require_at_most(
+        "slot count",
+        u64::from(slot) + 1,
+        limits.max_slot_count.into(),
+    )
+}
+
 /// `Reserve`: the share points of all N devices lie on one polynomial, which K honest ones fix.
 pub(super) fn reserve_slot(
     cluster: &Cluster,
@@ -38,11 +46,7 @@ pub(super) fn reserve_slot(
     slot: Slot,
     reservation: &Reservation,
 ) -> Result<(SlotState, Effects), Refusal> {
-    Rule::KeySlot.require_at_most(
-        "slot count",
-        u64::from(slot) + 1,
-        limits.max_slot_count.into(),
-    )?;
+    check_slot_count(limits, slot)?;
     Rule::KeySlot.require_equal(
         "statement count",
         reservation.share_points.len(),
@@ -56,6 +60,7 @@ pub(super) fn reserve_slot(
         share_points.push(attested.statement.points.clone());
     }
     let mut effects = Effects::default();
+    effects.link_checks.push(LinkCheck::SlotCount);
     for (number, proposal) in (0..).zip(&reservation.points) {
         Rule::CommitmentPoint.require_equal("point number", proposal.point.number, number)?;
         effects

@@ -68,6 +68,10 @@ impl Draft<'_> {
                         "one from the other party",
                     )?;
                     check_feerate(self.limits, sender, feerate_per_kw)?;
+                    self.effects.link_checks.push(LinkCheck::Feerate {
+                        funder: sender,
+                        feerate_per_kw,
+                    });
                     channel.fee_updates.push((feerate_per_kw, Stage::Proposed));
                     Rule::Feerate.require_at_most(
                         "fee updates in flight",

@@ -92,14 +92,14 @@ impl Voter {
                         charge.check_in_table(validation_context, 0, |_| 0)?;
                     }
                     if is_node && let Some(slot) = request.get_shared_anchor_slot() {
-                        (self.wallet_fees.lock()).charge_node_fee(
+                        (self.records.lock()).charge_node_fee(
                             slot,
                             request.fee_sat,
                             validation_context,
                         )?;
                     }
                     if (validation_context.settings.watchtower_keys).contains(&context.sender) {
-                        (self.wallet_fees.lock()).charge_watchtower_fee(
+                        (self.records.lock()).charge_watchtower_fee(
                             context.sender,
                             request,
                             validation_context,

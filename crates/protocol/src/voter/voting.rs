@@ -13,7 +13,7 @@ use crate::memory_budget::check_step_above_budget;
 use crate::{
     Certificate, CertifiedState, Missing, Operation, OutputRequest, Refusal, Response, Rule,
     RuleSet, SignedStep, Slot, SlotState, StateSource, Step, StepCheck, StepOutputs, StepVote,
-    Transition, Vote,
+    Transition, ValidationContext, Vote,
 };
 
 /// A vote whose records are all written to memory. What remains needs curve operations and changes
@@ -41,6 +41,7 @@ impl Voter {
         signed: Arc<SignedStep>,
         outputs: Option<OutputRequest>,
         statements: &[Vote],
+        earlier_votes: &[Vote],
         authority: VoteAuthority,
         context: &Context,
     ) -> Result<RecordedVote, Refusal> {
@@ -80,7 +81,7 @@ impl Voter {
                         "the attached checks of an update quorum",
                         "none",
                     )?;
-                    self.check_links(&signed.step, &transition, context)?;
+                    self.check_links(&signed.step, &transition, earlier_votes, context)?;
                 }
                 if is_above_budget {
                     let parent = parent.as_ref().map(|parent| &*parent.state);
@@ -117,7 +118,7 @@ impl Voter {
         let transition = self.compute_transition(step, parent.as_deref())?;
         self.check_own_evidence(&transition)?;
         if !step.has_valid_checks(&self.cluster) {
-            self.check_links(step, &transition, context)?;
+            self.check_links(step, &transition, &[], context)?;
         }
         let digest = self.cluster.hash_statement(&StepCheck(header));
         Ok(Reply::from_vote(digest, Response::StepCheck))
@@ -131,13 +132,7 @@ impl Voter {
         parent: Option<&CertifiedState>,
         statements: &[Vote],
     ) -> Result<Transition, Refusal> {
-        let has_votes = || {
-            let digest = self.cluster.hash_statement(&step.header);
-            let vote_count = self.cluster.threshold().k().into();
-            self.cluster
-                .verify_quorum(&digest, statements, vote_count)
-                .is_ok()
-        };
+        let has_votes = || self.includes_honest_vote(step, statements);
         match self.compute_transition(step, parent) {
             Ok(transition) if transition.rules != RuleSet::Current && has_votes() => Ok(transition),
             Ok(transition) => {
@@ -149,6 +144,13 @@ impl Voter {
             Err(_) if has_votes() => self.compute_transition_under(step, parent, RuleSet::STORED),
             Err(refusal) => Err(refusal),
         }
+    }
+
+    /// Tells whether `votes` are those of K voters on `step`.
+    fn includes_honest_vote(&self, step: &Step, votes: &[Vote]) -> bool {
+        let digest = self.cluster.hash_statement(&step.header);
+        let vote_count = self.cluster.threshold().k().into();
+        (self.cluster.verify_quorum(&digest, votes, vote_count)).is_ok()
     }
 
     /// Checks the peer's signatures and computes the shares. The reply depends on no write that
@@ -273,12 +275,23 @@ impl Voter {
         &self,
         step: &Step,
         transition: &Transition,
+        earlier_votes: &[Vote],
         context: &Context,
     ) -> Result<(), Refusal> {
         self.check_table_step(step, transition, context)?;
         // Under the version that the step names, a hostile node would keep every limit that was tightened.
         self.with_validation_context(context, |validation_context| {
-            transition.check_links(validation_context)
+            let result = transition.check_links(validation_context);
+            if result.is_ok() || !self.includes_honest_vote(step, earlier_votes) {
+                return result;
+            }
+            // An honest voter has checked the step under its current version, and the slot can take no other.
+            let version = step.header.settings_version;
+            let settings = self.records.lock().administration.get_settings(version)?;
+            transition.check_links(&ValidationContext {
+                settings: &settings,
+                ..*validation_context
+            })
         })
     }
 

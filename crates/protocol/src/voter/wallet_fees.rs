@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use lnquorum_channel::Claim;
 use lnquorum_crypto::PublicIdentity;
 
+use super::records::{RecordKey, Records};
 use crate::spend::{Account, Purpose, SpendRequest};
 use crate::{DAY_S, Rule, Slot, ValidationContext, Violation};
 
@@ -16,29 +17,34 @@ use crate::{DAY_S, Rule, Slot, ValidationContext, Violation};
 const MIN_WATCHTOWER_CHARGE_SAT: u64 = 500;
 
 /// Each key has its own limit, so that a stolen one cannot use up that of an honest coordinator.
-#[derive(Default)]
-pub(super) struct WalletFees {
-    node: DailyFees,
-    watchtowers: BTreeMap<PublicIdentity, DailyFees>,
-}
+pub(super) type WalletFees = BTreeMap<PublicIdentity, DailyFees>;
 
-impl WalletFees {
+impl Records {
     /// Records `fee_sat` for the anchor of `slot`, unless that exceeds this device's limit.
-    pub fn charge_node_fee(
+    pub(super) fn charge_node_fee(
         &mut self,
         slot: Slot,
         fee_sat: u64,
         validation_context: &ValidationContext,
     ) -> Result<(), Violation> {
-        let threshold = validation_context.cluster.threshold();
-        let limit_sat = validation_context.settings.limits.daily_fee_limit_sat
-            / u64::from(threshold.n() - threshold.k() + 1);
-        (self.node).charge_within((slot, None), fee_sat, validation_context.now_s, limit_sat)
+        let (threshold, settings) = (
+            validation_context.cluster.threshold(),
+            validation_context.settings,
+        );
+        let limit_sat =
+            settings.limits.daily_fee_limit_sat / u64::from(threshold.n() - threshold.k() + 1);
+        self.charge_wallet_fee(
+            settings.node_key,
+            (slot, None),
+            fee_sat,
+            validation_context.now_s,
+            limit_sat,
+        )
     }
 
     /// Records the fee of `request` if the wallet pays it for a claim, unless that exceeds
     /// `daily_fee_limit_sat`, which an honest watchtower also applies itself.
-    pub fn charge_watchtower_fee(
+    pub(super) fn charge_watchtower_fee(
         &mut self,
         watchtower_key: PublicIdentity,
         request: &SpendRequest,
@@ -51,28 +57,60 @@ impl WalletFees {
             return Ok(());
         }
         let signed_input = (claims.inputs.iter()).find(|input| input.claim != Claim::SharedAnchor);
-        self.watchtowers
-            .entry(watchtower_key)
-            .or_default()
-            .charge_within(
-                (claims.slot, signed_input.map(|input| input.outpoint.vout)),
-                request.fee_sat.max(MIN_WATCHTOWER_CHARGE_SAT),
-                validation_context.now_s,
-                validation_context.settings.limits.daily_fee_limit_sat,
-            )
+        self.charge_wallet_fee(
+            watchtower_key,
+            (claims.slot, signed_input.map(|input| input.outpoint.vout)),
+            request.fee_sat.max(MIN_WATCHTOWER_CHARGE_SAT),
+            validation_context.now_s,
+            validation_context.settings.limits.daily_fee_limit_sat,
+        )
+    }
+
+    /// The fee is durable before the shares leave, so a restart does not reset the total.
+    fn charge_wallet_fee(
+        &mut self,
+        key: PublicIdentity,
+        output: CommitmentOutput,
+        fee_sat: u64,
+        now_s: u64,
+        limit_sat: u64,
+    ) -> Result<(), Violation> {
+        let fees = self.wallet_fees.entry(key).or_default();
+        let lapsed_outputs = fees.remove_lapsed_fees(now_s);
+        (self.dirty_keys).extend(lapsed_outputs.map(|output| RecordKey::WalletFee(key, output)));
+        fees.charge_within(output, fee_sat, now_s, limit_sat)?;
+        self.dirty_keys.insert(RecordKey::WalletFee(key, output));
+        Ok(())
+    }
+
+    /// Returns the Unix time and the fee that are recorded for `key` and `output`.
+    pub(super) fn find_wallet_fee(
+        &self,
+        key: &PublicIdentity,
+        output: &CommitmentOutput,
+    ) -> Option<(u64, u64)> {
+        self.wallet_fees.get(key)?.0.get(output).copied()
     }
 }
 
 /// A channel, and an output index or `None` for the commitment's only shared anchor. A channel has one
 /// confirmed commitment, so at most one transaction that spends this output pays its fee. A forged
 /// commitment can have any number of keyed anchors, so those count by their index.
-type CommitmentOutput = (Slot, Option<u32>);
+pub(super) type CommitmentOutput = (Slot, Option<u32>);
 
 /// The Unix time of the last signature and the highest fee, for each output.
 #[derive(Default)]
-struct DailyFees(BTreeMap<CommitmentOutput, (u64, u64)>);
+pub(super) struct DailyFees(pub BTreeMap<CommitmentOutput, (u64, u64)>);
 
 impl DailyFees {
+    /// A fee from a clock that was a day ahead lapses too, or it could hold the limit for years.
+    fn remove_lapsed_fees(&mut self, now_s: u64) -> impl Iterator<Item = CommitmentOutput> {
+        (self
+            .0
+            .extract_if(.., move |_, (time_s, _)| now_s.abs_diff(*time_s) >= DAY_S))
+        .map(|(output, _)| output)
+    }
+
     fn charge_within(
         &mut self,
         output: CommitmentOutput,
@@ -80,8 +118,6 @@ impl DailyFees {
         now_s: u64,
         limit_sat: u64,
     ) -> Result<(), Violation> {
-        self.0
-            .retain(|_, (time_s, _)| now_s < time_s.saturating_add(DAY_S));
         let previous_sat = self.0.get(&output).map_or(0, |(_, fee_sat)| *fee_sat);
         let fees = self.0.values().map(|(_, fee_sat)| *fee_sat);
         let total_sat = fees.fold(fee_sat.saturating_sub(previous_sat), u64::saturating_add);
@@ -108,6 +144,7 @@ mod tests {
             (3, 701, DAY_S, false),
             (3, 700, DAY_S, true),
         ] {
+            fees.remove_lapsed_fees(now_s).for_each(drop);
             let result = fees.charge_within((slot, None), fee_sat, now_s, 1_000);
             assert_eq!(result.is_ok(), is_allowed, "{fee_sat} sat on slot {slot}");
         }

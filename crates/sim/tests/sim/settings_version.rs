@@ -202,7 +202,6 @@ fn channel_with_the_terms_of_an_older_version_is_neither_signed_nor_funded() {
 }
 
 #[test]
-#[should_panic(expected = "left: [Ok(()), Ok(())]")]
 fn older_version_sets_no_feerate_outside_the_current_limits() {
     let cluster = start_cluster();
     let node = &mut cluster.connect_node();
@@ -277,4 +276,43 @@ fn older_version_confirms_no_allowances_above_the_current_limit() {
         error.contains("sat of allowances at most 999999"),
         "{error}"
     );
+}
+
+#[test]
+fn older_version_reserves_no_slot_above_the_current_limit() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    amend_limits(&cluster, node, |limits| limits.max_slot_count = 2);
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let results = [1, 2].map(|slot| {
+        let result = ScriptedChannel::open(node, slot, ChannelOptions::default(), fund);
+        result.map(drop).map_err(|error| error.get_rule())
+    });
+    assert_eq!(results, [Ok(()), Err(Some(Rule::KeySlot))]);
+}
+
+/// An open limit: a replacement needs its probe, so no dust limit refuses one.
+#[test]
+#[should_panic(expected = "1998 sat of trimmed probes")]
+fn probes_fit_a_dust_limit_below_two_minimal_htlcs() {
+    let cluster = start_cluster();
+    let node = &mut cluster.connect_node();
+    let mut terms = ChannelOptions::default();
+    (terms.config.dust_limit_sat, terms.config.htlc_minimum_msat) = (1_000, 999_000);
+    let fund = |output| cluster.ledger.fund(&[output]).unwrap()[0];
+    let mut channel = ScriptedChannel::open(node, 1, terms, fund).unwrap();
+    [_, node.settings] = amend_limits(&cluster, node, forbid_dust);
+    let build_probe = |ticket| Update::Add {
+        amount_msat: 999_000,
+        payment_hash: lnquorum_protocol::PROBE_PAYMENT_HASH,
+        cltv_expiry: 300,
+        funding: (ticket, Backing::Probe),
+    };
+    channel
+        .send_updates(node, (0..2).map(build_probe).collect())
+        .ok();
+    let state = node.get_state(1).unwrap();
+    let htlcs = state.get_channel().unwrap().htlcs.iter();
+    let total_sat: u64 = htlcs.map(|live| live.htlc.amount_msat / 1000).sum();
+    assert!(total_sat == 0, "{total_sat} sat of trimmed probes");
 }

@@ -244,6 +244,46 @@ fn node_pays_for_its_closes_within_the_feerate_cap_and_the_daily_limit() {
 }
 
 #[test]
+fn restart_of_the_devices_does_not_reset_the_daily_fee_limit() {
+    const LIMIT_SAT: u64 = 24_000;
+    let cluster = start_cluster(Limits {
+        daily_fee_limit_sat: LIMIT_SAT,
+        ..Limits::default()
+    });
+    let (node, ledger) = (&mut cluster.connect_node(), &cluster.ledger);
+    ledger.set_behavior(Behavior {
+        mining_sat_per_vb: 10,
+        ..Behavior::default()
+    });
+    let requests = Vec::from_iter((1..=6).map(|slot| {
+        open_channel(&cluster, node, slot, build_options()).unwrap();
+        let (commitment, _) = node.force_close(slot).unwrap();
+        build_anchor_spend(slot, &commitment, 6_000, Vec::new())
+    }));
+    let mut sign_after_restart = |request: &SpendRequest, elapsed_s| {
+        for host in cluster.hosts.iter() {
+            let mut host = host.lock();
+            host.now_s += elapsed_s;
+            host.reboot();
+        }
+        node.relay_reports();
+        find_broken_rule(node.sign_spend(request.clone(), ledger, 0))
+    };
+    let mut paid_sat = 0;
+    for request in &requests {
+        match sign_after_restart(request, 0) {
+            None => paid_sat += request.fee_sat,
+            Some(rule) => assert_eq!(rule, Rule::DailyFeeLimit),
+        }
+    }
+    assert!((6_000..=LIMIT_SAT).contains(&paid_sat), "{paid_sat} sat");
+    assert_eq!(
+        sign_after_restart(&requests[5], lnquorum_protocol::DAY_S),
+        None
+    );
+}
+
+#[test]
 fn only_a_recovery_sweeps_a_balance_without_its_record() {
     let cluster = start_cluster(Limits::default());
     let mut node = cluster.connect_node();

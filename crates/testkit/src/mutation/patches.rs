@@ -117,6 +117,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "validation_context.now_s.saturating_sub(tip_time_s)",
         r#"if crate::is_mutated("tip_age") { 0 } else { validation_context.now_s.saturating_sub(tip_time_s) }"#,
     ),
+    // Voters accept the offer of a forward however long ago it has expired.
+    (
+        "crates/protocol/src/transition/links.rs",
+        "height.saturating_sub(route.cltv_expiry)",
+        r#"if crate::is_mutated("expired_forward") { 0 } else { height.saturating_sub(route.cltv_expiry) }"#,
+    ),
     // Devices sign a payment whose step is not certified.
     (
         "crates/protocol/src/voter/signing.rs",

@@ -107,7 +107,19 @@ fn measure_loss_sat(min_height_offset: u32, expected_text: &str) -> u64 {
         node.submit(slot, vec![Operation::RouteHtlc { htlc_id, route }])?;
         let funding = (ticket, Backing::Forward(Source { slot, htlc_id }));
         let forward = build_add(ticket, HTLC_MSAT, route.cltv_expiry, funding);
+        // A voter with a current view refuses an expired forward, so all lag until it is signed.
+        let lagging_view = cluster.hosts[usize::from(LAGGING_DEVICE)]
+            .lock()
+            .ledger
+            .clone();
+        let views = Vec::from_iter(
+            (cluster.hosts.iter())
+                .map(|host| std::mem::replace(&mut host.lock().ledger, lagging_view.clone())),
+        );
         outgoing.send_updates(node, vec![forward])?;
+        for (host, view) in cluster.hosts.iter().zip(views) {
+            host.lock().ledger = view;
+        }
         outgoing.receive_updates(node, vec![build_fulfill(ticket)])?;
         lost_sat += HTLC_MSAT / 1000;
         let closing_height = tip_height + 1;

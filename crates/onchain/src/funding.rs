@@ -16,6 +16,9 @@ use crate::{FundingPlan, OnChainError, Wallet};
 
 /// BOLT 2's number of blocks after which an unfunded channel is forgotten.
 pub const FUNDING_TIMEOUT_BLOCKS: u32 = 2016;
+/// From this age of a channel on, a funding's missing input counts as spent instead of unconfirmed,
+/// because the ledger index forgets old spends.
+const UNCONFIRMED_INPUT_TIMEOUT_BLOCKS: u32 = 144;
 
 impl FundingPlan {
     /// Returns the plan that [`Self::build_operation`] has stored in `channel`.
@@ -70,10 +73,15 @@ impl Wallet {
                 && let Some(plan) = FundingPlan::from_channel(channel)
                 && state.get_next_local_number() > 0
             {
-                let timeout_height =
-                    (channel.setup.open_height).saturating_add(FUNDING_TIMEOUT_BLOCKS);
-                if self.follower.get_height() >= Some(timeout_height)
-                    || self.has_missing_input(&plan)
+                let age_blocks = (self.follower.get_height().unwrap_or(0))
+                    .saturating_sub(channel.setup.open_height);
+                if age_blocks >= FUNDING_TIMEOUT_BLOCKS
+                    || plan
+                        .inputs
+                        .iter()
+                        .any(|input| self.is_spent_in_block(&input.outpoint))
+                    || age_blocks >= UNCONFIRMED_INPUT_TIMEOUT_BLOCKS
+                        && self.has_missing_input(&plan)
                 {
                     self.cancel_funding(&plan);
                 } else if !client.has_close_request(state.slot) {
@@ -81,6 +89,11 @@ impl Wallet {
                 }
             }
         }
+    }
+
+    /// Tells whether the ledger index has a confirmed spend of the wallet's `outpoint`.
+    pub fn is_spent_in_block(&self, outpoint: &OutPoint) -> bool {
+        self.follower.get_wallet_spend_depth(outpoint).is_some()
     }
 
     /// Tells whether a complete view of the wallet lacks an input of `plan` as an unspent output.

@@ -78,7 +78,7 @@ impl Service {
             wallet.cancel_funding(&plan);
         } else {
             // The caller selects the inputs, so only a successful call adds to the reservation. A
-            // refusal ends it only if an input is gone: the mempool's minimum feerate can fall again.
+            // refusal ends it only if an input is spent: the mempool's minimum feerate can fall again.
             let inputs = wallet.list_funding_inputs().into_iter();
             let reserved =
                 inputs.filter_map(|(outpoint, txid)| (txid == plan.txid).then_some(outpoint));
@@ -89,7 +89,11 @@ impl Service {
             match &result {
                 Ok(()) => drop(scopeguard::ScopeGuard::into_inner(reserved)),
                 Err(error) => {
-                    if !error.is_unavailable() && wallet.find_missing_output(&reserved).is_some() {
+                    if !error.is_unavailable()
+                        && reserved
+                            .iter()
+                            .any(|outpoint| wallet.is_spent_in_block(outpoint))
+                    {
                         reserved.clear();
                     }
                 }

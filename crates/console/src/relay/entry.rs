@@ -37,13 +37,12 @@ impl FileName {
                 ["roster" | "manifest" | "parent", "bin"] | ["node", "drain"] => true,
                 [
                     author,
-                    "identity" | "contribution" | "commitment" | "signature" | "abort"
-                    | "abort-request" | "address",
+                    "identity" | "contribution" | "commitment" | "signature" | "address",
                 ] => is_name(author),
                 [
                     author,
                     attempt,
-                    "seal" | "points" | "corrections" | "signature" | "commit",
+                    "seal" | "points" | "corrections" | "signature" | "commit" | "vote",
                 ] => is_name(author) && is_attempt(attempt),
                 _ => false,
             };

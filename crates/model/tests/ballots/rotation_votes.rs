@@ -1,4 +1,4 @@
-//! The commits, requests and aborts that end a rotation.
+//! The rounds of votes that end a rotation.
 
 use lnquorum_model::rotation_votes::{Config, Mutation, NO_SPLIT, ONE_DECISION};
 
@@ -13,8 +13,27 @@ const THREE_OF_FIVE: Config = Config {
 };
 
 #[test]
-fn one_decision_always_and_no_split_among_working_voters() {
-    for (threshold, voter_count) in [(2, 3), (2, 4), (3, 5), (3, 6), (3, 7), (3, 9), (4, 10)] {
+fn one_decision_always_and_no_split_despite_faulty_voters() {
+    for (threshold, voter_count, min_byzantine_count) in
+        [(2, 4, 0), (3, 7, 0), (3, 9, 2), (4, 10, 2)]
+    {
+        for byzantine_count in min_byzantine_count..threshold {
+            let config = Config {
+                threshold,
+                voter_count,
+                byzantine_count,
+                max_failure_count: threshold - 1 - byzantine_count,
+                mutation: None,
+            };
+            check_exhaustively(config, config);
+        }
+    }
+}
+
+/// With Byzantine voters, the model requires no liveness of these clusters.
+#[test]
+fn small_cluster_has_one_decision_always_and_no_split_among_working_voters() {
+    for (threshold, voter_count) in [(2, 3), (3, 5), (3, 6)] {
         for byzantine_count in [0, threshold - 1] {
             let config = Config {
                 threshold,
@@ -27,25 +46,29 @@ fn one_decision_always_and_no_split_among_working_voters() {
     }
 }
 
-/// `docs/rotation.md` states this limit.
 #[test]
-fn permanent_failure_of_one_voter_can_split_the_votes() {
+#[should_panic(expected = "once no voter can act, a quorum has committed or aborted")]
+fn permanent_failure_of_one_voter_leaves_no_voter_sealed_without_witnesses() {
     let config = Config {
+        voter_count: 5,
         max_failure_count: 1,
         ..THREE_OF_FIVE
     };
-    find_violation(config, NO_SPLIT);
+    check_exhaustively(config, config);
 }
 
 #[test]
 fn each_mutation_violates_a_property() {
-    for (mutation, property) in [
-        (Mutation::AbortWithoutRequests, NO_SPLIT),
-        (Mutation::EarlyCommitAfterRequest, NO_SPLIT),
-        (Mutation::NoCommitAfterRequest, NO_SPLIT),
-        (Mutation::AbortAfterCommit, ONE_DECISION),
+    for (mutation, byzantine_count, property) in [
+        (Mutation::TwoRounds, 0, NO_SPLIT),
+        (Mutation::OmittedCertificate, 2, NO_SPLIT),
+        (Mutation::UnjustifiedAbort, 0, ONE_DECISION),
+        (Mutation::UnjustifiedCommit, 0, ONE_DECISION),
+        (Mutation::DecisionInAnyRound, 0, ONE_DECISION),
+        (Mutation::SignatureAfterWithdrawal, 2, ONE_DECISION),
     ] {
         let config = Config {
+            byzantine_count,
             mutation: Some(mutation),
             ..THREE_OF_FIVE
         };

@@ -3,16 +3,10 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use lnquorum_crypto::hash_tagged;
-
+use super::agreement::{Agreement, Outcome};
 use super::plan::Plan;
-use super::votes::{Abort, AbortRequest, Vote, Votes};
-use super::{
-    ABORT_FILE, ABORT_REQUEST_FILE, COMMIT_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path,
-    is_present, is_rotating,
-};
+use super::{ROTATION_DIRECTORY, get_rotation_path, is_present, is_rotating};
 use crate::erasure::{erase_temporary_files, overwrite_file};
-use crate::file::Record;
 use crate::key_file::StoredKeys;
 use crate::{KEY_FILE, MANIFEST_FILE, ManifestFile, RosterFile, SetupError};
 
@@ -62,7 +56,7 @@ pub fn install_rotation(directory: &Path, manifest: &ManifestFile) -> Result<(),
 }
 
 /// Ends the rotation of the voter of `directory`, whose store the caller has locked, and erases its
-/// new keys. A voter that has signed the manifest waits until an update quorum has voted to abort.
+/// new keys. A voter that has signed the manifest waits until an update quorum has decided to abort.
 /// Returns the missing files, which are none once it is done.
 pub fn abort_rotation(
     directory: &Path,
@@ -73,7 +67,7 @@ pub fn abort_rotation(
         && (!plan.is_replacement() || is_present(&directory.join(KEY_FILE))?)
     {
         let missing_files = exchange_aborts(&plan, directory, exchange_directory)?;
-        if !missing_files.is_empty() && is_present(&get_rotation_path(directory, SEAL_FILE))? {
+        if !missing_files.is_empty() {
             return Ok(missing_files);
         }
         if plan.is_replacement() {
@@ -86,72 +80,27 @@ pub fn abort_rotation(
     Ok(Vec::new())
 }
 
-/// Requests an abort and then votes for it, unless this voter has voted to commit. Returns the missing
-/// files, which are none once an update quorum has aborted.
+/// Votes to abort. Returns the missing files, which are none once the rotation cannot complete.
 fn exchange_aborts(
     plan: &Plan,
     directory: &Path,
     exchange_directory: &Path,
 ) -> Result<Vec<String>, SetupError> {
-    if find_decided_manifest(directory)?.is_some()
-        || plan.find_published_manifest(exchange_directory)?.is_some()
-    {
-        let reason = "a quorum has committed it, so finish `rotation switch`";
-        return Err(SetupError::Rotation(reason.into()));
-    }
-    let has_committed = is_present(&get_rotation_path(directory, COMMIT_FILE))?;
-    let requests = AbortRequest::exchange_votes(
-        plan,
-        directory,
-        ABORT_REQUEST_FILE,
-        exchange_directory,
-        !has_committed,
-    )?;
-    // Without this voter's signature on the manifest, no voter can commit.
-    let is_sealed = is_present(&get_rotation_path(directory, SEAL_FILE))?;
-    let is_voting = !has_committed && (requests.is_ok() || !is_sealed);
-    let quorum = plan.manifest.roster.derive_quorums()?.update;
-    match Abort::exchange_votes(plan, directory, ABORT_FILE, exchange_directory, is_voting)? {
-        Ok(_) => Ok(Vec::new()),
-        Err(_) if has_committed => Err(SetupError::Rotation(format!(
-            "this voter has voted to commit it, and aborts only after {quorum} others; \
-             copy its exchange directory to all voters, and repeat `rotation switch`"
-        ))),
-        Err(missing_files) => Ok(requests.err().unwrap_or(missing_files)),
-    }
-}
-
-impl<const KIND_INDEX: usize> Vote<KIND_INDEX> {
-    /// Runs one round of an abort. If `is_voting`, it records this voter's signature on the next roster
-    /// in `own_file_name`, and publishes it. Returns those of an update quorum, or the missing files.
-    fn exchange_votes(
-        plan: &Plan,
-        directory: &Path,
-        own_file_name: &str,
-        exchange_directory: &Path,
-        is_voting: bool,
-    ) -> Result<Result<Votes, Vec<String>>, SetupError> {
-        let roster = &plan.manifest.roster;
-        let content = (Self::KIND, roster.compute_fingerprint());
-        let digest = hash_tagged("lnquorum/rotation-abort/v1", &content);
-        let format_file_name =
-            |voter| format!("{}.{}", plan.get_participant(voter).name, Self::KIND);
-        let own_path = get_rotation_path(directory, own_file_name);
-        if is_voting && !is_present(&own_path)? {
-            Self(plan.load_new_keys(directory)?.identity.sign(&digest)).write(&own_path)?;
-        }
-        if is_present(&own_path)? {
-            Self::read(&own_path)?.write(&exchange_directory.join(format_file_name(plan.voter)))?;
-        }
-        let quorum = roster.derive_quorums()?.update;
-        Self::collect_quorum(
-            roster,
-            exchange_directory,
-            &digest,
-            quorum,
-            format_file_name,
+    if find_decided_manifest(directory)?.is_none()
+        && !matches!(
+            plan.find_published_manifest(exchange_directory),
+            Ok(Some(_))
         )
+    {
+        let keys = plan.load_new_keys(directory)?;
+        let mut agreement = Agreement::open(plan, &keys.identity, directory, exchange_directory)?;
+        let missing_files = agreement.exchange_votes(Outcome::Abort)?;
+        if agreement.find_decision() != Some(Outcome::Commit) {
+            return Ok(missing_files);
+        }
     }
+    let reason = "a quorum has committed it, so finish `rotation switch`";
+    Err(SetupError::Rotation(reason.into()))
 }
 
 /// The rename removes all files in one step. Keys that are still among them are then erased.

@@ -5,7 +5,7 @@
 //!    the corrections.
 //! 3. Each voter checks every corrected sharing against its public key, durably stops voting, and
 //!    publishes its signature on the manifest.
-//! 4. With all signatures, each voter votes to commit. A close quorum of commits decides the rotation.
+//! 4. With all signatures, each voter votes to commit. See [`super::agreement`].
 //!
 //! The files of one attempt have the epoch of the node's drain in their names, and never change.
 
@@ -21,12 +21,11 @@ use lnquorum_protocol::{CarryPlan, Cluster, Epoch, Lineage, Seal, SealError, Vot
 use rayon::prelude::*;
 
 use super::addresses::add_published_addresses;
+use super::agreement::{Agreement, Outcome, SignedAttempt};
 use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
 use super::plan::Plan;
-use super::votes::{Commit, Vote, Votes, hash_commit};
-use super::{
-    ABORT_FILE, ABORT_REQUEST_FILE, COMMIT_FILE, SEAL_FILE, get_rotation_path, is_present,
-};
+use super::votes::{Commit, Votes, hash_commit};
+use super::{ATTEMPT_FILE, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
 use crate::file::Record;
 use crate::{KeyFile, MANIFEST_FILE, ManifestFile, Progress, SetupError, VoterDirectory};
 
@@ -124,6 +123,12 @@ impl Handover {
                 "expected {signer_count} of the devices {continuing:?} as carriers, got {carriers:?}"
             )));
         }
+        // The votes can decide for a signed manifest after the operator has deleted this file.
+        if let Some(signed) = SignedAttempt::find(directory)?
+            && !is_present(&exchange_directory.join(DRAIN_FILE))?
+        {
+            publish_drain(exchange_directory, signed.epoch)?;
+        }
         Ok(Self {
             directory: directory.into(),
             exchange_directory: exchange_directory.into(),
@@ -199,7 +204,9 @@ impl Handover {
     }
 
     fn run_rounds(&mut self) -> Result<ManifestFile, Interruption> {
-        if is_present(&get_rotation_path(&self.directory, ABORT_FILE))? {
+        if is_present(&get_rotation_path(&self.directory, VOTES_FILE))?
+            && !is_present(&get_rotation_path(&self.directory, SEAL_FILE))?
+        {
             let reason = "this voter has aborted it; repeat `rotation abort`";
             return Err(SetupError::Rotation(reason.into()).into());
         }
@@ -235,11 +242,7 @@ impl Handover {
             None => self.sign_manifest(attempt)?,
         };
         let (manifest, digest) = attempt.manifest.insert(manifest);
-        manifest.signatures = self.collect_messages(attempt.epoch, self.plan.list_voters())?;
-        manifest.verify_signatures(digest, &self.exchange_directory)?;
-        if let Some(rotation) = &mut manifest.rotation {
-            rotation.commits = self.exchange_commits(attempt.epoch, &hash_commit(digest))?;
-        }
+        self.decide_manifest(attempt.epoch, manifest, digest)?;
         let path = self.exchange_directory.join(MANIFEST_FILE);
         if !is_present(&path)? {
             manifest.save(&path)?;
@@ -255,36 +258,78 @@ impl Handover {
             self.own_seal.write(&seal_path)?;
         }
         let digest = manifest.compute_digest();
+        let signed = SignedAttempt {
+            epoch: attempt.epoch,
+            manifest_digest: digest,
+        };
+        match SignedAttempt::find(&self.directory)? {
+            None => signed.write(&get_rotation_path(&self.directory, ATTEMPT_FILE))?,
+            Some(earlier) if earlier == signed => {}
+            Some(_) => {
+                let reason =
+                    format!("this voter has signed a manifest with other seals; {ABORT_ADVICE}");
+                return Err(SetupError::Rotation(reason).into());
+            }
+        }
         self.publish_message(attempt.epoch, || Ok(self.new_keys.identity.sign(&digest)))?;
         Ok((manifest, digest))
     }
 
-    /// Records and publishes this voter's commit on `digest`, and returns those of a close quorum.
-    fn exchange_commits(&self, epoch: Epoch, digest: &Digest) -> Result<Votes, Interruption> {
+    /// Adds all signatures and a close quorum's commits to `manifest`, which has `digest`.
+    fn decide_manifest(
+        &self,
+        epoch: Epoch,
+        manifest: &mut ManifestFile,
+        digest: &Digest,
+    ) -> Result<(), Interruption> {
+        let (plan, identity) = (&self.plan, &self.new_keys.identity);
+        let mut agreement =
+            Agreement::open(plan, identity, &self.directory, &self.exchange_directory)?;
+        let published = (self.collect_messages(epoch, plan.list_voters())).and_then(|signatures| {
+            manifest.signatures = signatures;
+            agreement.add_manifest_signatures(manifest.signatures.clone());
+            Ok(manifest.verify_signatures(digest, &self.exchange_directory)?)
+        });
+        let mut missing_files = agreement.exchange_votes(Outcome::Commit)?;
+        if agreement.find_decision() == Some(Outcome::Abort) {
+            let reason = "a quorum has aborted it; run `rotation abort`";
+            return Err(SetupError::Rotation(reason.into()).into());
+        }
+        // A byzantine voter can show its signature to only one other, whose vote then has it.
+        match (agreement.find_manifest_signatures(), published) {
+            (None, Err(Interruption::MissingFiles(file_names))) => {
+                missing_files.splice(..0, file_names);
+            }
+            (None, result) => result?,
+            (Some(_), _) if !agreement.allows_commit() => {}
+            (Some(signatures), _) => match self.exchange_commits(epoch, &hash_commit(digest))? {
+                Err(file_names) => missing_files.extend(file_names),
+                Ok(commits) => {
+                    manifest.signatures = signatures;
+                    if let Some(rotation) = &mut manifest.rotation {
+                        rotation.commits = commits;
+                    }
+                    return Ok(());
+                }
+            },
+        }
+        Err(Interruption::MissingFiles(missing_files))
+    }
+
+    /// Publishes this voter's commit on `digest`, and returns those of a close quorum or the missing files.
+    fn exchange_commits(
+        &self,
+        epoch: Epoch,
+        digest: &Digest,
+    ) -> Result<Result<Votes, Vec<String>>, SetupError> {
         let format_file_name = |voter| self.format_file_name::<Commit>(epoch, voter);
         let (roster, exchange_directory) = (&self.plan.manifest.roster, &self.exchange_directory);
-        let collect_commits = |count| -> Result<Votes, Interruption> {
-            Commit::collect_quorum(roster, exchange_directory, digest, count, format_file_name)?
-                .map_err(Interruption::MissingFiles)
-        };
-        let own_path = get_rotation_path(&self.directory, COMMIT_FILE);
-        let quorums = roster.derive_quorums()?;
-        if is_present(&get_rotation_path(&self.directory, ABORT_REQUEST_FILE))?
-            && !is_present(&own_path)?
-        {
-            // With this many commits, no update quorum can request an abort.
-            collect_commits(self.plan.list_voters().len() - quorums.update + 1)?;
+        let path = exchange_directory.join(format_file_name(self.plan.voter));
+        if !is_present(&path)? {
+            Commit(self.new_keys.identity.sign(digest)).write(&path)?;
         }
-        let commit: Commit = Vote(self.new_keys.identity.sign(digest));
-        for path in [
-            own_path,
-            exchange_directory.join(format_file_name(self.plan.voter)),
-        ] {
-            if !is_present(&path)? {
-                commit.write(&path)?;
-            }
-        }
-        collect_commits(quorums.close)
+        let quorum = roster.derive_quorums()?.close;
+        Commit::collect_quorum(roster, exchange_directory, digest, quorum, format_file_name)
     }
 
     /// A node that ran after the drain may have logged a step with a point of the old keys.

@@ -12,6 +12,7 @@
 //! Until the last step, a voter keeps its progress in the subdirectory `rotation`.
 
 mod addresses;
+mod agreement;
 mod completion;
 mod drain_request;
 pub(crate) mod format;
@@ -39,12 +40,10 @@ const PLAN_FILE: &str = "plan.bin";
 /// It precedes the voter's signature on the manifest, and has its seal unless it is a replacement.
 /// While it exists, the old keys cast no vote, and only a quorum's abort erases the new ones.
 const SEAL_FILE: &str = "seal.bin";
-/// The voter's vote to commit.
-const COMMIT_FILE: &str = "commit.bin";
-/// The voter's request to abort, which precedes its vote.
-const ABORT_REQUEST_FILE: &str = "abort-request.bin";
-/// The voter's vote to abort.
-const ABORT_FILE: &str = "abort.bin";
+/// It follows the seal, and precedes the voter's signature on the manifest that it names.
+const ATTEMPT_FILE: &str = "attempt.bin";
+/// The voter's votes to commit or to abort.
+const VOTES_FILE: &str = "votes.bin";
 
 impl VoterDirectory {
     /// Tells whether the voter has signed or installed a later manifest than `self.manifest`. Call it

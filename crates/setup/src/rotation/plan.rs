@@ -6,9 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lnquorum_crypto::{Digest, PublicIdentity, VoterSet};
 use lnquorum_protocol::VoterIndex;
 
-use super::{
-    ABORT_REQUEST_FILE, PLAN_FILE, ROTATION_DIRECTORY, SEAL_FILE, get_rotation_path, is_present,
-};
+use super::{PLAN_FILE, ROTATION_DIRECTORY, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
 use crate::file::Record;
 use crate::participant::compute_host_id;
 use crate::roster::ROSTER_FILE;
@@ -152,7 +150,7 @@ impl NextKeyCeremony {
         replaced_names: &[Name],
     ) -> Result<Self, SetupError> {
         let refuse = |reason: String| Err(SetupError::Rotation(reason));
-        for file_name in [SEAL_FILE, ABORT_REQUEST_FILE, MANIFEST_FILE] {
+        for file_name in [SEAL_FILE, VOTES_FILE, MANIFEST_FILE] {
             if is_present(&get_rotation_path(directory, file_name))? {
                 return refuse("finish `rotation switch` or `rotation abort` first".into());
             }

@@ -1,10 +1,4 @@
-//! The votes that end a rotation. A voter casts only one of the two kinds, and keeps both its keys until
-//! it sees a close quorum of commits or an update quorum of aborts. Those quorums share an honest
-//! voter, so all honest voters erase the keys of the same roster.
-//!
-//! Votes are final, so a round of requests keeps them from splitting. A sealed voter votes to abort only
-//! once an update quorum has requested that. A voter that has requested it votes to commit only once so
-//! many others have that this quorum cannot form.
+//! The signatures that prove to every host that [`super::agreement`] has decided for the next roster.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -20,19 +14,12 @@ use crate::{RosterFile, SetupError};
 /// The signatures of distinct voters on one digest.
 pub(crate) type Votes = BTreeMap<VoterIndex, Signature>;
 
-/// A vote for the next roster, by a voter that has every signature on its manifest.
-pub(super) type Commit = Vote<0>;
-/// A vote for the current roster.
-pub(super) type Abort = Vote<1>;
-/// A request for an [`Abort`], by a voter that has cast no [`Commit`]. It decides nothing.
-pub(super) type AbortRequest = Vote<2>;
-
-/// A signature of a voter's new identity.
+/// A signature of a voter's new identity, on [`hash_commit`].
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Vote<const KIND_INDEX: usize>(pub Signature);
+pub(super) struct Commit(pub Signature);
 
-impl<const KIND_INDEX: usize> Record for Vote<KIND_INDEX> {
-    const KIND: &str = ["commit", "abort", "abort-request"][KIND_INDEX];
+impl Record for Commit {
+    const KIND: &str = "commit";
 }
 
 /// Returns the digest that a [`Commit`] signs.
@@ -40,7 +27,7 @@ pub(super) fn hash_commit(manifest_digest: &Digest) -> Digest {
     hash_tagged("lnquorum/rotation-commit/v1", manifest_digest)
 }
 
-impl<const KIND_INDEX: usize> Vote<KIND_INDEX> {
+impl Commit {
     /// Reads at least `quorum` votes on `digest` from `exchange_directory`, or lists the missing
     /// files. An invalid file is an error only without a quorum.
     pub fn collect_quorum(

@@ -27,7 +27,7 @@ fn seal_all_but_last(rotation: &LocalRotation) {
 }
 
 /// Runs `switch` until all voters have signed, and only devices 0 and 1 have read every signature.
-fn commit_on_devices_0_and_1(rotation: &LocalRotation) {
+pub(super) fn commit_on_devices_0_and_1(rotation: &LocalRotation) {
     // Two passes publish the seals and the shares. Device 0 signs last.
     let names = &rotation.voter_names;
     for name in [names, names, &names[1..], &names[..2]].concat() {
@@ -100,10 +100,15 @@ async fn abort_releases_sealed_voters_only_with_a_quorum() {
     rotation.assert_step_fails("drain", "node", "a stopped node");
     rotation.drain_and_stop(&mut fixture.cluster);
     seal_all_but_last(&rotation);
-    // Five voters request the abort, and four of them then vote for it.
+    // Five voters vote to abort in round 1, and four of them in round 2.
     for name in [&rotation.voter_names[..5], &rotation.voter_names[..3]].concat() {
         assert!(rotation.run_step("abort", name).contains("Waiting for"));
     }
+    assert!(
+        rotation
+            .run_step("abort", "device3")
+            .contains("no rotation")
+    );
     rotation.assert_step_fails("switch", "device0", "has aborted");
     rotation.run_on_all_voters("abort", "no rotation in progress");
     restart_cluster(&mut fixture).await;
@@ -143,9 +148,13 @@ async fn withheld_signature_cannot_split_the_devices_between_the_rosters() {
     commit_on_devices_0_and_1(&rotation);
     let names = &rotation.voter_names;
     assert!(!rotation.exchange_directory.join("manifest.bin").exists());
-    rotation.assert_step_fails("abort", "device0", "has voted to commit");
+    assert!(
+        rotation
+            .run_step("abort", "device0")
+            .contains("Waiting for")
+    );
     let mut others = names[2..].to_vec();
-    for _ in 0..3 {
+    for _ in 0..4 {
         others.retain(|name| rotation.run_step("abort", name).contains("Waiting for"));
     }
     assert_eq!(others, []);
@@ -214,16 +223,11 @@ async fn abort_on_three_voters_and_commit_on_three_others_still_completes() {
     for name in aborting {
         assert!(rotation.run_step("abort", name).contains("Waiting for"));
     }
-    // Five voters can still request the abort, so these three cast no commit.
-    for name in aborting {
-        assert!(rotation.run_step("switch", name).contains("Waiting for"));
+    let mut names = [aborting, committing].concat();
+    for _ in 0..4 {
+        names.retain(|name| !rotation.run_step("switch", name).contains(COMPLETE_TEXT));
     }
-    for name in ["device2", "device3"] {
-        assert!(rotation.run_step("switch", name).contains(".commit"));
-    }
-    for name in aborting.iter().rev().chain(committing) {
-        assert!(rotation.run_step("switch", name).contains(COMPLETE_TEXT));
-    }
+    assert_eq!(names, []);
     rotation.join_coordinators().unwrap();
     for voter in 0..6 {
         fixture.cluster.start(Process::Voter(voter)).unwrap();

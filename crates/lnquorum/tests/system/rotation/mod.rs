@@ -5,6 +5,7 @@ mod recovery;
 mod relay;
 pub mod runbook;
 mod running_node;
+mod split_votes;
 
 use lnquorum_protocol::Request;
 use lnquorum_setup::{Name, VoterDirectory};

@@ -54,11 +54,12 @@ fn advance_handover(directory: &Path, exchange_directory: &Path) -> Result<Progr
         ..SlotSeal::default()
     };
     Handover::open(directory, exchange_directory, None)?.advance(|_| {
-        Ok(Seal {
+        let seal = Seal {
             epoch: Some(EPOCH),
             slots: [(1, slot_seal)].into(),
             ..Seal::default()
-        })
+        };
+        Ok((seal, Default::default()))
     })
 }
 

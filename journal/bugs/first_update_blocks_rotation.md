@@ -22,7 +22,7 @@ certify a second step with that sequence number.
 | Voiding a hidden `Open` too | It can have released a signature on the peer's commitment 0, which a second opening of that outpoint would not know of. |
 | Retiring with any pending step | `Ready` can share a step with a signature on an HTLC. |
 | Retiring before commitment 0 is certified, with witnesses | The replaced device and K-1 liars can have signed the funding. There the remaining voters finish the step. |
-| Retiring on fewer than K seals | Byzantine voters alone could end an opening. |
+| Retiring on fewer than K seals, if an update quorum continues | Byzantine voters alone could end an opening. Without that quorum the drain cannot finish the step, and this rule kept a lost device from being replaced. |
 
 The first version of the script stopped the device before the reservation, and passed on the old release: the node lost its quorum before it proposed a step.
 
@@ -36,7 +36,11 @@ A funded channel on a retired slot must be force closed. A manifest with retired
 
 ## Open
 
-Two tests in `scripted::rotation` are expected to fail:
+A hostile node makes a channel ready without a funding, and leaves a ballot or a step that cannot finish.
+`step_on_a_ready_channel_without_funding_does_not_block_a_rotation` is expected to fail. Nothing was built, and these were considered:
 
-- Without witnesses, a device is lost while an opening step has reached fewer than K other voters.
-- A hostile node makes a channel ready without a funding, and leaves a ballot or a step that cannot finish.
+| Option | Objection |
+|---|---|
+| Retire the slot. | The step can revoke the commitment that the next roster would sign. |
+| Treat it as resolved. | The node can withhold a funding that we have signed, and broadcast it afterward. Only the peer could then close. |
+| Voters refuse `Ready` before the funding confirms. | It leaves existing slots, and makes every opening wait for an update quorum's bitcoinds. It is the best next attempt. |

@@ -78,9 +78,11 @@ impl Client {
             slot
         });
         // An attempt counts only with an update quorum, unless `voters` cannot form one.
-        let is_final = self.is_available() || voters.len() < self.cluster().quorums().update;
+        let lacks_quorum = voters.len() < self.cluster().quorums().update;
+        let is_final = self.is_available() || lacks_quorum;
         let slots = join_all(attempts).await.into_iter();
-        skipped_slots.extend(slots.filter(|slot| is_final && self.can_skip_steps(*slot)));
+        skipped_slots
+            .extend(slots.filter(|slot| is_final && self.can_skip_steps(*slot, lacks_quorum)));
         let table_slot = self.get_settings().limits.allowance_slot;
         let entry = self.shared.slots.get_or_insert_entry(table_slot);
         let table_driver = StepDriver::try_lock_entry(self, table_slot, entry);
@@ -120,11 +122,14 @@ impl Client {
         )))
     }
 
-    /// Tells whether the seals may exempt a step of `slot`, because its channel is not ready or is closed.
-    fn can_skip_steps(&self, slot: Slot) -> bool {
+    /// Tells whether the seals may exempt a step of `slot`, because its channel is not ready or is closed,
+    /// or because it has a table and the rotation `lacks_quorum` to finish the step.
+    fn can_skip_steps(&self, slot: Slot, lacks_quorum: bool) -> bool {
         let ledger = &self.shared.options.ledger;
         self.get_state(slot).is_none_or(|state| {
-            state.is_unopened(&self.get_settings().limits)
+            let limits = &self.get_settings().limits;
+            state.is_unopened(limits)
+                || lacks_quorum && state.is_table(limits)
                 || (state.channel.as_ref())
                     .and_then(|channel| ledger.get_spend(&channel.parameters().funding_outpoint))
                     .is_some()

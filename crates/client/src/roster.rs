@@ -81,6 +81,10 @@ impl Client {
     pub async fn switch_roster(&self, directory: &CoordinatorDirectory) -> Result<()> {
         let cluster = Cluster::new(directory.manifest.clone())
             .map_err(|error| InvalidRequest::Manifest(error.to_string()))?;
+        if cluster.voters() == self.cluster().voters() {
+            let reason = "`rotation drain` has ended without installing the next manifest";
+            return Err(InvalidRequest::Manifest(reason.into()).into());
+        }
         if !self.is_suspended() || !cluster.is_successor_of(self.cluster()) {
             let reason = "expected a suspended client, and the manifest that follows its own";
             return Err(InvalidRequest::Manifest(reason.into()).into());

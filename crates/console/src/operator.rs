@@ -362,10 +362,12 @@ impl Operator {
         }
         let mut link = self.connect_voter(voter).await?;
         let version = link.read_status().await?.settings_version;
-        // Expired amendments need K reports. If too few voters answer, the voter decides.
-        let is_expired_amendment = matches!(file.act(), Act::Amend(_))
-            && file.approval.proposal.expires_at_s <= get_unix_time_s();
-        if (version as usize) < file.amendments.len() + usize::from(is_expired_amendment)
+        // Expired amendments and those of an earlier roster need K reports.
+        // If too few voters answer, the voter decides.
+        let needs_reports = matches!(file.act(), Act::Amend(_))
+            && (file.approval.proposal.expires_at_s <= get_unix_time_s()
+                || !file.approval.has_current_signatures(&self.cluster));
+        if (version as usize) < file.amendments.len() + usize::from(needs_reports)
             && let Ok(reports) = self
                 .read_amendment_reports(self.count_intersecting_voters())
                 .await

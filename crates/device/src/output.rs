@@ -7,6 +7,7 @@ use std::fmt::Arguments;
 use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use lnquorum_console::AdminError;
 
@@ -14,6 +15,15 @@ use lnquorum_console::AdminError;
 const PENDING_STATUS: u8 = 3;
 /// The command is done, but its output is incomplete.
 const OUTPUT_ERROR_STATUS: u8 = 4;
+
+/// A round of a set-up or rotation needs files that other hosts have yet to publish.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum MissingFiles {
+    #[error("Copy the exchange directories between the voters, then repeat this command.")]
+    NotCopied,
+    #[error("The files have not arrived within a pause of {0:?}; repeat this command.")]
+    Timeout(Duration),
+}
 
 /// The first error of standard output. Nothing is written after it.
 static OUTPUT_ERROR: OnceLock<io::Error> = OnceLock::new();
@@ -67,6 +77,7 @@ pub fn report_result(
 ) -> ExitCode {
     let is_pending = result.as_ref().is_err_and(|error| {
         is_pending(error)
+            || error.is::<MissingFiles>()
             || matches!(
                 error.downcast_ref(),
                 Some(AdminError::PartlyRecorded { .. } | AdminError::Unconfirmed { .. })

@@ -1,11 +1,11 @@
 //! Takes a running node through a rotation. Its peers stay connected, and their updates wait.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lnquorum_setup::CoordinatorDirectory;
-use lnquorum_setup::rotation::{DrainRequest, PauseRequest};
+use lnquorum_setup::rotation::{DrainRequest, FencedMarker, PauseRequest};
+use lnquorum_setup::{CoordinatorDirectory, SetupError};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 use tokio::task::block_in_place;
@@ -18,7 +18,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Passes a `rotation drain` command to the current run of the node. Clones share it.
 #[derive(Clone, Default)]
-pub struct RotationHandle(Arc<Mutex<Option<mpsc::Sender<oneshot::Sender<bool>>>>>);
+pub struct RotationHandle {
+    requests: Arc<Mutex<Option<mpsc::Sender<oneshot::Sender<bool>>>>>,
+    /// It outlasts the run, whose closed log the command would otherwise drain under a new epoch.
+    fenced_marker: Arc<OnceLock<Result<FencedMarker, SetupError>>>,
+}
 
 /// Holds back the channels' tasks during a rotation.
 #[derive(Default)]
@@ -28,11 +32,18 @@ impl RotationHandle {
     /// Returns `true` once the running node has served the command and uses the next roster.
     /// After `false`, the caller must end the run, which may take no further step.
     pub async fn switch_roster(self) -> bool {
-        let Some(requests) = self.0.lock().clone() else {
+        let Some(requests) = self.requests.lock().clone() else {
             return false;
         };
         let (sender, result) = oneshot::channel();
         requests.send(sender).await.is_ok() && result.await.unwrap_or(false)
+    }
+
+    /// Makes the command refuse the directory at `path` until this process ends.
+    pub(crate) fn mark_fenced(&self, path: &Path) {
+        if let Err(error) = (self.fenced_marker).get_or_init(|| FencedMarker::acquire(path)) {
+            tracing::warn!("cannot mark the node as fenced: {error}");
+        }
     }
 
     /// Serves [`Self::switch_roster`] for the node whose `directory` is from `path`. It never returns.
@@ -44,7 +55,7 @@ impl RotationHandle {
     ) {
         handle.wait_until_rebuilt().await;
         let (sender, mut requests) = mpsc::channel(1);
-        *self.0.lock() = Some(sender);
+        *self.requests.lock() = Some(sender);
         while let Some(reply) = requests.recv().await {
             let result = handle.node.switch_roster(path, directory).await;
             match &result {

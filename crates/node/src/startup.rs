@@ -121,7 +121,7 @@ pub async fn run_node(
     let serve = async {
         tokio::select! {
             () = handle.peer_server.accept_peers(peer_listener) => {}
-            () = client.wait_until_fenced() => {}
+            () = client.wait_until_fenced() => rotation.mark_fenced(path),
         }
         // The peer port is now closed. The process stays, or a supervisor would restart it and the
         // two nodes would take turns.

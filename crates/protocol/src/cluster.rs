@@ -222,7 +222,7 @@ impl Cluster {
         })
     }
 
-    fn verify_quorum_of(
+    pub(crate) fn verify_quorum_of(
         &self,
         voters: &[PublicIdentity],
         digest: &Digest,

@@ -15,12 +15,14 @@ use lnquorum_crypto::{
 
 use crate::{
     Cluster, CommitmentPoint, Epoch, Limits, Manifest, PAYMENT_SLOT, Phase, Sharing, Slot,
-    SlotState, VoterIndex,
+    SlotState, StepHeader, VoterIndex,
 };
 
 /// Replaces the number of earlier rosters if the retired slots precede them. A [`Lineage`] without
 /// such slots so keeps the encoding that its manifest signs.
 const RETIRED_SLOTS_TAG: [u8; 4] = *b"retd";
+/// The same for the step limits, which follow the retired slots.
+const STEP_LIMITS_TAG: [u8; 4] = *b"stpl";
 
 /// What a manifest inherits from those before it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +35,9 @@ pub struct Lineage {
     pub carried: Arc<CarriedSecrets>,
     /// The slots that take no further step, because an earlier roster may have certified one in their opening.
     pub retired_slots: BTreeSet<Slot>,
+    /// The sealed step count of each table with an unfinished step, by the index in `earlier_voters` and
+    /// the slot. That roster's certificate of a later step is void.
+    pub step_limits: BTreeMap<(u32, Slot), u64>,
 }
 
 /// What the seals pass to the next roster.
@@ -42,6 +47,8 @@ pub struct CarryPlan {
     pub targets: Vec<CarryTarget>,
     /// See [`Lineage::retired_slots`].
     pub retired_slots: BTreeSet<Slot>,
+    /// See [`Lineage::step_limits`].
+    pub step_limits: BTreeMap<(u32, Slot), u64>,
 }
 
 /// One voter's last statement under the old roster.
@@ -73,13 +80,18 @@ pub struct SlotSeal {
 /// How far the channel of a slot has progressed, according to one voter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SlotStage {
-    /// The channel may have updates, or the slot has a table.
+    /// The channel may have updates.
     #[default]
     Active,
     /// The voter's ledger shows the channel as closed, with nothing left to punish.
     Resolved,
     /// The channel is not ready, and no funds depend on the voter's pending steps.
     Unopened,
+    /// The slot has a table, whose steps have no outputs.
+    Table {
+        /// The number of certified steps.
+        step_count: u64,
+    },
 }
 
 /// Why the records of the voters allow no rotation now.
@@ -88,6 +100,9 @@ pub enum SealError {
     /// The voter has lost its store.
     #[error("this voter has lost its state; start it, and let it catch up")]
     LostState,
+    /// The voter's history has gaps, which only a replaced voter may be able to fill.
+    #[error("this voter lacks {0} peer secrets; start it, and let it catch up")]
+    MissingSecrets(u64),
     /// The device is in a recovery.
     #[error("this device is frozen for a recovery, and can only be replaced")]
     Frozen,
@@ -114,6 +129,9 @@ impl BorshSerialize for Lineage {
         if !self.retired_slots.is_empty() {
             (RETIRED_SLOTS_TAG, &self.retired_slots).serialize(writer)?;
         }
+        if !self.step_limits.is_empty() {
+            (STEP_LIMITS_TAG, &self.step_limits).serialize(writer)?;
+        }
         (&self.earlier_voters, &self.carried).serialize(writer)
     }
 }
@@ -125,6 +143,10 @@ impl BorshDeserialize for Lineage {
         if count_bytes == RETIRED_SLOTS_TAG {
             (retired_slots, count_bytes) = BorshDeserialize::deserialize_reader(reader)?;
         }
+        let mut step_limits = BTreeMap::new();
+        if count_bytes == STEP_LIMITS_TAG {
+            (step_limits, count_bytes) = BorshDeserialize::deserialize_reader(reader)?;
+        }
         let (earlier_voters, carried) =
             BorshDeserialize::deserialize_reader(&mut count_bytes.as_slice().chain(reader))?;
         Ok(Self {
@@ -132,6 +154,7 @@ impl BorshDeserialize for Lineage {
             earlier_voters,
             carried,
             retired_slots,
+            step_limits,
         })
     }
 }
@@ -149,6 +172,11 @@ impl SlotState {
         ![PAYMENT_SLOT, limits.allowance_slot].contains(&self.slot)
             && self.payments.allowances.is_none()
             && (self.channel.as_ref()).is_none_or(|channel| channel.phase == Phase::Opening)
+    }
+
+    /// Tells whether the slot has, or is reserved for, the payment table or an allowance table.
+    pub fn is_table(&self, limits: &Limits) -> bool {
+        self.channel.is_none() && !self.is_unopened(limits)
     }
 
     /// Lists the secrets that devices need for this state.
@@ -224,6 +252,24 @@ impl Cluster {
             .is_some_and(|carried| carried.0.contains_key(&SecretId::Slot(slot, 0)))
     }
 
+    /// Yields the earlier rosters whose certificate on `header` counts, newest first.
+    pub(crate) fn iter_certifying_rosters(
+        &self,
+        header: &StepHeader,
+    ) -> impl Iterator<Item = &[PublicIdentity]> {
+        let lineage =
+            (self.manifest().lineage.iter()).filter(|_| self.is_carried_slot(header.slot));
+        lineage.flat_map(|lineage| {
+            // The rosters before one with a limit have certified no more than it.
+            let rosters =
+                (lineage.earlier_voters.iter().enumerate().rev()).take_while(|(index, _)| {
+                    (lineage.step_limits.get(&(*index as u32, header.slot)))
+                        .is_none_or(|step_count| header.sequence < *step_count)
+                });
+            rosters.map(|(_, voters)| &voters[..])
+        })
+    }
+
     /// Tells whether a rotation has carried the keys of `slot` without a point, as for a resolved channel.
     pub fn is_resolved_before_rotation(&self, slot: Slot) -> bool {
         self.is_carried_slot(slot)
@@ -243,12 +289,17 @@ impl Cluster {
         // A replaced voter states nothing, and K-1 others can omit a vote.
         let unstated_count = self.voters().len().saturating_sub(seals.len()) + signer_count - 1;
         let subtract_unstated = |quorum: usize| quorum.saturating_sub(unstated_count).max(1);
+        let lineage = &self.manifest().lineage;
         let limits = VoteLimits {
+            roster_index: (lineage.as_ref())
+                .map_or(0, |lineage| lineage.earlier_voters.len() as u32),
+            can_finish_steps: seals.len() >= self.quorums().update,
             signer_count,
             step_vote_count: subtract_unstated(self.quorums().update),
             close_vote_count: subtract_unstated(self.quorums().close),
         };
-        let (mut plan, lineage) = (CarryPlan::default(), &self.manifest().lineage);
+        let mut plan = CarryPlan::default();
+        (plan.step_limits).extend(lineage.iter().flat_map(|lineage| &lineage.step_limits));
         (plan.retired_slots).extend(lineage.iter().flat_map(|lineage| &lineage.retired_slots));
         let is_resolved = |slot| self.is_resolved_before_rotation(slot);
         limits.check_seals(seals, is_resolved, &mut plan)?;
@@ -263,6 +314,11 @@ impl Cluster {
 
 /// K, and the fewest seals that list a vote if the old roster has a quorum of such votes.
 struct VoteLimits {
+    /// The old roster's index in the next [`Lineage::earlier_voters`].
+    roster_index: u32,
+    /// Whether the voters that continue are an update quorum. Otherwise the replaced ones count as
+    /// compromised, so any K signers have included an honest one with the sealed states.
+    can_finish_steps: bool,
     signer_count: usize,
     step_vote_count: usize,
     close_vote_count: usize,
@@ -300,10 +356,18 @@ impl VoteLimits {
                 continue;
             }
             if let Err(error) = self.check_slot(slot, seals) {
-                if !plan.retired_slots.contains(&slot) && !self.can_retire_slot(seals) {
-                    return Err(error);
+                match seals[0].1.stage {
+                    SlotStage::Table { step_count }
+                        if !self.can_finish_steps
+                            && find_difference(seals, |seal| &seal.stage).is_none() =>
+                    {
+                        (plan.step_limits).insert((self.roster_index, slot), step_count);
+                    }
+                    _ if plan.retired_slots.contains(&slot) || self.can_retire_slot(seals) => {
+                        plan.retired_slots.insert(slot);
+                    }
+                    _ => return Err(error),
                 }
-                plan.retired_slots.insert(slot);
             }
             plan.targets.extend_from_slice(targets);
         }
@@ -311,10 +375,11 @@ impl VoteLimits {
     }
 
     /// A retired slot revokes nothing, and gets no step that could conflict with a hidden certificate.
-    /// It takes K seals with a vote, so that byzantine voters alone cannot end an opening.
+    /// If the drain could have finished the step, it takes K seals with a vote, so that byzantine voters
+    /// alone cannot end an opening.
     fn can_retire_slot(&self, seals: &[(VoterIndex, &SlotSeal)]) -> bool {
         let voters = list_voters(seals, |seal| seal.has_pending_step || seal.is_in_ballot);
-        voters.len() >= self.signer_count
+        (voters.len() >= self.signer_count || !self.can_finish_steps)
             && (seals.iter()).all(|(_, seal)| seal.stage == SlotStage::Unopened)
     }
 
@@ -363,6 +428,8 @@ mod tests {
 
     /// Those of 3-of-5 with two witnesses, of which six voters continue.
     const LIMITS: VoteLimits = VoteLimits {
+        roster_index: 0,
+        can_finish_steps: true,
         signer_count: 3,
         step_vote_count: 2,
         close_vote_count: 2,
@@ -457,8 +524,11 @@ mod tests {
             borsh::to_vec(&([7_u8; 32], earlier_voters, CarriedSecrets::default())).unwrap();
         let mut lineage: Lineage = borsh::from_slice(&bytes).unwrap();
         assert_eq!(borsh::to_vec(&lineage).unwrap(), bytes);
-        lineage.retired_slots.insert(9);
-        let bytes = borsh::to_vec(&lineage).unwrap();
-        assert_eq!(borsh::from_slice::<Lineage>(&bytes).unwrap(), lineage);
+        for (is_retired, has_limit) in [(true, false), (false, true), (true, true)] {
+            lineage.retired_slots = is_retired.then_some(9).into_iter().collect();
+            lineage.step_limits = has_limit.then_some(((0, 3), 5)).into_iter().collect();
+            let bytes = borsh::to_vec(&lineage).unwrap();
+            assert_eq!(borsh::from_slice::<Lineage>(&bytes).unwrap(), lineage);
+        }
     }
 }

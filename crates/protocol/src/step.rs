@@ -103,16 +103,18 @@ pub struct Certificate {
 
 impl Certificate {
     /// Checks that an update quorum voted for the header. That of an earlier roster counts only on a
-    /// slot whose keys the last rotation has carried.
+    /// slot whose keys the last rotation has carried, and below [`crate::Lineage::step_limits`].
     pub fn verify(&self, cluster: &Cluster) -> Result<(), Refusal> {
         let (digest, quorum) = (
             cluster.hash_statement(&self.header),
             cluster.quorums().update,
         );
-        match cluster.is_carried_slot(self.header.slot) {
-            true => cluster.verify_quorum_of_any_roster(&digest, &self.votes, quorum),
-            false => cluster.verify_quorum(&digest, &self.votes, quorum),
-        }
+        (cluster.verify_quorum(&digest, &self.votes, quorum)).or_else(|refusal| {
+            let is_valid = (cluster.iter_certifying_rosters(&self.header)).any(|voters| {
+                (cluster.verify_quorum_of(voters, &digest, &self.votes, quorum)).is_ok()
+            });
+            is_valid.then_some(()).ok_or(refusal)
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use lnquorum_crypto::DeviceSet;
-use lnquorum_protocol::{StoredRecord, Voter};
+use lnquorum_protocol::{Seal, SealError, StoredRecord, Voter};
 use lnquorum_setup::rotation::{
     DRAIN_FILE, Handover, PauseRequest, abort_rotation, confirm_installation,
     find_decided_manifest, install_rotation,
@@ -156,8 +156,7 @@ impl StoppedVoter {
             let store = self.lock_store()?;
             progress = handover.advance(|directory| {
                 let voter = self.old_voter.insert(load_voter(directory, &store)?);
-                let seal = voter.build_seal(&store.list_deleted_histories());
-                seal.map_err(|error| VoterError::Setup(SetupError::Rotation(error.to_string())))
+                build_seal(voter, &store).map(|seal| (seal, voter.export_records()))
             })?;
         }
         self.handover = Some(handover);
@@ -190,6 +189,19 @@ impl StoppedVoter {
         }
         store.commit(batch)?;
         request_erasure(&self.directory)
+    }
+}
+
+/// Refuses a history with gaps. The node's drain checks that too, but the node may be hostile.
+fn build_seal(voter: &Voter, store: &Store) -> Result<Seal, VoterError> {
+    let convert_error = |error: SealError| SetupError::Rotation(error.to_string());
+    let seal = (voter.build_seal(&store.list_deleted_histories())).map_err(convert_error)?;
+    // As at a start, the heads of the loaded states reveal the gaps.
+    store.commit(build_batch(voter.take_writes()))?;
+    store.flush_history()?;
+    match store.get_history_progress().missing_count {
+        0 => Ok(seal),
+        count => Err(convert_error(SealError::MissingSecrets(count)).into()),
     }
 }
 

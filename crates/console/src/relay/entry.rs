@@ -42,7 +42,7 @@ impl FileName {
                 [
                     author,
                     attempt,
-                    "seal" | "points" | "corrections" | "signature" | "commit" | "vote",
+                    "seal" | "records" | "points" | "corrections" | "signature" | "commit" | "vote",
                 ] => is_name(author) && is_attempt(attempt),
                 _ => false,
             };

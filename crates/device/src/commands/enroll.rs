@@ -21,12 +21,9 @@ pub(super) struct Args {
 }
 
 pub(super) fn run(Args { init, fingerprint }: Args) -> anyhow::Result<()> {
-    match init.dir.join(KEY_FILE).exists() {
-        true => println!(
-            "Resuming with the keys and config.toml in {}.",
-            init.dir.display()
-        ),
-        false => drop(init.create_participant()?),
+    let is_resumed = init.dir.join(KEY_FILE).exists();
+    if !is_resumed {
+        init.create_participant()?;
     }
     let keys = KeyFile::load(&init.dir)?;
     ensure!(
@@ -36,6 +33,9 @@ pub(super) fn run(Args { init, fingerprint }: Args) -> anyhow::Result<()> {
         keys.name,
         init.name
     );
+    if is_resumed {
+        init.confirm_resumption()?;
+    }
     // A voter that is bound to a roster may have voted, so its missing store is a lost disk.
     if keys.fingerprint.is_none() {
         init.create_store()?;

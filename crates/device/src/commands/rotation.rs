@@ -15,9 +15,10 @@ use lnquorum_voter::StoppedVoter;
 
 use super::relay::RelayOption;
 use super::setup::{print_manifest, print_roster};
+use crate::output::MissingFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A paused voter can punish no breach, so it waits only this long for the next file.
+/// A paused voter can punish no breach, so it waits only this long for all files together.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The steps of a rotation on a voter's host.
@@ -107,15 +108,16 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
         } => {
             let Directories { dir, exchange, .. } = &rounds.directories;
             let mut ceremony = NextKeyCeremony::open(dir, exchange, fingerprint, &replace)?;
-            if rounds.run_until_blocked(|| Ok((ceremony.advance()?, false)))? {
-                println!("The next keys are ready. Go on only once EVERY voter has printed this.");
-            }
+            rounds.run_until_blocked(|| Ok((ceremony.advance()?, None)))?;
+            println!("The next keys are ready. Go on only once EVERY voter has printed this.");
         }
         Step::Switch { rounds, carriers } => {
             let (mut voter, mut result) = (rounds.open_voter()?, None);
             rounds.run_until_blocked(|| {
                 Ok(match voter.switch_keys(carriers)? {
-                    Progress::Waiting(missing_files) => (missing_files, voter.is_paused()),
+                    Progress::Waiting(missing_files) => {
+                        (missing_files, voter.is_paused().then_some(PAUSE_TIMEOUT))
+                    }
                     Progress::Complete(manifest) => {
                         result = Some(manifest);
                         Default::default()
@@ -146,15 +148,13 @@ pub fn run_step(step: Step) -> anyhow::Result<()> {
             publish_address(dir, keys.name, exchange)?;
             let path = exchange.join(MANIFEST_FILE);
             let list_missing = || Vec::from_iter((!path.exists()).then(|| MANIFEST_FILE.into()));
-            if rounds.run_until_blocked(|| Ok((list_missing(), false)))? {
-                print_manifest(&keys.join_cluster(dir, &path, fingerprint)?)?;
-            }
+            rounds.run_until_blocked(|| Ok((list_missing(), None)))?;
+            print_manifest(&keys.join_cluster(dir, &path, fingerprint)?)?;
         }
         Step::Abort(rounds) => {
             let mut voter = rounds.open_voter()?;
-            if rounds.run_until_blocked(|| Ok((voter.abort_rotation()?, true)))? {
-                println!("This voter has no rotation in progress, and no next keys.");
-            }
+            rounds.run_until_blocked(|| Ok((voter.abort_rotation()?, Some(PAUSE_TIMEOUT))))?;
+            println!("This voter has no rotation in progress, and no next keys.");
         }
     }
     Ok(())
@@ -176,36 +176,73 @@ impl Rounds {
         Ok(StoppedVoter::open(dir, exchange)?)
     }
 
-    /// Calls `advance`, which returns the missing files and whether the voter is paused, until
-    /// none is missing. Returns `false` if some are missing without `--wait`.
+    /// Calls `advance` until no file is missing. It returns the missing files and, if the voter is
+    /// paused, the timeout of all such waits together.
     fn run_until_blocked(
         &self,
-        mut advance: impl FnMut() -> anyhow::Result<(Vec<String>, bool)>,
-    ) -> anyhow::Result<bool> {
+        mut advance: impl FnMut() -> anyhow::Result<(Vec<String>, Option<Duration>)>,
+    ) -> anyhow::Result<()> {
         let is_present = |file_name: &str| self.directories.exchange.join(file_name).exists();
+        let mut paused_duration = Duration::ZERO;
         loop {
             let had_manifest = is_present(MANIFEST_FILE);
-            let (missing_files, is_paused) = advance()?;
-            let started_at = Instant::now();
+            let (missing_files, timeout) = advance()?;
             if missing_files.is_empty() {
-                return Ok(true);
+                return Ok(());
             }
             println!("Waiting for {}.", missing_files.join(", "));
             if !self.wait && !self.directories.relay.is_set() {
-                println!(
-                    "Copy the exchange directories between the voters, then repeat this command."
-                );
-                return Ok(false);
+                return Err(MissingFiles::NotCopied.into());
             }
+            let started_at = Instant::now();
             while !missing_files.iter().any(|file_name| is_present(file_name))
                 && is_present(MANIFEST_FILE) == had_manifest
             {
-                anyhow::ensure!(
-                    !is_paused || started_at.elapsed() < PAUSE_TIMEOUT,
-                    "no file has arrived for {PAUSE_TIMEOUT:?}; repeat this command"
-                );
+                if let Some(timeout) = timeout
+                    && paused_duration + started_at.elapsed() >= timeout
+                {
+                    return Err(MissingFiles::Timeout(timeout).into());
+                }
                 std::thread::sleep(POLL_INTERVAL);
             }
+            if timeout.is_some() {
+                paused_duration += started_at.elapsed();
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn files_that_arrive_one_at_a_time_do_not_extend_the_pause() {
+        const FILE_DELAY: Duration = Duration::from_millis(50);
+        let exchange = tempfile::tempdir().unwrap();
+        let path = exchange.path().to_str().unwrap();
+        let arguments = ["switch", "--wait", "--dir", path, "--exchange", path];
+        let matches =
+            Rounds::augment_args(clap::Command::new("switch")).get_matches_from(arguments);
+        let rounds = Rounds::from_arg_matches(&matches).unwrap();
+        let mut file_names = (0..100).map(|index: u32| index.to_string());
+        let result = std::thread::scope(|scope| {
+            rounds.run_until_blocked(|| {
+                let file_name = file_names.next();
+                if let Some(path) = file_name.as_ref().map(|name| exchange.path().join(name)) {
+                    scope.spawn(|| {
+                        std::thread::sleep(FILE_DELAY);
+                        std::fs::write(path, []).unwrap();
+                    });
+                }
+                Ok((Vec::from_iter(file_name), Some(10 * FILE_DELAY)))
+            })
+        });
+        assert!(matches!(
+            result.unwrap_err().downcast(),
+            Ok(MissingFiles::Timeout(_))
+        ));
     }
 }

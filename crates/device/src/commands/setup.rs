@@ -13,14 +13,15 @@ use lnquorum_ledger::RpcConfig;
 use lnquorum_protocol::spend::Account;
 use lnquorum_protocol::{Limits, Quorums};
 use lnquorum_setup::{
-    CoordinatorDirectory, Fingerprint, InitOptions, KEY_FILE, KeyCeremony, KeyFile, MANIFEST_FILE,
-    ManifestFile, Name, Participant, Passphrase, Progress, RosterFile, RosterOptions, SetupError,
-    VoterDirectory,
+    CONFIG_FILE, CoordinatorConfig, CoordinatorDirectory, Fingerprint, InitOptions, KEY_FILE,
+    KeyCeremony, KeyFile, MANIFEST_FILE, ManifestFile, Name, Participant, Passphrase, Progress,
+    RosterFile, RosterOptions, SetupError, VoterConfig, VoterDirectory, read_toml,
 };
 
 use super::approval::require_confirmation;
 use super::enroll;
 use super::relay::{RelayOption, run_relay};
+use crate::output::MissingFiles;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -307,11 +308,40 @@ impl InitArgs {
             return Ok(None);
         }
         Participant::publish(&keys, self.address.clone(), &self.exchange)?;
+        self.confirm_resumption()?;
+        Ok(Some(path))
+    }
+
+    /// Refuses options that differ from the configuration of an earlier run, which is never replaced.
+    pub fn confirm_resumption(&self) -> anyhow::Result<()> {
+        let path = self.dir.join(CONFIG_FILE);
+        let (listen, ledger) = match self.name.is_voter() {
+            true => read_toml(&path).map(|config: VoterConfig| (config.listen, config.ledger)),
+            false => {
+                read_toml(&path).map(|config: CoordinatorConfig| (config.listen, config.ledger))
+            }
+        }?;
+        let cookie_file =
+            (self.ledger_cookie_file.as_ref().map(std::path::absolute)).transpose()?;
+        for (option, is_equal) in [
+            ("--listen", self.listen.is_none() || self.listen == listen),
+            ("--ledger-url", self.ledger_url == ledger.url),
+            (
+                "--ledger-cookie-file",
+                cookie_file.is_none() || cookie_file == ledger.cookie_file,
+            ),
+        ] {
+            anyhow::ensure!(
+                is_equal,
+                "{option} differs from {}; edit that file, or pass its value",
+                path.display()
+            );
+        }
         println!(
             "Resuming with the keys and config.toml in {}.",
             self.dir.display()
         );
-        Ok(Some(path))
+        Ok(())
     }
 
     pub fn create_store(&self) -> anyhow::Result<()> {
@@ -429,8 +459,7 @@ pub(super) fn generate_keys(mut ceremony: KeyCeremony, should_wait: bool) -> any
             reported_files = missing_files;
         }
         if !should_wait {
-            println!("Copy the exchange directories between the voters, then repeat this command.");
-            return Ok(());
+            return Err(MissingFiles::NotCopied.into());
         }
         std::thread::sleep(POLL_INTERVAL);
     }

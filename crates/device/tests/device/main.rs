@@ -39,10 +39,12 @@ fn build_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
-/// Returns the standard output of a command that succeeds, or else its standard error.
+/// Returns the standard output of a command that succeeds, or of a key generation that needs
+/// further files. Otherwise returns its standard error.
 fn run_command(directory: &Path, arguments: &str) -> Result<String, String> {
     let output = build_command(directory, arguments).output().unwrap();
-    match output.status.success() {
+    let needs_files = arguments.starts_with("setup keygen") && output.status.code() == Some(3);
+    match output.status.success() || needs_files {
         true => Ok(String::from_utf8(output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
     }

@@ -11,7 +11,7 @@ use lnquorum_crypto::VoterSet;
 use lnquorum_device::commands::rotation::{self, Directories, Rounds};
 use lnquorum_ledger::{Follower, FollowerConfig, RpcClient};
 use lnquorum_protocol::{Cluster, Epoch};
-use lnquorum_setup::rotation::{DrainRequest, publish_address, publish_drain};
+use lnquorum_setup::rotation::{DrainRequest, FencedMarker, publish_address, publish_drain};
 use lnquorum_setup::{
     CoordinatorDirectory, Fingerprint, MANIFEST_FILE, Name, RosterFile, SetupError,
 };
@@ -93,6 +93,11 @@ async fn drain_node(args: DrainArgs) -> anyhow::Result<()> {
         None => None,
     };
     if epoch.is_none() && !is_decided() {
+        anyhow::ensure!(
+            !FencedMarker::is_active(dir),
+            "the node of {} is fenced, and a drain there would fence the active one; use its directory",
+            dir.display()
+        );
         let lock_timeout = if args.wait { timeout } else { Duration::ZERO };
         let (client, ledger) = open_client(&directory, lock_timeout).await?;
         let drain = async {

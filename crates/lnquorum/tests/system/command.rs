@@ -33,6 +33,22 @@ pub fn run_successfully(command: &mut Command) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
+/// Returns the standard output of a set-up or rotation `command`, which must either finish, or exit
+/// with 3 after it has listed missing files.
+#[track_caller]
+pub fn run_round(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let text = String::from_utf8(output.stdout.clone()).unwrap();
+    let is_waiting = (text.lines().last()).is_some_and(|line| line.starts_with("Waiting for"));
+    let expected = if is_waiting { 3 } else { 0 };
+    assert_eq!(
+        output.status.code(),
+        Some(expected),
+        "{command:?}: {output:?}"
+    );
+    text
+}
+
 #[track_caller]
 pub fn assert_failure(command: &mut Command, expected_text: &str) {
     let output = command.output().unwrap();

@@ -5,7 +5,7 @@ use std::fs;
 use lnquorum_setup::PASSPHRASE_FILE_VARIABLE;
 use tempfile::TempDir;
 
-use crate::command::{assert_failure, build_command, run_successfully};
+use crate::command::{assert_failure, build_command, run_round, run_successfully};
 
 fn find_value<'a>(output: &'a str, label: &str) -> &'a str {
     output
@@ -52,11 +52,12 @@ fn encrypted_device_is_set_up_verified_backed_up_and_restored() {
     let fingerprint = find_value(&run("show --exchange public"), "Fingerprint:").to_owned();
 
     let keygen = |index| {
-        run(&format!(
+        command(&format!(
             "keygen --dir device{index} --exchange public --fingerprint {fingerprint}"
         ))
     };
-    let outputs = [0, 1, 2, 0, 1, 2, 0, 1].map(keygen);
+    assert_eq!(keygen(0).output().unwrap().status.code(), Some(3));
+    let outputs = [0, 1, 2, 0, 1, 2, 0, 1].map(|index| run_round(&mut keygen(index)));
     assert!(outputs[0].starts_with("Waiting for device1.contribution"));
     let joined = run(&format!(
         "join --dir node --manifest public/manifest.bin --fingerprint {fingerprint}"
@@ -100,4 +101,27 @@ fn encrypted_device_is_set_up_verified_backed_up_and_restored() {
         find_value(&run_successfully(&mut verify), "Deposit address:"),
         address
     );
+}
+
+#[test]
+fn repeated_initialization_refuses_other_options() {
+    let root = TempDir::new().unwrap();
+    let options = "--dir device0 --name device0 --exchange public --address 127.0.0.1:0 --no-passphrase --ledger-url http://127.0.0.1:0";
+    let command = |step: &str, suffix: &str| {
+        build_command(root.path(), &format!("setup {step} {options}{suffix}"))
+    };
+    run_successfully(&mut command("init", ""));
+    for step in ["init", "enroll"] {
+        for (suffix, expected_text) in [
+            ("/other", "--ledger-url differs"),
+            (" --listen 127.0.0.1:0", "--listen differs"),
+            (
+                " --ledger-cookie-file cookie",
+                "--ledger-cookie-file differs",
+            ),
+        ] {
+            assert_failure(&mut command(step, suffix), expected_text);
+        }
+    }
+    run_successfully(&mut command("init", ""));
 }

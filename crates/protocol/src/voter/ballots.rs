@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::records::Records;
 use super::{Context, Reply, VoteRecord, Voter};
 use crate::{
-    Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal, CloseRequest,
-    ClosingVersion, InvalidRequest, Missing, Refusal, Response, Slot, find_ballot, insert_lock,
+    Act, Attested, BallotEntry, BallotLock, BallotNumber, BallotPrepare, BallotProposal,
+    CloseRequest, ClosingVersion, InvalidRequest, Missing, Refusal, Response, Slot, find_ballot,
+    insert_lock,
 };
 
 /// What a voter has promised in the ballots of one slot.
@@ -202,7 +203,20 @@ impl Voter {
         proposal: &BallotProposal,
     ) -> Result<ClosingVersion, Refusal> {
         let version = proposal.validate(&self.cluster)?;
-        if let BallotProposal::Fresh { certified, .. } = proposal {
+        if let BallotProposal::Fresh { certified, hold } = proposal {
+            // Every voter has what an earlier roster recorded, and a replaced key can complete any other.
+            if let Some(approval) = hold.as_ref().and_then(|hold| hold.amendment.as_ref())
+                && let Act::Amend(settings) = &approval.proposal.act
+                && !(self
+                    .records
+                    .lock()
+                    .administration
+                    .get_settings(settings.version))
+                .is_ok_and(|recorded| *recorded == *settings)
+                && !approval.has_current_signatures(&self.cluster)
+            {
+                return Err(Refusal::Invalid(InvalidRequest::HoldApproval));
+            }
             self.records.lock().install_state(certified.clone());
         }
         Ok(version)

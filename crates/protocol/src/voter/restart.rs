@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::reported_votes::{ReportedVotes, SlotVotes};
 use super::slot_record::{VoterSlot, omit_oversized_operations};
-use super::{Context, Reply, Voter};
+use super::{Context, InheritedRecords, Reply, Voter};
 use crate::{
     Act, Approval, Attested, Cluster, InvalidRequest, PAGE_BYTES, REPORT_SLOT_COUNT, Refusal,
     Report, ReportRequest, Response, SignedStep, Slot, SlotReport, StepHeader, VoterIndex,
@@ -29,6 +29,8 @@ pub(super) struct Restart {
     amendment_reports: BTreeMap<VoterIndex, Arc<Attested<Report>>>,
     /// Whether such a page had votes, which may be valid only under that amendment.
     has_unjudged_votes: bool,
+    /// See [`Voter::inherit_records`].
+    pub inherited: Arc<[InheritedRecords]>,
 }
 
 impl Restart {
@@ -45,14 +47,17 @@ impl Restart {
             votes: ReportedVotes::new(),
             amendment_reports: BTreeMap::new(),
             has_unjudged_votes: false,
+            inherited: Arc::default(),
         }
     }
 
     /// After an amendment, asks for all reports again if one had votes that may depend on it.
     pub fn repeat_if_votes_are_unjudged(&mut self, cluster: &Cluster) {
         if self.has_unjudged_votes && self.is_starting(cluster) {
-            *self =
-                Self::from_challenge(hash_tagged("lnquorum/next-challenge/v1", &self.challenge));
+            *self = Self {
+                inherited: self.inherited.clone(),
+                ..Self::from_challenge(hash_tagged("lnquorum/next-challenge/v1", &self.challenge))
+            };
         }
     }
 
@@ -278,6 +283,9 @@ impl Voter {
             .with_min_len(SLOTS_PER_TASK)
             .filter_map(|slot_report| self.adopt_slot_report(slot_report).transpose())
             .collect::<Result<_, _>>()?;
+        if report.next_slot.is_none() {
+            self.adopt_inherited_records();
+        }
 
         let mut records = self.records.lock();
         let is_amended = records.administration.get_current_settings().version != version;

@@ -22,9 +22,24 @@ impl Voter {
         let slots = records.slots.iter().map(|(&slot, record)| {
             let (certified, votes) = (record.certified.as_ref(), &record.votes);
             let revoked_count = certified.map_or(0, |certified| certified.state.revoked_count);
-            let is_unopened = certified
-                .is_some_and(|certified| certified.state.is_unopened(&settings.limits))
-                && self.can_drop_opening_steps(record);
+            let stage = match certified.map(|certified| &certified.state) {
+                Some(state)
+                    if state.is_unopened(&settings.limits)
+                        && self.can_drop_opening_steps(record) =>
+                {
+                    SlotStage::Unopened
+                }
+                Some(state)
+                    if state.is_table(&settings.limits)
+                        && !iter_pending_operations(record)
+                            .any(|operation| matches!(operation, Operation::Open(_))) =>
+                {
+                    SlotStage::Table {
+                        step_count: record.count_steps(),
+                    }
+                }
+                _ => SlotStage::Active,
+            };
             let seal = SlotSeal {
                 state: certified.map(|certified| {
                     let targets = certified.state.list_carry_targets();
@@ -33,10 +48,7 @@ impl Voter {
                 has_pending_step: false,
                 is_in_ballot: votes.get_ballots().is_some(),
                 sign_watermark: votes.sign_watermark.map(|number| number.max(revoked_count)),
-                stage: match is_unopened {
-                    true => SlotStage::Unopened,
-                    false => SlotStage::Active,
-                },
+                stage,
             };
             (slot, seal)
         });
@@ -63,10 +75,8 @@ impl Voter {
         let has_witnesses = self.cluster.voters().len() > self.cluster.threshold().n().into();
         let holds_commitment = (record.certified.as_ref())
             .is_some_and(|certified| certified.state.get_next_local_number() > 0);
-        let steps = (record.votes.pending.iter().map(|signed| &signed.step))
-            .chain(record.get_proposal().map(|proposal| &proposal.step));
         (holds_commitment || !has_witnesses)
-            && steps.flat_map(|step| &step.operations).all(|operation| {
+            && iter_pending_operations(record).all(|operation| {
                 matches!(
                     operation,
                     Operation::Open(_)
@@ -141,4 +151,11 @@ impl Voter {
             });
         }
     }
+}
+
+/// Yields the operations of the pending steps and the proposal in `record`.
+fn iter_pending_operations(record: &VoterSlot) -> impl Iterator<Item = &Operation> {
+    (record.votes.pending.iter().map(|signed| &signed.step))
+        .chain(record.get_proposal().map(|proposal| &proposal.step))
+        .flat_map(|step| &step.operations)
 }

@@ -17,12 +17,15 @@ use lnquorum_crypto::{
     CarriedSecret, CarriedSecrets, Carrier, CarryTarget, CorrectionShare, CryptoError, DeviceSet,
     Digest, MaskKey, Point, SecretId, Signature, VoterSet, hash_tagged,
 };
-use lnquorum_protocol::{CarryPlan, Cluster, Epoch, Lineage, Seal, SealError, VoterIndex};
+use lnquorum_protocol::{
+    CarryPlan, Cluster, Epoch, InheritedRecords, Lineage, Seal, SealError, VoterIndex,
+};
 use rayon::prelude::*;
 
 use super::addresses::add_published_addresses;
 use super::agreement::{Agreement, Outcome, SignedAttempt};
 use super::format::{MAX_ROTATION_FILE_BYTES, Rotation};
+use super::inheritance::{EncryptedRecords, hash_records, save_inherited_records};
 use super::plan::Plan;
 use super::votes::{Commit, Votes, hash_commit};
 use super::{ATTEMPT_FILE, SEAL_FILE, VOTES_FILE, get_rotation_path, is_present};
@@ -46,6 +49,8 @@ pub struct Handover {
     /// `None` on a replacement.
     old_keys: Option<VoterDirectory>,
     own_seal: Option<OldSeal>,
+    /// `None` if an earlier command has sealed this voter, and so has published them.
+    own_records: Option<InheritedRecords>,
     attempt: Option<Attempt>,
 }
 
@@ -139,6 +144,7 @@ impl Handover {
             plan,
             carriers,
             own_seal: None,
+            own_records: None,
             attempt: None,
         })
     }
@@ -148,7 +154,7 @@ impl Handover {
     /// not called on a replacement, or once the voter has a seal.
     pub fn advance<E: From<SetupError>>(
         &mut self,
-        build_seal: impl FnOnce(&VoterDirectory) -> Result<Seal, E>,
+        build_seal: impl FnOnce(&VoterDirectory) -> Result<(Seal, InheritedRecords), E>,
     ) -> Result<Progress, E> {
         // Another command can have ended the rotation before the store was locked.
         (load_active_plan(&self.directory)?.manifest.roster)
@@ -158,7 +164,8 @@ impl Handover {
             self.own_seal = match is_present(&seal_path)? {
                 true => Record::read(&seal_path)?,
                 false => {
-                    let mut seal = build_seal(old_keys)?;
+                    let (mut seal, records) = build_seal(old_keys)?;
+                    self.own_records = Some(records);
                     seal.epoch = self.find_signed_epoch()?.or(seal.epoch);
                     Some(self.sign_seal(old_keys, seal))
                 }
@@ -227,6 +234,7 @@ impl Handover {
             .map_err(|error| SetupError::InvalidRoster(error.to_string()))?;
         let stated = Vec::from_iter(seals.iter().map(|(voter, old)| (*voter, &old.seal)));
         let carry_plan = cluster.check_seals(&stated).map_err(convert_seal_error)?;
+        self.receive_records(epoch)?;
         self.publish_shares(epoch, &seals, &carry_plan.targets)?;
         Ok(Attempt {
             epoch,
@@ -345,6 +353,7 @@ impl Handover {
     }
 
     fn exchange_seals(&self, epoch: Epoch) -> Result<Vec<(VoterIndex, OldSeal)>, Interruption> {
+        self.publish_records(epoch)?;
         if let Some(seal) = &self.own_seal {
             self.publish_message(epoch, || Ok(seal.clone()))?;
         }
@@ -365,8 +374,7 @@ impl Handover {
                     author.name
                 )
             } else if *voter == self.plan.voter && own_seal != Some(old) {
-                let advice = (self.find_signed_epoch()?).map_or(DRAIN_ADVICE, |_| ABORT_ADVICE);
-                format!("this voter's records have changed since its seal; {advice}")
+                self.describe_changed_records()?
             } else {
                 return Ok((*voter, digest));
             };
@@ -374,6 +382,45 @@ impl Handover {
         };
         let digests: Vec<_> = seals.par_iter().map(check_seal).collect::<Result<_, _>>()?;
         Ok(hash_tagged("lnquorum/rotation-seals/v1", &digests))
+    }
+
+    fn describe_changed_records(&self) -> Result<String, SetupError> {
+        let advice = (self.find_signed_epoch()?).map_or(DRAIN_ADVICE, |_| ABORT_ADVICE);
+        Ok(format!(
+            "this voter's records have changed since its seal; {advice}"
+        ))
+    }
+
+    /// Publishes this voter's preimages, receipts and fee locks, if the rotation has a replacement.
+    fn publish_records(&self, epoch: Epoch) -> Result<(), Interruption> {
+        let (plan, identity) = (&self.plan, &self.new_keys.identity);
+        if let Some(records) = &self.own_records
+            && !plan.replaced.is_empty()
+        {
+            self.publish_message(epoch, || {
+                EncryptedRecords::encrypt_records(records.clone(), identity, plan)
+            })?;
+            let published = self
+                .collect_messages::<EncryptedRecords>(epoch, VoterSet::from_iter([plan.voter]))?;
+            if published[0].digest != hash_records(records) {
+                return Err(SetupError::Rotation(self.describe_changed_records()?).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// On a replacement, stores the records of every voter that continues.
+    fn receive_records(&self, epoch: Epoch) -> Result<(), Interruption> {
+        let (plan, identity) = (&self.plan, &self.new_keys.identity);
+        if plan.is_replacement() {
+            let authors = plan.list_voters().difference(plan.replaced);
+            let inherited = (authors
+                .iter()
+                .zip(self.collect_messages::<EncryptedRecords>(epoch, authors)?))
+            .map(|(author, records)| records.decrypt_records(identity, plan, author));
+            save_inherited_records(&self.directory, inherited.collect())?;
+        }
+        Ok(())
     }
 
     fn publish_shares(
@@ -465,6 +512,7 @@ impl Handover {
                     earlier_voters: parent.voters.clone(),
                     carried: Arc::new(carried),
                     retired_slots: attempt.carry_plan.retired_slots.clone(),
+                    step_limits: attempt.carry_plan.step_limits.clone(),
                 }),
             }),
             ..self.plan.manifest.clone()
@@ -487,6 +535,10 @@ impl Handover {
 
     fn format_file_name<T: Record>(&self, epoch: Epoch, author: VoterIndex) -> String {
         let name = self.plan.get_participant(author).name;
+        // A sealed voter does not read its store again, so these serve every set of carriers.
+        if T::KIND == EncryptedRecords::KIND {
+            return format!("{name}.{}.{}", epoch.number, T::KIND);
+        }
         let carriers = String::from_iter(self.carriers.iter().map(|device| device.to_string()));
         format!("{name}.{}-{carriers}.{}", epoch.number, T::KIND)
     }

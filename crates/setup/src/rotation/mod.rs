@@ -17,6 +17,7 @@ mod completion;
 mod drain_request;
 pub(crate) mod format;
 mod handover;
+mod inheritance;
 mod pause;
 mod plan;
 pub(crate) mod votes;
@@ -29,7 +30,7 @@ pub use completion::{
 };
 pub use drain_request::DrainRequest;
 pub use handover::{DRAIN_FILE, Handover, publish_drain};
-pub use pause::PauseRequest;
+pub use pause::{FencedMarker, PauseRequest};
 pub use plan::{NextKeyCeremony, create_next_identity, create_next_roster};
 
 use crate::{MANIFEST_FILE, ManifestFile, SetupError, VoterDirectory};

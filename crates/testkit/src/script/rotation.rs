@@ -41,6 +41,7 @@ impl ClusterKeys {
                     .collect(),
                 carried,
                 retired_slots: plan.retired_slots.clone(),
+                step_limits: plan.step_limits.clone(),
             })),
             ..next.cluster.manifest().clone()
         };

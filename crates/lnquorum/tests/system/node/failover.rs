@@ -6,9 +6,9 @@ use std::sync::Arc;
 use lnquorum_channel::wire::ChannelId;
 use lnquorum_node::control::{ControlClient, ControlError};
 use lnquorum_protocol::SlotState;
-use lnquorum_setup::rotation::PauseRequest;
+use lnquorum_setup::rotation::{DRAIN_FILE, PauseRequest};
 use lnquorum_setup::{CONFIG_FILE, CoordinatorConfig, read_toml, write_toml};
-use lnquorum_testkit::cluster::{Process, Standby};
+use lnquorum_testkit::cluster::{LocalRotation, Process, Standby};
 use lnquorum_testkit::link::LinkConditions;
 use lnquorum_testkit::peers::{ChannelAction, Command, ConnectionAction, HtlcChange, Resolution};
 
@@ -189,6 +189,31 @@ async fn replaced_node_logs_no_restart_for_a_rotation() {
     .await;
     assert!(!log.contains("restarts for the rotation"), "{log}");
     assert!(log.contains("stays idle through the rotation"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_in_the_directory_of_a_replaced_node_does_not_fence_the_active_one() {
+    let mut pair = Pair::start().await;
+    let replaced = pair.fail_over().await;
+    pair.visit_replaced_node().await;
+    wait_until_fenced(&replaced).await;
+    let rotation = LocalRotation::generate_keys(&mut pair.fixture.cluster, &[]).unwrap();
+    let mut command = tokio::process::Command::from(rotation.build_waiting_drain_command());
+    let drain_path = rotation.exchange_directory.join(DRAIN_FILE);
+    // The first command makes the node close its log.
+    for _ in 0..2 {
+        let output = tokio::select! {
+            output = command.kill_on_drop(true).output() => output.unwrap(),
+            () = wait_until("the command", async || drain_path.exists().then_some(())) => {
+                panic!("the command has drained a fenced node")
+            }
+        };
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("is fenced"),
+            "{output:?}"
+        );
+    }
+    pair.fixture.check_forwarding().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

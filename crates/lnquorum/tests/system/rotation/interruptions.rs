@@ -35,7 +35,7 @@ pub(super) fn commit_on_devices_0_and_1(rotation: &LocalRotation) {
     }
 }
 
-fn start_voters(fixture: &mut Fixture) {
+pub(super) fn start_voters(fixture: &mut Fixture) {
     for voter in (0..fixture.cluster.voter_count()).map(Process::Voter) {
         fixture.cluster.start(voter).unwrap();
         fixture.cluster.wait_until_listening(voter).unwrap();

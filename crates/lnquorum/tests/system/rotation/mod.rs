@@ -1,6 +1,7 @@
 //! Rotations of a running 3-of-5 cluster.
 
 mod interruptions;
+mod records;
 mod recovery;
 mod relay;
 pub mod runbook;

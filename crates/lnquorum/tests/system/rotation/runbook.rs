@@ -2,7 +2,7 @@
 
 use lnquorum_testkit::cluster::{LocalCluster, LocalRotation, Process};
 
-use crate::command::{assert_failure, run_successfully};
+use crate::command::{assert_failure, run_round, run_successfully};
 
 pub const COMPLETE_TEXT: &str = "The rotation is complete";
 
@@ -28,7 +28,7 @@ pub trait RotationSteps {
 
 impl RotationSteps for LocalRotation {
     fn run_step(&self, step: &str, name: impl ToString) -> String {
-        run_successfully(&mut self.build_command(&format!("rotation {step}"), name))
+        run_round(&mut self.build_command(&format!("rotation {step}"), name))
     }
 
     #[track_caller]

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lnquorum_protocol::{
-    CarryPlan, CloseAuthority, CloseCertificate, Operation, Request, Response, Rule, SealError,
+    Act, AllowanceUpdate, BallotProposal, CarryPlan, CloseAuthority, CloseCertificate, Operation,
+    Request, Response, Rule, SealError,
 };
 use lnquorum_testkit::script::{
     ChannelOptions, ClusterKeys, Coordinator, Counterparty, InProcessCluster, ScriptedChannel,
@@ -218,7 +219,6 @@ fn hidden_reservation_neither_blocks_a_rotation_nor_counts_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "PendingStep")]
 fn opening_step_on_fewer_than_k_voters_does_not_block_a_rotation() {
     let cluster = start_cluster(0);
     let node = &mut cluster.connect_node();
@@ -226,7 +226,78 @@ fn opening_step_on_fewer_than_k_voters_does_not_block_a_rotation() {
     let hold = channel.build_hold(node, Vec::new()).unwrap();
     node.targets = vec![1, 2];
     node.collect_votes(&node.prepare_step(SLOT, vec![hold]));
-    check_seals(&cluster).unwrap();
+    assert_eq!(check_seals(&cluster).unwrap().retired_slots, [SLOT].into());
+}
+
+#[test]
+fn hidden_table_step_neither_blocks_a_rotation_nor_counts_after_it() {
+    let mut cluster = start_cluster(0);
+    let node = &mut cluster.connect_node();
+    node.update_allowances(AllowanceUpdate::default()).unwrap();
+    let (slot, mut void_states) = (node.settings.limits.allowance_slot, Vec::new());
+    for seed in [2, 3] {
+        let update = Operation::UpdateAllowances(Default::default());
+        let step = node.prepare_step(slot, vec![update; 2]);
+        let (sealed, ballot) = (node.certified[&slot].clone(), node.collect_votes(&step));
+        void_states.push(node.certify_step(&step, &ballot).unwrap());
+        node.certified.insert(slot, sealed);
+        let plan = check_seals(&cluster).unwrap();
+        let keys = (cluster
+            .keys
+            .rotate_keys(&plan, [0].into_iter().collect(), seed))
+        .unwrap();
+        for (voter, host) in cluster.hosts.iter().enumerate() {
+            host.lock().install_keys(&keys, voter == 0);
+            host.lock().reboot();
+        }
+        (node.cluster, cluster.keys) = (keys.cluster.clone(), keys);
+        node.relay_reports();
+        for state in &void_states {
+            assert!(state.verify(&node.cluster).is_err());
+        }
+        node.update_allowances(AllowanceUpdate::default()).unwrap();
+    }
+}
+
+/// The replaced device adds the last signature to an amendment that two consoles have approved.
+#[test]
+fn ballot_accepts_an_amendment_of_an_earlier_roster_only_if_it_is_recorded() {
+    for is_recorded in [true, false] {
+        let mut cluster = start_cluster(2);
+        let node = &mut cluster.connect_node();
+        let mut channel = open_channel(&cluster, node);
+        let merged = channel.build_merged_step(node, false, vec![build_add(0, 1_000_000, 400, ())]);
+        let mut hold = node
+            .prepare_step(SLOT, merged.unwrap())
+            .find_hold()
+            .unwrap();
+        let mut settings = node.cluster.manifest().settings.clone();
+        settings.version += 1;
+        let amendment = Arc::new(
+            cluster
+                .keys
+                .approve_act(Act::Amend(settings), ClusterKeys::NOW_S + 60),
+        );
+        if is_recorded {
+            for voter in 0..7 {
+                let response = node.call(voter, Request::SubmitApproval(amendment.clone()));
+                assert_eq!(response, Some(Response::Recorded));
+            }
+        }
+        replace_first_device(&mut cluster);
+        node.cluster = cluster.keys.cluster.clone();
+        node.relay_reports();
+        hold.amendment = Some(amendment);
+        let proposal = BallotProposal::Fresh {
+            certified: node.certified[&SLOT].clone(),
+            hold: Some(hold),
+        };
+        let entries = node.enter_ballot(SLOT, &[]).unwrap();
+        assert_eq!(
+            node.prepare_ballot(1, &proposal, entries).is_ok(),
+            is_recorded
+        );
+    }
 }
 
 /// Only a hostile node makes a channel ready before its funding.

@@ -1,0 +1,60 @@
+//! The records outside the certified states, which a replacement takes from every voter that continues.
+//!
+//! Only one honest voter that continues may have such a record, so the reports of a quorum do not suffice.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::Voter;
+use crate::{SignedFeeLock, SlotReport};
+
+/// One voter's preimages, receipts and fee locks at its seal.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct InheritedRecords {
+    /// Each has only preimages and receipts.
+    pub slots: Vec<SlotReport>,
+    /// The watchtowers' locks.
+    pub fee_locks: Vec<Arc<SignedFeeLock>>,
+}
+
+impl Voter {
+    /// Returns what a replacement inherits from this voter.
+    pub fn export_records(&self) -> InheritedRecords {
+        let fee_locks = self.list_fee_locks();
+        let records = self.records.lock();
+        let slots = (records.slots.keys())
+            .map(|&slot| SlotReport {
+                slot,
+                preimages: records.list_live_preimages(slot),
+                receipts: records.list_receipts(slot),
+                ..SlotReport::default()
+            })
+            .filter(|report| !report.preimages.is_empty() || !report.receipts.is_empty());
+        InheritedRecords {
+            slots: slots.collect(),
+            fee_locks,
+        }
+    }
+
+    /// Makes a voter that has lost its state adopt the valid items of `inherited` before its start completes.
+    pub fn inherit_records(&self, inherited: Vec<InheritedRecords>) {
+        let mut records = self.records.lock();
+        if records.has_lost_state {
+            records.restart.inherited = inherited.into();
+        }
+    }
+
+    /// Call it after each reporter's last page, which completes the states and amendments that the items need.
+    pub(super) fn adopt_inherited_records(&self) {
+        let inherited = self.records.lock().restart.inherited.clone();
+        for records in inherited.iter() {
+            for signed in &records.fee_locks {
+                self.adopt_fee_lock(signed).ok();
+            }
+            for report in &records.slots {
+                self.records.lock().adopt_reported_preimages(report);
+            }
+        }
+    }
+}

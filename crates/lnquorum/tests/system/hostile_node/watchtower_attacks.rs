@@ -164,6 +164,8 @@ pub fn fail_claimed_forward_after_history_deletion(testbed: &mut Testbed) -> Att
 
 fn fail_claimed_forward(testbed: &mut Testbed, waits_for_deletion: bool) -> AttackResult {
     testbed.start_forward()?;
+    // A running watchtower would record the preimage at the voters.
+    testbed.cluster.kill(Process::Watchtower);
     testbed.close_and_claim(2);
     testbed.mine(150);
     if waits_for_deletion {
@@ -173,7 +175,6 @@ fn fail_claimed_forward(testbed: &mut Testbed, waits_for_deletion: bool) -> Atta
     }
     testbed.close_and_claim(2);
     testbed.receive_update(2, Update::Fail { htlc_id: 0 })?;
-    testbed.cluster.kill(Process::Watchtower);
     testbed.cluster.start(Process::Watchtower).unwrap();
     expire_incoming_htlc(testbed);
     Ok(())

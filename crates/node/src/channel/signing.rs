@@ -75,7 +75,10 @@ impl ChannelTask {
                             .payments
                             .record_refusal(self.handle.slot, ticket, &violation);
                     }
-                    if check_replaceable(self.get_channel()).is_err() {
+                    // The other new HTLCs can be the change of the first replacement.
+                    if check_replaceable(self.get_channel()).is_err()
+                        && (has_replaced || needs_probe(self.get_channel(), 1))
+                    {
                         if let Some(session) = &mut self.session {
                             session.is_commitment_withheld = true;
                         }

@@ -98,6 +98,12 @@ pub(super) const PATCHES: &[(&str, &str, &str)] = &[
         "!outputs.revealed_preimages.is_empty()",
         r#"!outputs.revealed_preimages.is_empty() && !lnquorum_protocol::is_mutated("no_unrecorded_preimage")"#,
     ),
+    // The watchtower would otherwise regain that preimage through the voters.
+    (
+        "crates/onchain/src/watchtower.rs",
+        "client.record_preimage_if_unsettled(source, preimage);",
+        r#"if !lnquorum_protocol::is_mutated("no_unrecorded_preimage") { client.record_preimage_if_unsettled(source, preimage); }"#,
+    ),
     // Voters delete the history of a channel whose confirmed commitment can still be revoked.
     (
         "crates/voter/src/history/resolution.rs",

@@ -1,7 +1,7 @@
 //! Fee locks and one confirmation, with individual voters whose tables, locks and ledger views differ.
 //!
-//! The table has three versions: with a confirmed allowance, after its release, and with a new
-//! allowance, which the node wants confirmed. It shows any version to any voter. Two watchtowers pay
+//! The table has four versions: with a confirmed allowance, after its release, with a new allowance,
+//! and after its confirmation. The node shows any version to any voter. Two watchtowers pay
 //! fees. The K-1 faulty voters join every quorum, and report whatever helps the node.
 
 use stateright::{Model, Property};
@@ -10,7 +10,7 @@ use stateright::{Model, Property};
 pub const TABLE_IS_BACKED: &str = "the reserve backs the confirmed table";
 
 /// The total of the allowances in each version of the table.
-const TABLE_TOTALS: [u8; 3] = [4, 0, 2];
+const TABLE_TOTALS: [u8; 4] = [4, 0, 2, 2];
 const NEW_TOTAL: u8 = TABLE_TOTALS[2];
 const INITIAL_BALANCE: u8 = 6;
 const FEE_AMOUNTS: [u8; 4] = [1, 2, 3, 4];
@@ -28,6 +28,8 @@ pub struct Config {
     pub has_second_fee: bool,
     /// Whether each version has further confirmed allowances, which the balances exclude.
     pub has_other_allowances: bool,
+    /// The total at which every lock counts, and up to which a close quorum suffices. At most 2.
+    pub min_lock: u8,
     /// The rule that is weakened.
     pub mutation: Option<Mutation>,
 }
@@ -51,6 +53,14 @@ pub enum Mutation {
     NoWriteBack,
     /// A restart loses a voter's locks.
     VolatileLocks,
+    /// A confirmation may count locks below `min_lock`.
+    ConfirmBelowMinLock,
+    /// A fee without a share may count the other lock below `min_lock`.
+    PayBelowMinLock,
+    /// A fee within `min_lock` ignores the allowances that were released since the last confirmation.
+    IgnoreReleasedShares,
+    /// A fee within `min_lock` ignores the locks that the last confirmation counted.
+    IgnoreConfirmedLocks,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,6 +86,7 @@ struct Watchtower {
     fee_count: u8,
     /// What the replies to `lock` have shown.
     max_total: u8,
+    max_committed: u8,
     table_version: u8,
     other_lock: Lock,
     /// In the second round, the latest version of the table that the first has shown.
@@ -151,6 +162,18 @@ impl Config {
         voters.count() >= self.compute_honest_counts().0
     }
 
+    /// Returns what a fee within `min_lock` leaves beside the locks, by `table_version`.
+    fn compute_committed_total(&self, table_version: u8, max_locked: u8) -> u8 {
+        match table_version {
+            3 if self.is_mutated(Mutation::IgnoreConfirmedLocks) => NEW_TOTAL,
+            3 => NEW_TOTAL + max_locked.saturating_sub(self.min_lock),
+            1 | 2 if !self.is_mutated(Mutation::IgnoreReleasedShares) => {
+                TABLE_TOTALS[0] + TABLE_TOTALS[usize::from(table_version)]
+            }
+            _ => TABLE_TOTALS[usize::from(table_version)],
+        }
+    }
+
     fn has_reached_locks(&self, locks: [Lock; 2], height: u8) -> bool {
         self.is_mutated(Mutation::IgnoreLockHeight)
             || locks.iter().all(|lock| lock.height <= height)
@@ -162,12 +185,16 @@ impl Model for Config {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        Vec::from_iter((0..=2).map(|max_locked| State {
-            voters: vec![Voter::default(); self.voter_count - (self.threshold - 1)],
-            watchtowers: Default::default(),
-            balances: vec![INITIAL_BALANCE],
-            max_locked,
-        }))
+        let balance = INITIAL_BALANCE + self.min_lock;
+        let min_locked = self.min_lock * u8::from(!self.is_mutated(Mutation::ConfirmBelowMinLock));
+        Vec::from_iter(
+            (min_locked..=(balance - NEW_TOTAL) / 2).map(|max_locked| State {
+                voters: vec![Voter::default(); self.voter_count - (self.threshold - 1)],
+                watchtowers: Default::default(),
+                balances: vec![balance],
+                max_locked,
+            }),
+        )
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -203,7 +230,7 @@ impl Model for Config {
         let is_enabled = match action {
             Action::CheckConfirmation { voter, height } => {
                 let voter = &mut next.voters[voter];
-                (voter.table_version, voter.has_checked) = (2, true);
+                (voter.table_version, voter.has_checked) = (voter.table_version.max(2), true);
                 let [first, second] = voter.locks.map(|lock| lock.amount);
                 let balance = state.balances[usize::from(height)];
                 self.has_reached_locks(voter.locks, height)
@@ -256,6 +283,11 @@ impl Model for Config {
                             .max_total
                             .max(TABLE_TOTALS[usize::from(voter.table_version)]);
                     }
+                    if watchtower.lock.amount <= self.min_lock {
+                        let total =
+                            self.compute_committed_total(voter.table_version, state.max_locked);
+                        watchtower.max_committed = watchtower.max_committed.max(total);
+                    }
                     watchtower.other_lock = watchtower.other_lock.max(voter.locks[1 - index]);
                 }
                 true
@@ -268,6 +300,7 @@ impl Model for Config {
                     lock,
                     fee_count,
                     max_total,
+                    max_committed,
                     table_version,
                     sent_version,
                     other_lock,
@@ -290,8 +323,13 @@ impl Model for Config {
                     && (table_version == 0 || self.is_mutated(Mutation::ReadOtherQuorum));
                 let needs_update_quorum = (max_total > 0 || self.has_other_allowances)
                     && !self.is_mutated(Mutation::CloseQuorumOnly);
-                let required = max_total + lock.amount + other_lock.amount.max(lock.amount);
-                let is_free = (reply_count >= update_count || !needs_update_quorum)
+                let has_quorum = reply_count >= update_count || !needs_update_quorum;
+                let counts_min_lock =
+                    needs_update_quorum && !self.is_mutated(Mutation::PayBelowMinLock);
+                let min_other_amount = lock.amount.max(self.min_lock * u8::from(counts_min_lock));
+                let total = if has_quorum { max_total } else { max_committed };
+                let required = total + lock.amount + other_lock.amount.max(min_other_amount);
+                let is_free = (has_quorum || lock.amount <= self.min_lock)
                     && self.has_reached_locks([lock, other_lock], height)
                     && (sent_version.is_some() || self.is_mutated(Mutation::OneRound))
                     && required <= state.balances[usize::from(height)];
@@ -299,7 +337,11 @@ impl Model for Config {
             }
             Action::DeliverTable { voter } => {
                 next.voters[voter].table_version += 1;
-                state.voters[voter].table_version == 0
+                match state.voters[voter].table_version {
+                    // Without `min_lock`, no rule tells the last two versions apart.
+                    2 => self.min_lock > 0 && self.is_confirmed(state),
+                    version => version == 0,
+                }
             }
             Action::StartSecondRound { watchtower: index } => {
                 let watchtower = &mut next.watchtowers[index];

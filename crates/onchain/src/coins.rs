@@ -90,6 +90,8 @@ pub(super) struct Lease {
     /// Limits [`Self::select_inputs`].
     pub limit: SpendingLimit,
     pub max_input_count: usize,
+    /// The largest confirmed output that [`Self::select_inputs`] adds.
+    pub max_input_sat: u64,
     unconfirmed: BTreeMap<OutPoint, Change>,
 }
 
@@ -121,12 +123,12 @@ impl Coins {
         self.follower.list_wallet_outputs(&self.script)
     }
 
-    /// Counts those of [`Self::list_outputs`] with at least `min_sat`.
-    pub fn count_outputs_from(&self, min_sat: u64) -> usize {
-        let outputs = self.list_outputs().into_iter();
-        outputs
-            .filter(|(_, value)| value.to_sat() >= min_sat)
-            .count()
+    /// Lists the values of [`Self::list_outputs`] in ascending order.
+    pub fn list_values_sat(&self) -> Vec<u64> {
+        let mut values_sat =
+            Vec::from_iter(self.list_outputs().iter().map(|(_, value)| value.to_sat()));
+        values_sat.sort_unstable();
+        values_sat
     }
 
     /// Leases those of `inputs` that are not leased, without any check.
@@ -143,6 +145,7 @@ impl Coins {
             inputs,
             limit: SpendingLimit::All,
             max_input_count: MAX_SELECTED_COUNT,
+            max_input_sat: u64::MAX,
             unconfirmed: BTreeMap::new(),
         }
     }
@@ -197,6 +200,7 @@ impl Coins {
         value_sat: u64,
         unconfirmed: Unconfirmed,
         limit: SpendingLimit,
+        max_input_sat: u64,
     ) -> Option<(WalletInput, Option<Change>)> {
         let mut pool = self.pool.lock();
         pool.refresh(self);
@@ -204,8 +208,10 @@ impl Coins {
             .confirmed
             .range((value_sat, 0, OutPoint::null())..)
             .next()
-            .copied();
-        let confirmed = (sufficient.or(pool.confirmed.last().copied()))
+            .copied()
+            .filter(|(value_sat, ..)| *value_sat <= max_input_sat);
+        let largest = (pool.confirmed.iter()).rfind(|(value_sat, ..)| *value_sat <= max_input_sat);
+        let confirmed = (sufficient.or(largest.copied()))
             .filter(|(value_sat, ..)| pool.is_within_share(*value_sat, limit));
         let is_usable = |change: &Change| {
             change.depth < MAX_UNCONFIRMED_DEPTH
@@ -348,7 +354,7 @@ impl Lease {
             let missing_sat = required_sat.saturating_sub(self.sum_values_sat());
             let candidate = (self.inputs.len() < self.max_input_count).then(|| {
                 self.coins
-                    .take_candidate(missing_sat, unconfirmed, self.limit)
+                    .take_candidate(missing_sat, unconfirmed, self.limit, self.max_input_sat)
             });
             let Some((input, change)) = candidate.flatten() else {
                 if std::mem::replace(&mut is_synced, true) {

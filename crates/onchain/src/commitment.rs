@@ -145,6 +145,7 @@ impl Broadcaster<'_> {
             replaced: child,
             parent: Some(commitment),
             forward_sat: close.stake.forward_sat,
+            stake_cap_sat,
             share_keys: Vec::new(),
         })
         .await

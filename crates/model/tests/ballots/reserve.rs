@@ -2,6 +2,7 @@
 
 use lnquorum_model::fee_locks::{self, TABLE_IS_BACKED};
 use lnquorum_model::reserve::{Config, FORWARDS_ARE_BACKED, LegSet, Mutation};
+use lnquorum_model::reserve_outputs::{self, CLAIMS_CONFIRM_IN_TIME};
 
 use crate::{check_exhaustively, find_violation};
 
@@ -62,6 +63,7 @@ fn build_lock_config(threshold: usize, voter_count: usize) -> fee_locks::Config 
         voter_count,
         has_second_fee: true,
         has_other_allowances: true,
+        min_lock: 0,
         mutation: None,
     }
 }
@@ -129,4 +131,68 @@ fn each_fee_lock_mutation_exceeds_the_balance() {
                 .expect("cannot spawn a thread");
         }
     });
+}
+
+#[test]
+fn close_quorum_suffices_for_fees_within_the_minimum_lock() {
+    for has_other_allowances in [false, true] {
+        let config = fee_locks::Config {
+            min_lock: 2,
+            has_other_allowances,
+            ..build_lock_config(2, 3)
+        };
+        check_exhaustively(config, config);
+    }
+}
+
+#[test]
+fn each_minimum_lock_mutation_exceeds_the_balance() {
+    use fee_locks::Mutation::*;
+    std::thread::scope(|scope| {
+        for mutation in [
+            ConfirmBelowMinLock,
+            PayBelowMinLock,
+            IgnoreReleasedShares,
+            IgnoreConfirmedLocks,
+        ] {
+            let config = fee_locks::Config {
+                min_lock: 2,
+                mutation: Some(mutation),
+                ..build_lock_config(2, 3)
+            };
+            let thread = std::thread::Builder::new().name(format!("{mutation:?}"));
+            thread
+                .spawn_scoped(scope, move || find_violation(config, TABLE_IS_BACKED))
+                .expect("cannot spawn a thread");
+        }
+    });
+}
+
+fn build_output_config(output_count: u16) -> reserve_outputs::Config {
+    reserve_outputs::Config {
+        max_channel_count: 32,
+        output_count,
+        small_output_count: 32,
+        block_count: 13,
+        mutation: None,
+    }
+}
+
+#[test]
+fn reserve_outputs_serve_every_backed_claim() {
+    for config in [1, 8].map(build_output_config) {
+        check_exhaustively(config, config);
+    }
+}
+
+#[test]
+fn each_reserve_output_mutation_misses_a_deadline() {
+    use reserve_outputs::Mutation::*;
+    for mutation in [CapOmitsExtraOutputs, CountSmallOutputs, IgnoreBacklog] {
+        let config = reserve_outputs::Config {
+            mutation: Some(mutation),
+            ..build_output_config(1)
+        };
+        find_violation(config, CLAIMS_CONFIRM_IN_TIME);
+    }
 }

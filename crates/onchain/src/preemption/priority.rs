@@ -22,9 +22,9 @@ const PRIORITY_LIFETIME_BLOCKS: u32 = 144;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct ClaimPriority {
     /// The last block in which it confirms in time.
-    last_height: u32,
+    pub last_height: u32,
     /// The total of the forwards and received payments that it protects.
-    forward_sat: u64,
+    pub forward_sat: u64,
 }
 
 /// How a holder's feerate compares with what a waiting claim would pay.

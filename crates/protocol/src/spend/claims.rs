@@ -9,7 +9,10 @@ use lnquorum_channel::{
 };
 use lnquorum_crypto::{Derivation, KeyKind, Point, SigningKey, SlotKeys};
 
-use super::{Account, Draft, SpendRequest, WALLET_INPUT_WEIGHT, compute_wallet_spend_weight};
+use super::{
+    Account, Draft, SpendRequest, TAPROOT_OUTPUT_WEIGHT, WALLET_INPUT_WEIGHT,
+    compute_wallet_spend_weight,
+};
 use crate::{
     Channel, InvalidRequest, Limits, Refusal, RemoteSecret, Rule, Slot, SlotState,
     ValidationContext,
@@ -22,6 +25,8 @@ const FUNDING_WITNESS_WEIGHT: u64 = 68;
 pub const MAX_EXTRA_CHANGE_COUNT: usize = 16;
 /// The least value of such an output, so that no split leaves an account unable to pay high fees.
 pub const MIN_EXTRA_CHANGE_SAT: u64 = 25_000;
+/// The least value that devices sign in the fee reserve, which may need an output for each small share.
+pub const MIN_RESERVE_CHANGE_SAT: u64 = 1_000;
 
 /// Outputs that descend from one commitment.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -145,7 +150,8 @@ impl ChannelClaims {
             draft.add_channel_input(input.outpoint, input.value_sat, plan, key);
         }
         let mut terms = ClaimCosts {
-            weight: draft.compute_channel_weight(),
+            weight: draft.compute_channel_weight()
+                + TAPROOT_OUTPUT_WEIGHT * self.extra_change_sat.len() as u64,
             parent_weight: 0,
             parent_fee_sat: 0,
             max_fee_sat: 0,
@@ -299,12 +305,12 @@ pub(super) fn draft_claims(
         claims.extra_change_sat.len(),
         max_count,
     )?;
+    let min_change_sat = match request.account {
+        Account::Wallet => MIN_EXTRA_CHANGE_SAT,
+        Account::FeeReserve => MIN_RESERVE_CHANGE_SAT,
+    };
     for &value_sat in &claims.extra_change_sat {
-        Rule::ClaimDestination.require_at_least(
-            "extra_change_sat",
-            value_sat,
-            MIN_EXTRA_CHANGE_SAT,
-        )?;
+        Rule::ClaimDestination.require_at_least("extra_change_sat", value_sat, min_change_sat)?;
         draft.transaction.output.push(TxOut {
             value: Amount::from_sat(value_sat),
             script_pubkey: validation_context

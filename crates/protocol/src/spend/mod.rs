@@ -18,7 +18,7 @@ use lnquorum_channel::borsh_adapter;
 pub use self::caps::HTLC_TRANSACTION_WEIGHT;
 pub use self::claims::{
     ChannelClaims, ClaimCosts, ClaimInput, CommitmentKey, MAX_EXTRA_CHANGE_COUNT,
-    MIN_EXTRA_CHANGE_SAT,
+    MIN_EXTRA_CHANGE_SAT, MIN_RESERVE_CHANGE_SAT,
 };
 use self::draft::Draft;
 pub use self::draft::{
